@@ -1,0 +1,25 @@
+version: "2"
+linters:
+  default: standard
+  enable: [errorlint, forbidigo, misspell, nolintlint, revive, unconvert, unparam, usestdlibvars, wastedassign]
+  settings:
+    misspell:
+      ignore-rules: [cancelled, labelled]
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$'
+          msg: all time goes through internal/clock
+        - pattern: '^context\.With(Timeout|Deadline)(Cause)?$'
+          msg: all time goes through internal/clock
+  exclusions:
+    presets: [std-error-handling]
+    rules:
+      # The clock package wraps real time. Tests, examples and the lab stand outside the product and measure it.
+      - path: '(^internal/clock/|^internal/lab/|^cmd/driftlab/|^examples/|^audit/|^driftprooftest/|_test\.go$)'
+        linters: [forbidigo]
+formatters:
+  enable: [gofmt]
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0

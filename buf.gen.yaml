@@ -1,0 +1,5 @@
+version: v2
+plugins:
+  - local: protoc-gen-go
+    out: .
+    opt: module=github.com/driftproof/driftproof

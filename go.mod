@@ -1,0 +1,11 @@
+module github.com/driftproof/driftproof
+
+go 1.26.8
+
+require (
+	github.com/minio/minlz v1.2.4
+	golang.org/x/sys v0.50.0
+	google.golang.org/protobuf v1.36.12
+)
+
+require github.com/klauspost/compress v1.20.5 // indirect

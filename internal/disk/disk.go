@@ -1,0 +1,91 @@
+// Package disk is the file system as the log and the store see it, so that a test can pass in
+// one that loses unsynced writes, stalls or fills up.
+package disk
+
+import (
+	"errors"
+	"io"
+	"path"
+)
+
+// FS is a tree of files. Names are relative to its root, with forward slashes. A missing file
+// gives an error that matches fs.ErrNotExist, and a full disk one that matches syscall.ENOSPC.
+type FS interface {
+	// Create opens an empty file for reading and writing, replacing any old one.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	Remove(name string) error
+	Rename(from, to string) error
+	MkdirAll(dir string) error
+	// List returns the base names in a folder, sorted.
+	List(dir string) ([]string, error)
+	// SyncDir makes the creations, renames and removals in a folder durable.
+	SyncDir(dir string) error
+	// Free returns the bytes that can still be written.
+	Free() (uint64, error)
+}
+
+// File is an open file. Its methods may be called concurrently.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes earlier writes durable. After a failure their fate is unknown for good.
+	Sync() error
+}
+
+// Replace writes a file under a temporary name and renames it, so that a crash leaves the old
+// file or the new one, whole.
+func Replace(fs FS, name string, write func(io.Writer) error) error {
+	tmp := name + ".tmp"
+	f, err := fs.Create(tmp)
+	if err != nil {
+		return err
+	}
+	w := &Writer{File: f}
+	if err = write(w); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, fs.Remove(tmp))
+	}
+	if err := fs.Rename(tmp, name); err != nil {
+		return err
+	}
+	return fs.SyncDir(path.Dir(name))
+}
+
+// ReadFile returns a whole file.
+func ReadFile(fs FS, name string) ([]byte, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	size, err := f.Size()
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	data, err := io.ReadAll(io.NewSectionReader(f, 0, size))
+	return data, errors.Join(err, f.Close())
+}
+
+// syncEvery bounds a background writer's dirty pages. Flushing many at once would hold up the log's syncs.
+const syncEvery = 1 << 20
+
+// Writer writes a file from its start, syncing as it goes.
+type Writer struct {
+	File           File
+	Offset, synced int64
+}
+
+func (w *Writer) Write(p []byte) (int, error) {
+	n, err := w.File.WriteAt(p, w.Offset)
+	w.Offset += int64(n)
+	if err == nil && w.Offset-w.synced >= syncEvery {
+		w.synced, err = w.Offset, w.File.Sync()
+	}
+	return n, err
+}

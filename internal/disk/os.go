@@ -1,0 +1,73 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Dir is the operating system's file tree below a folder.
+type Dir string
+
+func (d Dir) path(name string) string { return filepath.Join(string(d), filepath.FromSlash(name)) }
+
+func (d Dir) open(name string, flag int) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+// Create implements FS.
+func (d Dir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+
+// Open implements FS.
+func (d Dir) Open(name string) (File, error) { return d.open(name, 0) }
+
+// Remove implements FS.
+func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
+
+// Rename implements FS.
+func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+// MkdirAll implements FS.
+func (d Dir) MkdirAll(dir string) error { return os.MkdirAll(d.path(dir), 0o700) }
+
+// List implements FS.
+func (d Dir) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(d.path(dir))
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+// SyncDir implements FS.
+func (d Dir) SyncDir(dir string) error {
+	f, err := os.Open(d.path(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// Free implements FS.
+func (d Dir) Free() (uint64, error) {
+	var st unix.Statfs_t
+	err := unix.Statfs(string(d), &st)
+	return st.Bavail * uint64(st.Bsize), err
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

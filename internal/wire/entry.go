@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Kind says what a log entry's body is.
+type Kind uint8
+
+// The kinds of log entry. Doors make the first three, and each of those has its own lane.
+const (
+	KindRenewals Kind = 1 + iota // pb.Commands that open, renew or close sessions
+	KindAppends                  // a Bundle
+	KindCommands                 // any other pb.Commands
+	KindTick                     // nanoseconds u64 that the leader's clock has moved
+	KindDeal                     // empty: do one bounded share of the pending grants
+)
+
+// TickCap is the most service time that one tick adds.
+const TickCap = 250 * time.Millisecond
+
+// EntryHeader is the size of what precedes an entry's body:
+// version u8, kind u8, link u32, number u64, wall time in Unix milliseconds i64.
+const EntryHeader = 22
+
+// Entry is a parsed log entry.
+type Entry struct {
+	Kind Kind
+	// Link and Number tell the leader that proposed the entry where its results go.
+	Link   uint32
+	Number uint64
+	// UnixMilli is that leader's wall clock. It is a label and decides nothing.
+	UnixMilli int64
+	Body      []byte
+}
+
+// BeginEntry starts an entry at the end of b. Append the body to it.
+func BeginEntry(b []byte, kind Kind, number uint64) []byte {
+	b = append(b, Version, byte(kind), 0, 0, 0, 0)
+	return le.AppendUint64(le.AppendUint64(b, number), 0)
+}
+
+// StampEntry fills in the leader's part of an entry's header.
+func StampEntry(entry []byte, link uint32, unixMilli int64) {
+	le.PutUint32(entry[2:], link)
+	le.PutUint64(entry[14:], uint64(unixMilli))
+}
+
+// ParseEntry reads an entry's header. The body points into data.
+func ParseEntry(data []byte) (Entry, error) {
+	if len(data) < EntryHeader {
+		return Entry{}, garbled("a log entry of %d bytes has no room for its header", len(data))
+	}
+	return Entry{Kind: Kind(data[1]), Link: le.Uint32(data[2:]), Number: le.Uint64(data[6:]),
+		UnixMilli: int64(le.Uint64(data[14:])), Body: data[EntryHeader:]}, checkVersion(data[0])
+}
+
+// TickEntry returns a tick of d, which is cut to lie between zero and TickCap.
+func TickEntry(d time.Duration) []byte {
+	return le.AppendUint64(BeginEntry(nil, KindTick, 0), uint64(min(max(d, 0), TickCap)))
+}
+
+// ParseTick reads a tick's body.
+func ParseTick(body []byte) (time.Duration, error) {
+	if len(body) != 8 || le.Uint64(body) > uint64(TickCap) {
+		return 0, garbled("a tick is out of range")
+	}
+	return time.Duration(le.Uint64(body)), nil
+}
+
+// CommandsEntry returns an entry that holds the requests.
+func CommandsEntry(kind Kind, number uint64, requests ...*pb.Request) []byte {
+	return AppendMessage(BeginEntry(nil, kind, number), &pb.Commands{Requests: requests})
+}
+
+// Lane returns the kind of entry that carries a client's command, or 0 if the request is not one.
+func Lane(r *pb.Request) Kind {
+	switch r.GetBody().(type) {
+	case *pb.Request_OpenSession, *pb.Request_Renew, *pb.Request_CloseSession:
+		return KindRenewals
+	case *pb.Request_Acquire, *pb.Request_Release, *pb.Request_JoinPool, *pb.Request_Revoke, *pb.Request_PutPool,
+		*pb.Request_Trim, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey:
+		return KindCommands
+	}
+	return 0
+}

@@ -1,0 +1,193 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// A frame is: version u8, type u8, body length u32, CRC-32C of the type and body u32, body.
+const (
+	// Version is the format of frames and log entries.
+	Version = 1
+	// FrameHeader is the size of what precedes a frame's body.
+	FrameHeader = 10
+	// MaxFrame bounds a frame's body.
+	MaxFrame = 16 << 20
+)
+
+// Type says what a frame's body is.
+type Type uint8
+
+// Frames between a client and a door. Request, Reply and Notices also run between a door and a server.
+const (
+	TypeHello   Type = 1 + iota // pb.Hello
+	TypeWelcome                 // pb.Welcome
+	TypeError                   // pb.Error; the sender then closes the connection
+	TypeAppends                 // repeated AppendTagged
+	TypeAcks                    // repeated Ack
+	TypeRequest                 // call id u64, pb.Request
+	TypeReply                   // call id u64, pb.Response
+	TypeNotices                 // repeated Notice
+	TypeProbe                   // empty
+	TypeProbed                  // u8: 1 if the sender is in touch with a leader, else 0
+)
+
+// Frames between a door and a server.
+const (
+	TypeLinkHello Type = 32 + iota // pb.LinkHello
+	TypeTopology                   // pb.Topology
+	TypeBundle                     // term u64, a log entry
+	TypeResults                    // bundle number u64, then a Status for each append, or pb.Responses
+)
+
+// TypePeer and the types above it belong to the services that servers offer each other.
+const TypePeer Type = 64
+
+var (
+	// ErrGarbled is wrapped by every error about bytes that cannot be parsed.
+	ErrGarbled = errors.New("garbled message")
+	// ErrVersion is wrapped when the bytes are of a format version that this program cannot read.
+	ErrVersion = errors.New("unknown format version")
+
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func garbled(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrGarbled, fmt.Sprintf(format, args...))
+}
+
+func checkVersion(v byte) error {
+	if v != Version {
+		return fmt.Errorf("%w %d: this program speaks version %d of the Driftproof protocol", ErrVersion, v, Version)
+	}
+	return nil
+}
+
+// BeginFrame starts a frame at the end of b. Append the body, then call EndFrame.
+func BeginFrame(b []byte, t Type) []byte {
+	return append(b, Version, byte(t), 0, 0, 0, 0, 0, 0, 0, 0)
+}
+
+// EndFrame fills in the length and checksum of the frame that is all of f.
+func EndFrame(f []byte) {
+	le.PutUint32(f[2:], uint32(len(f)-FrameHeader))
+	le.PutUint32(f[6:], frameSum(f))
+}
+
+func frameSum(f []byte) uint32 { return crc32.Update(uint32(f[1]), castagnoli, f[FrameHeader:]) }
+
+// AppendFrame appends a whole frame.
+func AppendFrame(b []byte, t Type, body []byte) []byte {
+	start := len(b)
+	b = append(BeginFrame(b, t), body...)
+	EndFrame(b[start:])
+	return b
+}
+
+// AppendMessage appends m's encoding. The caller has checked that m's strings are UTF-8,
+// which is the only way for marshalling to fail.
+func AppendMessage(b []byte, m proto.Message) []byte {
+	b, err := proto.MarshalOptions{}.MarshalAppend(b, m)
+	if err != nil {
+		panic(fmt.Sprintf("wire: marshalling %T: %v", m, err))
+	}
+	return b
+}
+
+// ParseMessage decodes body into m, copying what it keeps.
+func ParseMessage(body []byte, m proto.Message) error {
+	if err := proto.Unmarshal(body, m); err != nil {
+		return garbled("%v", err)
+	}
+	return nil
+}
+
+// AppendID appends the number that starts a Request, Reply, Bundle or Results frame.
+func AppendID(b []byte, id uint64) []byte { return le.AppendUint64(b, id) }
+
+// SplitID undoes AppendID.
+func SplitID(body []byte) (id uint64, rest []byte, err error) {
+	if len(body) < 8 {
+		return 0, nil, garbled("a frame of %d bytes has no room for its number", len(body))
+	}
+	return le.Uint64(body), body[8:], nil
+}
+
+// Reader reads frames. Its buffer starts small and grows only as bytes really arrive, so an idle
+// or lying connection costs little.
+type Reader struct {
+	// Limit bounds a frame's body. It starts at MaxFrame.
+	Limit int
+
+	src        io.Reader
+	buf        []byte
+	start, end int
+	filled     bool // the last read filled the buffer, so a larger one would save system calls
+}
+
+const (
+	firstReadBuffer = 1 << 10
+	busyReadBuffer  = 256 << 10
+)
+
+// NewReader returns a Reader of src.
+func NewReader(src io.Reader) *Reader { return &Reader{Limit: MaxFrame, src: src} }
+
+// Next returns the next frame, whose body is valid until the next call. It returns io.EOF only
+// between frames.
+func (r *Reader) Next() (Type, []byte, error) {
+	if err := r.fill(1); err != nil {
+		return 0, nil, err
+	}
+	if err := checkVersion(r.buf[r.start]); err != nil {
+		return 0, nil, err
+	}
+	if err := r.fill(FrameHeader); err != nil {
+		return 0, nil, err
+	}
+	size := int(le.Uint32(r.buf[r.start+2:]))
+	if size > r.Limit {
+		return 0, nil, garbled("a frame is at most %d bytes, and this one claims %d", r.Limit, size)
+	}
+	if err := r.fill(FrameHeader + size); err != nil {
+		return 0, nil, err
+	}
+	f := r.buf[r.start : r.start+FrameHeader+size]
+	r.start += len(f)
+	if le.Uint32(f[6:]) != frameSum(f) {
+		return 0, nil, garbled("a frame's checksum does not match")
+	}
+	return Type(f[1]), f[FrameHeader:len(f):len(f)], nil
+}
+
+// Buffered returns how many bytes have been read beyond the last frame.
+func (r *Reader) Buffered() int { return r.end - r.start }
+
+func (r *Reader) fill(need int) error {
+	for r.Buffered() < need {
+		if r.start > 0 {
+			r.start, r.end = 0, copy(r.buf, r.buf[r.start:r.end])
+		}
+		if r.end == len(r.buf) || (r.filled && len(r.buf) < busyReadBuffer) {
+			r.buf = slices.Grow(r.buf[:r.end], max(2*len(r.buf), firstReadBuffer)-r.end)
+			r.buf = r.buf[:cap(r.buf)]
+		}
+		n, err := r.src.Read(r.buf[r.end:])
+		r.end += n
+		r.filled = r.end == len(r.buf)
+		if err != nil && r.Buffered() < need {
+			if errors.Is(err, io.EOF) && r.Buffered() > 0 {
+				return garbled("the connection closed in the middle of a frame")
+			}
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package wire
+
+import (
+	"io"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Outbox queues frames for a connection and writes them in the background, so that a slow peer
+// never blocks the sender. Whatever is queued during one write goes out in the next, and an idle
+// outbox has no goroutine. It closes the connection when a write fails or the queue passes its limit.
+type Outbox struct {
+	conn  io.WriteCloser
+	limit int
+	drain func() // o.flush, bound once
+
+	mu           sync.Mutex
+	queue, spare []byte
+	open         int // where the frame that Extend may still add to starts, or -1
+	writing      bool
+	closing      bool
+}
+
+const (
+	// Extend starts a new frame past this size, so that the reader can begin its work.
+	extendUpTo = 256 << 10
+	// Larger buffers are dropped after use.
+	keepBuffer = 4 << 20
+)
+
+// NewOutbox returns an Outbox that holds at most about limit bytes.
+func NewOutbox(conn io.WriteCloser, limit int) *Outbox {
+	o := &Outbox{conn: conn, limit: limit, open: -1}
+	o.drain = o.flush
+	return o
+}
+
+// Send queues one frame. The function appends its body, and must not call the outbox.
+func (o *Outbox) Send(t Type, body func([]byte) []byte) { o.add(t, body, false) }
+
+// Extend is Send for the frames that hold repeated items. It adds to the last queued frame if it can.
+func (o *Outbox) Extend(t Type, items func([]byte) []byte) { o.add(t, items, true) }
+
+// SendMessage queues a frame whose body is m.
+func (o *Outbox) SendMessage(t Type, m proto.Message) {
+	o.Send(t, func(b []byte) []byte { return AppendMessage(b, m) })
+}
+
+// SendCall queues a frame whose body is a number and m.
+func (o *Outbox) SendCall(t Type, id uint64, m proto.Message) {
+	o.Send(t, func(b []byte) []byte { return AppendMessage(AppendID(b, id), m) })
+}
+
+// SendBytes queues a frame whose body is a number and a copy of data.
+func (o *Outbox) SendBytes(t Type, id uint64, data []byte) {
+	o.Send(t, func(b []byte) []byte { return append(AppendID(b, id), data...) })
+}
+
+// Queued returns the bytes that wait for the next write.
+func (o *Outbox) Queued() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.queue)
+}
+
+// Close closes the connection once what is queued has been written. Later frames are dropped.
+func (o *Outbox) Close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closing = true
+	o.start()
+}
+
+func (o *Outbox) add(t Type, body func([]byte) []byte, extend bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closing {
+		return
+	}
+	if len(o.queue) > o.limit {
+		o.abandon()
+		go o.conn.Close() //nolint:errcheck // closing TLS may block, and the reader reports the end
+		return
+	}
+	if !extend || o.open < 0 || Type(o.queue[o.open+1]) != t || len(o.queue)-o.open > extendUpTo {
+		o.endFrame()
+		o.open = len(o.queue)
+		o.queue = BeginFrame(o.queue, t)
+	}
+	o.queue = body(o.queue)
+	o.start()
+}
+
+func (o *Outbox) abandon() { o.closing, o.queue, o.open = true, nil, -1 }
+
+func (o *Outbox) endFrame() {
+	if o.open >= 0 {
+		EndFrame(o.queue[o.open:])
+		o.open = -1
+	}
+}
+
+func (o *Outbox) start() {
+	if !o.writing {
+		o.writing = true
+		go o.drain()
+	}
+}
+
+func (o *Outbox) flush() {
+	o.mu.Lock()
+	for len(o.queue) > 0 {
+		o.endFrame()
+		out := o.queue
+		o.queue, o.spare = o.spare[:0], nil
+		o.mu.Unlock()
+		_, err := o.conn.Write(out)
+		o.mu.Lock()
+		if cap(out) <= keepBuffer {
+			o.spare = out
+		}
+		if err != nil {
+			o.abandon()
+		}
+	}
+	o.writing = false
+	closing := o.closing
+	o.mu.Unlock()
+	if closing {
+		_ = o.conn.Close()
+	}
+}

@@ -1,0 +1,89 @@
+// Package wire defines the numbers, limits and byte layouts that clients, doors, servers and the
+// log share. Everything is little-endian. No input makes a parser here panic.
+package wire
+
+import (
+	"fmt"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// ShardID is a shard's dense number, from 0. The state machine gives it out and never reuses it.
+type ShardID uint32
+
+// Token is a fencing token. Each grant of a shard has a higher one than the last, and all are below 2^53.
+type Token uint64
+
+// Seq is an event's number in its stream, from 1.
+type Seq uint64
+
+// Secret is the random half of a session's identity.
+type Secret uint64
+
+// Range says that a token has ended, having stored the numbers from First up to, not including, End.
+type Range struct {
+	Shard      ShardID
+	Token      Token
+	First, End Seq
+}
+
+// The limits that users see.
+const (
+	MaxEventBytes    = 1 << 20
+	MaxAppendBytes   = 4 << 20
+	MaxAppendEvents  = 1 << 16
+	MaxNameBytes     = 255
+	MaxCursorBytes   = 128
+	MaxShardsPerCall = 4096 // in one acquire, release or settle request; clients split longer lists
+	MinLease         = time.Second
+	MaxLease         = time.Hour
+	// MaxWait caps how long a server holds a query that asked to wait.
+	MaxWait = 30 * time.Second
+)
+
+// CheckName says why a shard, pool, key or worker cannot have this name.
+func CheckName(name string) error {
+	switch {
+	case name == "":
+		return fmt.Errorf("a name cannot be empty")
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("a name is at most %d bytes, and this one has %d", MaxNameBytes, len(name))
+	case !utf8.ValidString(name):
+		return fmt.Errorf("the name %q is not valid UTF-8", name)
+	}
+	for _, r := range name {
+		if unicode.IsControl(r) || r == '\uFEFF' {
+			return fmt.Errorf("the name %q holds the invisible character %U", name, r)
+		}
+	}
+	return nil
+}
+
+// CheckAppend says which limit an append is past, if any.
+func CheckAppend(cursor []byte, events [][]byte) error {
+	total := 0
+	for _, e := range events {
+		if len(e) > MaxEventBytes {
+			return errEventSize(len(e))
+		}
+		total += len(e)
+	}
+	return checkBatch(len(cursor), len(events), total)
+}
+
+func errEventSize(n int) error {
+	return fmt.Errorf("an event is at most %d bytes (1 MiB), and this one has %d", MaxEventBytes, n)
+}
+
+func checkBatch(cursor, events, total int) error {
+	switch {
+	case events < 1 || events > MaxAppendEvents:
+		return fmt.Errorf("an append holds 1 to %d events, and this one has %d", MaxAppendEvents, events)
+	case total > MaxAppendBytes:
+		return fmt.Errorf("an append is at most %d bytes (4 MiB), and this one has %d", MaxAppendBytes, total)
+	case cursor > MaxCursorBytes:
+		return fmt.Errorf("a cursor is at most %d bytes, and this one has %d", MaxCursorBytes, cursor)
+	}
+	return nil
+}
