@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"context"
+	"io"
+	"log/slog"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Entry is a committed log entry. Data is never reused or changed, and is nil in the entries that
+// consensus writes for itself.
+type Entry struct {
+	Index, Term uint64
+	Data        []byte
+}
+
+// View is what a server believes about its cluster.
+type View struct {
+	Term uint64
+	// Leader is 0 if none is known.
+	Leader uint64
+	// Leading says that this server is the leader of Term.
+	Leading bool
+	// Sure says that this server trusts its own disk, and so votes and counts toward commits.
+	Sure bool
+	// Members is sorted by id, and must not be changed.
+	Members []*pb.Member
+}
+
+// Status is a View with what an operator wants to know besides.
+type Status struct {
+	View
+	// Role is leader, follower, candidate, learner or unsure.
+	Role                  string
+	Last, Commit, Applied uint64
+	// Problem says what is wrong or what the server waits for. It is empty if all is well.
+	Problem string
+	// Match holds, on the leader, the last index that each member is known to have synced.
+	Match map[uint64]uint64
+}
+
+// App is the replicated application.
+type App interface {
+	// Propose is called inside the consensus loop, only while leading and able to take proposals:
+	// after Wake, after apply progress and on each tick. What it returns enters the log at once,
+	// in order, in this term. It must not block or call the Node. No entry may be empty.
+	Propose(term uint64, now clock.Instant) [][]byte
+	// Changed is called inside the loop whenever the View changes. It must not block or call the Node.
+	Changed(View)
+	// Apply is called on the apply goroutine for every index, in order. It may block. The slice is
+	// valid only during the call.
+	Apply([]Entry)
+	// Restore replaces the state by a snapshot. It is called on the apply goroutine, or by Start.
+	Restore(index uint64, state io.Reader) error
+	// FetchHistory is called off the loop, after a peer's snapshot has been fetched and before it
+	// is installed.
+	FetchHistory(ctx context.Context, from *pb.Member, through uint64) error
+}
+
+// Config describes one server.
+type Config struct {
+	ID uint64
+	// Seeds are the members to talk to until the log says who the members are.
+	Seeds []*pb.Member
+	// FS holds the log and the snapshots. If it is empty, the server waits to be caught up.
+	FS disk.FS
+	// Witness is a folder in memory that outlives the process but not the machine.
+	Witness disk.FS
+	Net     Network
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	App     App
+}
