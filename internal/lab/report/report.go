@@ -1,0 +1,128 @@
+// Package report holds the outcome of a run, and writes it as JSON, text and HTML. Programs outside
+// this repository read the JSON, so names may be added but never changed.
+package report
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// Report is the outcome of a run. docs/driftlab.md defines each field.
+type Report struct {
+	Name string `json:"name"`
+	Seed uint64 `json:"seed"`
+
+	Offered       int64   `json:"offered"`
+	Confirmed     int64   `json:"confirmed"`
+	Unconfirmed   int64   `json:"unconfirmed"`
+	ConfirmedPerS float64 `json:"confirmed_per_s"`
+
+	Wait         Waits   `json:"wait_ms"`
+	HotWait      Waits   `json:"hot_wait_ms"`
+	HealthyWait  Waits   `json:"healthy_wait_ms"`
+	LongestGapMs float64 `json:"longest_gap_ms"`
+	Elections    int     `json:"elections"`
+	GeneratorLag Waits   `json:"generator_lag_ms"`
+
+	AcquireAllS        float64   `json:"acquire_all_s"`
+	HealthyLeasesLost  int64     `json:"healthy_leases_lost"`
+	TokensChanged      int64     `json:"tokens_changed"`
+	Takeover           Takeovers `json:"takeover_ms"`
+	StaleWritesRefused int64     `json:"stale_writes_refused"`
+
+	TailLag     Waits `json:"tail_lag_ms"`
+	FeedLag     Waits `json:"feed_lag_ms"`
+	HistoryRead Waits `json:"history_read_ms"`
+
+	Setup  Setup  `json:"setup"`
+	Server Server `json:"server"`
+
+	EventsChecked int64    `json:"events_checked"`
+	Timeline      []Second `json:"timeline"`
+	Faults        []Fault  `json:"faults"`
+	Violations    []string `json:"violations"`
+	Missed        []string `json:"missed"` // bounds of [expect]
+}
+
+// Waits are percentiles, in milliseconds.
+type Waits struct {
+	P50  float64 `json:"p50"`
+	P99  float64 `json:"p99"`
+	P999 float64 `json:"p999"`
+	Max  float64 `json:"max"`
+}
+
+// Takeovers counts the shards that a fault left without a holder, and says for how many milliseconds.
+type Takeovers struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50"`
+	Max   float64 `json:"max"`
+}
+
+// Setup is what the run had to work with.
+type Setup struct {
+	Connections int     `json:"connections"`
+	Cores       int     `json:"cores"`
+	Filesystem  string  `json:"filesystem"`
+	SyncMsP50   float64 `json:"sync_ms_p50"`
+	Gateways    int     `json:"gateways"`
+	Hosts       int     `json:"hosts"`
+}
+
+// Server is what the service used, and what the fleet used beside it.
+type Server struct {
+	LeaderCores       float64 `json:"leader_cores"`
+	AllCores          float64 `json:"all_cores"`
+	FleetCores        float64 `json:"fleet_cores"`
+	MaxRSSMiB         float64 `json:"max_rss_mib"`
+	MaxOpenFiles      int     `json:"max_open_files"`
+	DiskBytesPerEvent float64 `json:"disk_bytes_per_event"`
+}
+
+// Second is one second of the timed part, counted from 0.
+type Second struct {
+	Second    int      `json:"second"`
+	Confirmed int64    `json:"confirmed"`
+	P99Ms     float64  `json:"p99_ms"`
+	Held      int64    `json:"held"`   // shards with a holder at its end
+	Grants    int64    `json:"grants"` // made in it
+	Leader    uint64   `json:"leader"` // at its end; 0: none known
+	RSSMiB    float64  `json:"rss_mib"`
+	Faults    []string `json:"faults"` // in force at some moment of it
+}
+
+// Fault is one fault as it happened, in seconds of the timed part.
+type Fault struct {
+	Do      string   `json:"do"`
+	Target  string   `json:"target"`
+	Hit     []string `json:"hit"` // names of processes
+	StartS  float64  `json:"start_s"`
+	EndS    float64  `json:"end_s"`
+	Problem string   `json:"problem,omitempty"` // why it could not be done in full
+}
+
+// Fields returns the dotted names of all numbers that [expect] can bound, sorted.
+func Fields() []string { return slices.Sorted(maps.Keys(new(Report).Numbers())) }
+
+// Numbers returns the report's numbers by their dotted names.
+func (r *Report) Numbers() map[string]float64 {
+	numbers := map[string]float64{}
+	var walk func(name string, v reflect.Value)
+	walk = func(name string, v reflect.Value) {
+		switch {
+		case v.Kind() == reflect.Struct:
+			for field, value := range v.Fields() {
+				key, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+				walk(strings.TrimPrefix(name+"."+key, "."), value)
+			}
+		case v.CanInt():
+			numbers[name] = float64(v.Int())
+		case v.CanFloat():
+			numbers[name] = v.Float()
+		}
+	}
+	walk("", reflect.ValueOf(*r))
+	return numbers
+}

@@ -1,0 +1,145 @@
+// Package scenario reads the TOML files that say who calls the service, how hard, and what breaks
+// when. docs/driftlab.md describes the format.
+package scenario
+
+import (
+	"fmt"
+	"time"
+)
+
+// Scenario is one file, with its defaults filled in.
+type Scenario struct {
+	Name string `toml:"name"`
+	Seed uint64 `toml:"seed"`
+	// Warmup starts once every shard is held. It is checked but not timed.
+	Warmup Duration `toml:"warmup"`
+	// Duration is the timed part. Every At counts from its start.
+	Duration Duration `toml:"duration"`
+
+	Cluster Cluster          `toml:"cluster"`
+	Fleet   Fleet            `toml:"fleet"`
+	Traffic Traffic          `toml:"traffic"`
+	Phases  []Phase          `toml:"phase,omitempty"` // in order of At
+	Readers []Reader         `toml:"reader,omitempty"`
+	Faults  []Fault          `toml:"fault,omitempty"`
+	Expect  map[string]Bound `toml:"expect,omitempty"` // by dotted report field
+}
+
+// Cluster is the service's side.
+type Cluster struct {
+	Servers int `toml:"servers"`
+	// Gateways is nil if the file leaves the number to Scenario.Gateways.
+	Gateways *int `toml:"gateways,omitempty"`
+}
+
+// Fleet is the workers' side.
+type Fleet struct {
+	Machines        int      `toml:"machines"`
+	Workers         int      `toml:"workers"`
+	ShareConnection bool     `toml:"share_connection"`
+	Shards          int      `toml:"shards"`
+	Lease           Duration `toml:"lease"`
+	ClockOffset     Duration `toml:"clock_offset"`
+	ClockDrift      float64  `toml:"clock_drift"`
+}
+
+// Traffic is the load. Rates are in events a second, and Rate includes Hot.
+type Traffic struct {
+	Rate           float64   `toml:"rate"`
+	Zipf           float64   `toml:"zipf"`
+	Hot            []float64 `toml:"hot,omitempty"`
+	HotMovesEvery  Duration  `toml:"hot_moves_every"` // 0: never
+	Group          int       `toml:"group"`
+	Payload        Payload   `toml:"payload,inline"`
+	Incompressible bool      `toml:"incompressible"`
+}
+
+// Payload is a log-normal distribution of sizes, in bytes.
+type Payload struct {
+	Median int `toml:"median"`
+	P99    int `toml:"p99"`
+	Max    int `toml:"max"`
+}
+
+// Phase multiplies every base rate by Scale, from At on.
+type Phase struct {
+	At    Duration `toml:"at"`
+	Scale float64  `toml:"scale"`
+}
+
+// Reader is a block of like readers.
+type Reader struct {
+	Kind  ReaderKind `toml:"kind"`
+	Count int        `toml:"count"`
+	Pick  Pick       `toml:"pick"`
+	Rate  float64    `toml:"rate"` // History only: reads a second by the whole block
+}
+
+// ReaderKind says what a reader does.
+type ReaderKind string
+
+// The kinds of reader.
+const (
+	Tail    ReaderKind = "tail"
+	History ReaderKind = "history"
+	Feed    ReaderKind = "feed"
+)
+
+// Pick says how a reader chooses its stream.
+type Pick string
+
+// The ways to choose.
+const (
+	PickTraffic Pick = "traffic"
+	PickEven    Pick = "even"
+	PickHot     Pick = "hot"
+)
+
+// Bound limits a report field. Either end may be left out.
+type Bound struct {
+	Min *float64 `toml:"min,omitempty"`
+	Max *float64 `toml:"max,omitempty"`
+}
+
+// Duration is a time.Duration that is written as in Go, such as "500ms".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
+		return fmt.Errorf(`%q is not a duration such as "500ms" or "1m30s"`, text)
+	}
+	return nil
+}
+
+// doorConnections is the most that one door is given, to stay well inside 20,000 open files.
+const doorConnections = 13_400
+
+// Connections returns how many connections the workers open.
+func (s *Scenario) Connections() int {
+	if s.Fleet.ShareConnection {
+		return s.Fleet.Machines
+	}
+	return s.Fleet.Workers
+}
+
+// Gateways returns how many gateways to run. If the file does not say, that is none while the
+// servers' doors could take the fleet with one server down and half their room left for the
+// servers' own work, and otherwise enough for the whole fleet with one to spare. A fault that
+// targets a gateway needs some in any case.
+func (s *Scenario) Gateways() int {
+	if s.Cluster.Gateways != nil {
+		return *s.Cluster.Gateways
+	}
+	needed := s.Connections() > max(s.Cluster.Servers-1, 1)*doorConnections/2
+	for _, f := range s.Faults {
+		needed = needed || f.Target.Kind == Gateway
+	}
+	if !needed {
+		return 0
+	}
+	return (s.Connections()+doorConnections-1)/doorConnections + 1
+}
