@@ -1,0 +1,50 @@
+package security
+
+import (
+	"crypto/x509"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// Identity is who a certificate says that a node is. It stands in a URI name of the certificate:
+// driftproof://server/ID/CLUSTER or driftproof://gateway/CLUSTER.
+type Identity struct {
+	Cluster string
+	// Server is the member's id, or 0 for a gateway.
+	Server uint64
+}
+
+const uriScheme = "driftproof"
+
+func (id Identity) String() string {
+	if id.Server == 0 {
+		return fmt.Sprintf("a gateway of cluster %q", id.Cluster)
+	}
+	return fmt.Sprintf("server %d of cluster %q", id.Server, id.Cluster)
+}
+
+func (id Identity) uri() *url.URL {
+	if id.Server == 0 {
+		return &url.URL{Scheme: uriScheme, Host: "gateway", Path: "/" + id.Cluster}
+	}
+	return &url.URL{Scheme: uriScheme, Host: "server", Path: fmt.Sprintf("/%d/%s", id.Server, id.Cluster)}
+}
+
+// IdentityOf returns the identity in a certificate, which it does not verify.
+func IdentityOf(cert *x509.Certificate) (Identity, error) {
+	for _, u := range cert.URIs {
+		id := Identity{Cluster: strings.TrimPrefix(u.Path, "/")}
+		if u.Host == "server" {
+			var number string
+			number, id.Cluster, _ = strings.Cut(id.Cluster, "/")
+			id.Server, _ = strconv.ParseUint(number, 10, 64)
+		}
+		if id.uri().String() == u.String() {
+			return id, nil
+		}
+	}
+	return Identity{}, fmt.Errorf("the certificate of %q is not a node's: it has no URI name such as %s",
+		cert.Subject.CommonName, Identity{Cluster: "CLUSTER", Server: 1}.uri())
+}

@@ -1,0 +1,274 @@
+// Package transport connects the nodes of one cluster. It says who is at the other end of a
+// connection and which service it wants, and leaves the bytes after that to the service.
+//
+// Connections have no deadlines, which would bypass the clock package. To time one out, close it.
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/security"
+)
+
+// Service is what a connection is for. Each has connections of its own, so none queues behind another.
+type Service uint8
+
+// The services of a server. A gateway may use only Link and Query.
+const (
+	Raft Service = 1 + iota
+	RaftBulk
+	Repair
+	History
+	Link
+	Query
+)
+
+func (s Service) openToGateways() bool { return s == Link || s == Query }
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// Past this many unfinished handshakes, further connections wait in the kernel's queue.
+	maxHandshakes = 1024
+	acceptPause   = 50 * time.Millisecond
+	// Refusals repeat as fast as the other end redials, so at most one is logged in this time.
+	logRefusalEvery = 5 * time.Second
+)
+
+// Config describes the node that a Network belongs to.
+type Config struct {
+	Cluster string
+	// Self is the server's id, or 0 for a gateway.
+	Self uint64
+	// SelfAddr is the server's own peer address. Dialling it gives an in-memory connection.
+	SelfAddr string
+	TLS      *security.Node
+	Clock    clock.Clock
+	Faults   *fault.Injector
+	Logger   *slog.Logger
+}
+
+// Network is one node's end of all its connections to other nodes. It is safe for concurrent use.
+type Network struct {
+	config Config
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+
+	mu       sync.Mutex
+	handlers map[Service]func(net.Conn, uint64)
+	open     map[io.Closer]struct{} // nil after Close
+	quiet    bool                   // a refusal was logged a moment ago
+}
+
+// New returns a Network that can dial at once, and accepts connections once Serve is called.
+func New(c Config) *Network {
+	if c.Clock == nil {
+		c.Clock = clock.System{}
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	n := &Network{config: c, handlers: map[Service]func(net.Conn, uint64){}, open: map[io.Closer]struct{}{}}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	return n
+}
+
+// Handle sets the function that takes a service's connections. It runs in its own goroutine and
+// owns conn. from is the id of the server that dialled, or 0 for a gateway.
+func (n *Network) Handle(svc Service, handler func(conn net.Conn, from uint64)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.handlers[svc] = handler
+}
+
+func (n *Network) handler(svc Service) (func(net.Conn, uint64), error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h := n.handlers[svc]; h != nil {
+		return h, nil
+	}
+	return nil, fmt.Errorf("server %d does not offer service %d", n.config.Self, svc)
+}
+
+// Serve accepts connections in the background until l or the Network is closed. It returns at once.
+func (n *Network) Serve(l net.Listener) {
+	if n.remember(l) {
+		go n.acceptAll(l)
+	}
+}
+
+func (n *Network) acceptAll(l net.Listener) {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		handshakes <- struct{}{}
+		raw, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) || (err != nil && n.ctx.Err() != nil) {
+			return
+		} else if err != nil { // such as a lack of file descriptors, which may pass
+			<-handshakes
+			n.logRefusal(l.Addr(), err)
+			_ = clock.Sleep(n.ctx, n.config.Clock, acceptPause)
+			continue
+		}
+		go func() {
+			var h hello
+			conn, err := n.establish(n.ctx, raw, func() (conn net.Conn, err error) {
+				conn, h, err = n.answer(raw)
+				return conn, err
+			})
+			<-handshakes
+			if err == nil {
+				handle, _ := n.handler(h.service) // answer has checked that there is one
+				handle(conn, h.from.Server)
+			} else if !errors.Is(err, io.EOF) && n.ctx.Err() == nil { // port probes just hang up
+				n.logRefusal(raw.RemoteAddr(), err)
+			}
+		}()
+	}
+}
+
+// Dial connects to a service of the server at addr. The context bounds only the dialling.
+func (n *Network) Dial(ctx context.Context, addr string, svc Service) (net.Conn, error) {
+	if addr != "" && addr == n.config.SelfAddr {
+		return n.dialSelf(svc)
+	}
+	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(n.ctx, cancel)()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := n.establish(ctx, raw, func() (net.Conn, error) { return n.greet(raw, svc) })
+	if err != nil {
+		return nil, fmt.Errorf("connecting to %s: %w", addr, err)
+	}
+	return conn, nil
+}
+
+func (n *Network) dialSelf(svc Service) (net.Conn, error) {
+	handle, err := n.handler(svc)
+	if err != nil {
+		return nil, err
+	}
+	near, far := newPipe()
+	conn, err := n.track(near)
+	if err == nil {
+		go handle(far, n.config.Self)
+	}
+	return conn, err
+}
+
+// establish runs one side of the handshake on raw, which it closes if that fails or takes too long.
+func (n *Network) establish(ctx context.Context, raw net.Conn, handshake func() (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	done := make(chan result)
+	go func() {
+		conn, err := handshake()
+		select {
+		case done <- result{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = conn.Close()
+			}
+		}
+	}()
+	select {
+	case r := <-done:
+		if r.err != nil {
+			return nil, r.err
+		}
+		return n.track(r.conn)
+	case <-ctx.Done():
+		_ = raw.Close()
+		return nil, fmt.Errorf("no handshake: %w", context.Cause(ctx))
+	}
+}
+
+func (n *Network) logRefusal(remote net.Addr, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.quiet {
+		return
+	}
+	n.quiet = true
+	n.config.Logger.Warn("refused a connection to the peer port", "addr", remote.String(), "err", err)
+	n.config.Clock.AfterFunc(logRefusalEvery, func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.quiet = false
+	})
+}
+
+// Close closes the listeners and every connection. It does not wait for handlers to return.
+func (n *Network) Close() {
+	n.cancel()
+	n.mu.Lock()
+	open := n.open
+	n.open = nil
+	n.mu.Unlock()
+	var closing sync.WaitGroup
+	for c := range open {
+		closing.Go(func() { _ = c.Close() }) // closing TLS may block for a while
+	}
+	closing.Wait()
+}
+
+// remember has Close close c. If that is too late, it closes c itself and returns false.
+func (n *Network) remember(c io.Closer) bool {
+	n.mu.Lock()
+	alive := n.open != nil
+	if alive {
+		n.open[c] = struct{}{}
+	}
+	n.mu.Unlock()
+	if !alive {
+		_ = c.Close()
+	}
+	return alive
+}
+
+func (n *Network) release(c io.Closer) error {
+	n.mu.Lock()
+	delete(n.open, c)
+	n.mu.Unlock()
+	return c.Close()
+}
+
+func (n *Network) track(conn net.Conn) (net.Conn, error) {
+	if !n.remember(conn) {
+		return nil, net.ErrClosed
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return trackedTCP{tcp, n}, nil
+	}
+	return tracked{conn, n}, nil
+}
+
+type tracked struct {
+	net.Conn
+	network *Network
+}
+
+func (c tracked) Close() error { return c.network.release(c.Conn) }
+
+// trackedTCP embeds the concrete type, so that net.Buffers still writes with one system call.
+type trackedTCP struct {
+	*net.TCPConn
+	network *Network
+}
+
+func (c trackedTCP) Close() error { return c.network.release(c.TCPConn) }
