@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 
-	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -37,7 +36,6 @@ func (n *Network) greet(raw net.Conn, svc Service) (_ net.Conn, err error) {
 	if err != nil {
 		return nil, err
 	}
-	conn = n.config.Faults.Conn(conn, fault.Servers)
 	defer func() {
 		if err != nil {
 			_ = conn.Close()
@@ -72,11 +70,6 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 	}
 	h, err := readHello(conn)
 	if err == nil {
-		far := fault.Servers
-		if h.from.Server == 0 {
-			far = fault.Clients
-		}
-		conn = n.config.Faults.Conn(conn, far)
 		err = n.admit(h, certified)
 	}
 	if err == nil {

@@ -119,6 +119,7 @@ func (n *Network) acceptAll(l net.Listener) {
 			continue
 		}
 		go func() {
+			raw := n.config.Faults.Conn(raw, fault.Servers)
 			var h hello
 			conn, err := n.establish(n.ctx, raw, func() (conn net.Conn, err error) {
 				conn, h, err = n.answer(raw)
@@ -147,6 +148,7 @@ func (n *Network) Dial(ctx context.Context, addr string, svc Service) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
+	raw = n.config.Faults.Conn(raw, fault.Servers)
 	conn, err := n.establish(ctx, raw, func() (net.Conn, error) { return n.greet(raw, svc) })
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s: %w", addr, err)
