@@ -1,0 +1,236 @@
+package driftproof
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Admin groups the calls of operators. Each waits out failovers until its context ends, and may
+// then still take effect.
+type Admin struct{ client *Client }
+
+// Admin returns the calls of operators.
+func (c *Client) Admin() Admin { return Admin{c} }
+
+func (a Admin) do(ctx context.Context, r *pb.Request) error {
+	_, err := a.client.call(ctx, r, 0)
+	return err
+}
+
+// Pool is a set of shards, named "<Name>/0" and up, that the service deals evenly to its workers.
+type Pool struct {
+	Name   string
+	Shards int
+	// Block is how many adjacent shards go to one worker together. 0 means 1. It cannot change.
+	Block int
+	// MaxPerWorker caps a worker's shards. 0 means no cap.
+	MaxPerWorker int
+	// RebalanceDelay is how long membership must be calm before shards are moved. 0 means the default.
+	RebalanceDelay time.Duration
+}
+
+// PoolInfo describes a pool.
+type PoolInfo struct {
+	Pool
+	Workers int
+	// Held counts the shards that have an owner, and Recalling those that are being handed on.
+	Held, Recalling               int
+	LeastPerWorker, MostPerWorker int
+	// Grants counts every grant since the pool was created.
+	Grants uint64
+}
+
+// PutPool creates a pool, or grows or changes one. Calling it twice changes nothing.
+func (a Admin) PutPool(ctx context.Context, p Pool) error {
+	if err := checkNames(p.Name); err != nil {
+		return err
+	}
+	if !fitsUint32(p.Shards, p.Block, p.MaxPerWorker, int(ceilMillis(p.RebalanceDelay))) {
+		return invalid(fmt.Errorf("a setting of pool %q is negative or too large", p.Name))
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{
+		Name: p.Name, Shards: uint32(p.Shards), Block: uint32(p.Block), MaxPerWorker: uint32(p.MaxPerWorker),
+		RebalanceDelayMs: uint32(ceilMillis(p.RebalanceDelay)),
+	}}})
+}
+
+// Pool describes one pool, or returns ErrNotFound.
+func (a Admin) Pool(ctx context.Context, name string) (PoolInfo, error) {
+	if err := checkNames(name); err != nil {
+		return PoolInfo{}, err
+	}
+	pools, err := a.pools(ctx, name)
+	if err != nil {
+		return PoolInfo{}, err
+	}
+	if len(pools) == 0 {
+		return PoolInfo{}, &refusal{ErrNotFound, fmt.Sprintf("there is no pool %q", name)}
+	}
+	return pools[0], nil
+}
+
+// Pools describes every pool.
+func (a Admin) Pools(ctx context.Context) ([]PoolInfo, error) { return a.pools(ctx, "") }
+
+func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListPools{ListPools: &pb.ListPoolsRequest{Name: name}}}, 0)
+	var pools []PoolInfo
+	for _, p := range reply.GetPools().GetPools() {
+		s := p.GetSpec()
+		pools = append(pools, PoolInfo{
+			Pool: Pool{Name: s.GetName(), Shards: int(s.GetShards()), Block: int(s.GetBlock()),
+				MaxPerWorker: int(s.GetMaxPerWorker()), RebalanceDelay: millis(s.GetRebalanceDelayMs())},
+			Workers: int(p.Workers), Held: int(p.Held), Recalling: int(p.Recalling),
+			LeastPerWorker: int(p.LeastPerWorker), MostPerWorker: int(p.MostPerWorker), Grants: p.Grants,
+		})
+	}
+	return pools, err
+}
+
+// Revoke ends the grant with this token, which Describe gives. Its writes stop at once, and the
+// next grant waits until the old lease has run out.
+func (a Admin) Revoke(ctx context.Context, shard string, token Token) error {
+	if err := checkNames(shard); err != nil {
+		return err
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Revoke{Revoke: &pb.RevokeRequest{Shard: shard, Token: uint64(token)}}})
+}
+
+// Trim deletes a stream's events with numbers below before, and describes what is left.
+// Numbers and tokens go on from where they were.
+func (a Admin) Trim(ctx context.Context, shard string, before Seq) (ShardInfo, error) {
+	if err := checkNames(shard); err != nil {
+		return ShardInfo{}, err
+	}
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before)}}}, 0)
+	return shardInfoOf(reply.GetShard()), err
+}
+
+// Retention limits each stream that it matches. An exact name wins, then the longest prefix.
+type Retention struct {
+	Name     string
+	IsPrefix bool
+	// MaxAge is counted in service time, so a jump of a wall clock deletes nothing. 0 means no limit.
+	MaxAge time.Duration
+	// MaxBytes of 0 means no limit.
+	MaxBytes uint64
+}
+
+// PutRetention sets a rule, or removes it if it has neither limit.
+func (a Admin) PutRetention(ctx context.Context, r Retention) error {
+	if r.Name != "" || !r.IsPrefix {
+		if err := checkNames(r.Name); err != nil {
+			return err
+		}
+	}
+	if r.MaxAge < 0 {
+		return invalid(errors.New("a retention rule's age cannot be negative"))
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: &pb.RetentionRule{
+		Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes,
+	}}})
+}
+
+// Retention lists the rules.
+func (a Admin) Retention(ctx context.Context) ([]Retention, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListRetention{ListRetention: &pb.ListRetentionRequest{}}}, 0)
+	var rules []Retention
+	for _, r := range reply.GetRetention().GetRules() {
+		rules = append(rules, Retention{Name: r.Name, IsPrefix: r.IsPrefix, MaxAge: millis(r.MaxAgeMs), MaxBytes: r.MaxBytes})
+	}
+	return rules, err
+}
+
+// Role says what a key may do. Each includes the ones before it.
+type Role string
+
+// The roles.
+const (
+	RoleRead  Role = "read"
+	RoleWrite Role = "write"
+	RoleAdmin Role = "admin"
+)
+
+var roles = map[Role]pb.Role{RoleRead: pb.Role_ROLE_READ, RoleWrite: pb.Role_ROLE_WRITE, RoleAdmin: pb.Role_ROLE_ADMIN}
+
+// Key describes an API key.
+type Key struct {
+	// ID is given by the service.
+	ID   uint64
+	Name string
+	Role Role
+	// Prefix limits the key to the shards and pools whose names start with it.
+	Prefix string
+}
+
+func keyOf(k *pb.Key) Key {
+	key := Key{ID: k.GetId(), Name: k.GetName(), Prefix: k.GetPrefix()}
+	for role, code := range roles {
+		if code == k.GetRole() {
+			key.Role = role
+		}
+	}
+	return key
+}
+
+// CreateKey makes a key and returns it with its secret. The service keeps only a hash of the
+// secret, so it cannot be shown again.
+func (a Admin) CreateKey(ctx context.Context, k Key) (key Key, secret string, err error) {
+	if err := errors.Join(checkNames(k.Name), checkPrefix(k.Prefix)); err != nil {
+		return Key{}, "", err
+	}
+	role, ok := roles[k.Role]
+	if !ok {
+		return Key{}, "", invalid(fmt.Errorf("a role is read, write or admin, not %q", k.Role))
+	}
+	secret = "dp_" + rand.Text()
+	hash := sha256.Sum256([]byte(secret))
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_CreateKey{CreateKey: &pb.Key{
+		Name: k.Name, Role: role, Prefix: k.Prefix, Hash: hash[:],
+	}}}, 0)
+	if err != nil {
+		return Key{}, "", err
+	}
+	return keyOf(reply.GetKey()), secret, nil
+}
+
+// RevokeKey ends a key at once.
+func (a Admin) RevokeKey(ctx context.Context, id uint64) error {
+	return a.do(ctx, &pb.Request{Body: &pb.Request_RevokeKey{RevokeKey: &pb.RevokeKeyRequest{Id: id}}})
+}
+
+// Keys lists the keys.
+func (a Admin) Keys(ctx context.Context) ([]Key, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListKeys{ListKeys: &pb.ListKeysRequest{}}}, 0)
+	var keys []Key
+	for _, k := range reply.GetKeys().GetKeys() {
+		keys = append(keys, keyOf(k))
+	}
+	return keys, err
+}
+
+func fitsUint32(values ...int) bool {
+	for _, v := range values {
+		if v < 0 || uint64(v) > math.MaxUint32 {
+			return false
+		}
+	}
+	return true
+}
+
+func millis[N uint32 | uint64](ms N) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// ceilMillis rounds up, so that a short duration does not become the zero that means "none".
+func ceilMillis(d time.Duration) int64 {
+	if d%time.Millisecond > 0 {
+		return d.Milliseconds() + 1
+	}
+	return d.Milliseconds()
+}

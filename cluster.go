@@ -1,0 +1,104 @@
+package driftproof
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Member is a server of the cluster.
+type Member struct {
+	ID uint64
+	// PeerAddr is where other nodes reach it, and DoorAddr where clients do.
+	PeerAddr, DoorAddr string
+	// Learner says that it does not vote yet.
+	Learner bool
+}
+
+// MemberStatus says how a server is doing.
+type MemberStatus struct {
+	Member
+	// Role is leader, follower, candidate, learner, unsure or unreachable.
+	Role                          string
+	Term, LastIndex, AppliedIndex uint64
+	// Lag counts the log entries by which it is behind the leader.
+	Lag uint64
+	// Problem says what is wrong, or what the server waits for. It is empty if the server is well.
+	Problem                                  string
+	DiskFreeBytes, SealedBytes, SealedEvents uint64
+	Version                                  string
+}
+
+// Health sums up a cluster.
+type Health string
+
+// A cluster takes appends unless it is Down.
+const (
+	Healthy  Health = "healthy"
+	Degraded Health = "degraded"
+	Down     Health = "down"
+)
+
+// Status says how a cluster is doing.
+type Status struct {
+	Cluster string
+	Health  Health
+	// Reasons say why the cluster is not healthy.
+	Reasons []string
+	// Leader is a member's id, or 0 if there is none.
+	Leader, Term             uint64
+	Members                  []MemberStatus
+	Gateways                 []string
+	Sessions, Shards, Events uint64
+	// ServiceTime is the time that the cluster has had a leader. Leases expire by it.
+	ServiceTime time.Duration
+}
+
+// Status asks how the cluster is doing. It needs no quorum.
+func (a Admin) Status(ctx context.Context) (Status, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}, 0)
+	s := reply.GetStatus()
+	status := Status{
+		Cluster: s.GetCluster(), Health: Health(s.GetHealth()), Reasons: s.GetReasons(), Leader: s.GetLeader(), Term: s.GetTerm(),
+		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(),
+		ServiceTime: millis(s.GetServiceTimeMs()),
+	}
+	for _, ms := range s.GetMembers() {
+		m := ms.GetMember()
+		status.Members = append(status.Members, MemberStatus{
+			Member: Member{ID: m.GetId(), PeerAddr: m.GetPeerAddr(), DoorAddr: m.GetDoorAddr(), Learner: m.GetLearner()},
+			Role:   ms.Role, Term: ms.Term, LastIndex: ms.LastIndex, AppliedIndex: ms.AppliedIndex, Lag: ms.Lag, Problem: ms.Problem,
+			DiskFreeBytes: ms.DiskFreeBytes, SealedBytes: ms.SealedBytes, SealedEvents: ms.SealedEvents, Version: ms.Version,
+		})
+	}
+	return status, err
+}
+
+// AddMember adds a server as a learner. It becomes a voter once it has caught up.
+func (a Admin) AddMember(ctx context.Context, m Member) error {
+	if err := checkNames(m.PeerAddr, m.DoorAddr); err != nil {
+		return err
+	}
+	return a.member(ctx, pb.MemberRequest_ACTION_ADD, &pb.Member{Id: m.ID, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr})
+}
+
+// RemoveMember removes a server.
+func (a Admin) RemoveMember(ctx context.Context, id uint64) error {
+	return a.member(ctx, pb.MemberRequest_ACTION_REMOVE, &pb.Member{Id: id})
+}
+
+// TransferLeadership makes a server the leader.
+func (a Admin) TransferLeadership(ctx context.Context, id uint64) error {
+	return a.member(ctx, pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP, &pb.Member{Id: id})
+}
+
+// Vouch tells an unsure server that its disk holds everything that it ever acknowledged. If that
+// is not so, confirmed appends may be lost.
+func (a Admin) Vouch(ctx context.Context, id uint64) error {
+	return a.member(ctx, pb.MemberRequest_ACTION_VOUCH, &pb.Member{Id: id})
+}
+
+func (a Admin) member(ctx context.Context, action pb.MemberRequest_Action, m *pb.Member) error {
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: action, Member: m}}})
+}

@@ -1,0 +1,197 @@
+package driftproof
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	// pollWait is how long a server holds a poll that has nothing to return. A poll is not overdue
+	// before then, so this also bounds how long a mere reader stays at a silent door.
+	pollWait = 3 * time.Second
+	// pollGap is the least time between polls that have caught up. A busy stream thus costs a few
+	// hundred requests a second, not one for each commit.
+	pollGap = 3 * time.Millisecond
+)
+
+// Event is one stored event. The reader may keep Data.
+type Event struct {
+	Shard string
+	Seq   Seq
+	// Token is that of the lease under which the event was stored.
+	Token Token
+	// Time is the leader's wall clock. It is a label, and need not grow along the stream.
+	Time time.Time
+	Data []byte
+}
+
+func eventOf(shard string, e *pb.Event) Event {
+	return Event{Shard: shard, Seq: Seq(e.Seq), Token: Token(e.Token), Time: time.UnixMilli(e.TimeUnixMs), Data: e.Data}
+}
+
+// ReadOptions says where a read starts and ends. Set at most one of From, Last and Since. With
+// none, the read starts at the first event that is kept.
+type ReadOptions struct {
+	// From is the first number to read. If it was deleted, the error is a *TrimmedError.
+	From Seq
+	// Last starts this many events before the end.
+	Last int
+	// Since starts at the first event labelled with this time or a later one.
+	Since time.Time
+	// Follow waits for new events instead of stopping at the end.
+	Follow bool
+	// Stale reads what one server has, even with no quorum. Recent appends may be missing.
+	Stale bool
+}
+
+func (o ReadOptions) request(shard string) (*pb.ReadRequest, error) {
+	starts := 0
+	for _, set := range []bool{o.From != 0, o.Last != 0, !o.Since.IsZero()} {
+		if set {
+			starts++
+		}
+	}
+	if starts > 1 || o.Last < 0 {
+		return nil, invalid(errors.New("a read takes at most one of From, Since and a positive Last"))
+	}
+	r := &pb.ReadRequest{Shard: shard, From: uint64(o.From), Last: uint64(o.Last), Stale: o.Stale}
+	if !o.Since.IsZero() {
+		r.SinceUnixMs = o.Since.UnixMilli()
+	}
+	return r, checkNames(shard)
+}
+
+// Read yields a stream's events in order, with no gap or repeat, including every append confirmed
+// before it began. A stream that was never written is empty. Read waits out failovers and outages
+// until ctx ends. An error is the last thing yielded.
+func (c *Client) Read(ctx context.Context, shard string, o ReadOptions) iter.Seq2[Event, error] {
+	return iterate(func(yield func(Event) bool) error {
+		r, err := o.request(shard)
+		if err != nil {
+			return err
+		}
+		var end uint64 // of the stream when the read began
+		for {
+			began := c.clock.Now()
+			reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Read{Read: r}}, r.WaitMs)
+			if err != nil {
+				return err
+			}
+			page := reply.GetRead()
+			if end == 0 {
+				end = page.GetEnd()
+			}
+			for _, e := range page.GetEvents() {
+				if !yield(eventOf(shard, e)) {
+					return nil
+				}
+			}
+			if !o.Follow && page.GetNext() >= min(end, page.GetEnd()) {
+				return nil
+			}
+			// A stale server's end may lie before the position that another has reached.
+			r = &pb.ReadRequest{Shard: shard, From: max(r.From, page.GetNext()), Stale: o.Stale}
+			if page.GetNext() >= page.GetEnd() {
+				r.WaitMs = uint32(pollWait.Milliseconds())
+				c.pace(ctx, began)
+			}
+		}
+	})
+}
+
+// FeedOptions says which streams a feed delivers, and from where.
+type FeedOptions struct {
+	// Prefix selects streams by name. Empty selects all.
+	Prefix string
+	// Position resumes after the FeedPage that it came from. Without one, the feed starts at the
+	// oldest event that is kept, or with FromNow at the newest.
+	Position []byte
+	FromNow  bool
+	// Share, from 0, takes one of Shares equal parts of the streams, for consumers that work in
+	// parallel. A stream always belongs to the same share. Zero Shares means one.
+	Share, Shares int
+	// Follow waits for new events instead of stopping once the feed has caught up.
+	Follow bool
+}
+
+// FeedPage is one step of a feed. It may hold no events and still move the position.
+type FeedPage struct {
+	// Events of one stream come in order, with no gap or repeat, within and across pages.
+	Events []Event
+	// Position is valid on any server, for as long as the events after it are kept. Save it once
+	// the page's events are handled.
+	Position []byte
+	// CaughtUp says that the page reached every append confirmed before it was asked for.
+	CaughtUp bool
+	// Lag is how far Position is behind.
+	Lag time.Duration
+}
+
+// Feed yields the events of many streams, page by page. An error is the last thing yielded.
+func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, error] {
+	return iterate(func(yield func(FeedPage) bool) error {
+		if err := checkPrefix(o.Prefix); err != nil {
+			return err
+		}
+		if !fitsUint32(o.Share, o.Shares) || o.Share >= max(o.Shares, 1) {
+			return invalid(fmt.Errorf("there is no share %d of %d: shares count from 0", o.Share, o.Shares))
+		}
+		position, wait := o.Position, uint32(0)
+		for {
+			began := c.clock.Now()
+			reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{
+				Prefix: o.Prefix, Position: position, FromNow: o.FromNow && len(position) == 0,
+				Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), WaitMs: wait,
+			}}}, wait)
+			if err != nil {
+				return err
+			}
+			page := feedPageOf(reply.GetFeed())
+			position = append([]byte(nil), page.Position...) // the caller owns the page's copy
+			if !yield(page) || (page.CaughtUp && !o.Follow) {
+				return nil
+			}
+			if page.CaughtUp {
+				wait = uint32(pollWait.Milliseconds())
+				c.pace(ctx, began)
+			}
+		}
+	})
+}
+
+func feedPageOf(r *pb.FeedResponse) FeedPage {
+	count := 0
+	for _, s := range r.GetStreams() {
+		count += len(s.Events)
+	}
+	page := FeedPage{Events: make([]Event, 0, count), Position: r.GetPosition(), CaughtUp: r.GetCaughtUp(), Lag: millis(r.GetLagMs())}
+	for _, s := range r.GetStreams() {
+		for _, e := range s.Events {
+			page.Events = append(page.Events, eventOf(s.Shard, e))
+		}
+	}
+	return page
+}
+
+// pace waits out what is left of pollGap since a poll began.
+func (c *Client) pace(ctx context.Context, began clock.Instant) {
+	if took := c.clock.Now().Sub(began); took >= 0 && took < pollGap {
+		_ = clock.Sleep(ctx, c.clock, pollGap-took) // the next poll reports the context's end
+	}
+}
+
+// iterate yields what produce does, and then its error if it has one.
+func iterate[T any](produce func(yield func(T) bool) error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		if err := produce(func(v T) bool { return yield(v, nil) }); err != nil {
+			var zero T
+			yield(zero, err)
+		}
+	}
+}
