@@ -597,7 +597,7 @@ type Request_Authenticate struct {
 }
 
 type Request_MemberStatus struct {
-	MemberStatus *StatusRequest `protobuf:"bytes,51,opt,name=member_status,json=memberStatus,proto3,oneof"` // member_status
+	MemberStatus *StatusRequest `protobuf:"bytes,51,opt,name=member_status,json=memberStatus,proto3,oneof"` // status, as that one server sees it
 }
 
 func (*Request_OpenSession) isRequest_Body() {}
@@ -670,7 +670,6 @@ type Response struct {
 	//	*Response_Key
 	//	*Response_Keys
 	//	*Response_Status
-	//	*Response_MemberStatus
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -821,15 +820,6 @@ func (x *Response) GetStatus() *ClusterStatus {
 	return nil
 }
 
-func (x *Response) GetMemberStatus() *MemberStatus {
-	if x != nil {
-		if x, ok := x.Body.(*Response_MemberStatus); ok {
-			return x.MemberStatus
-		}
-	}
-	return nil
-}
-
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -882,10 +872,6 @@ type Response_Status struct {
 	Status *ClusterStatus `protobuf:"bytes,12,opt,name=status,proto3,oneof"`
 }
 
-type Response_MemberStatus struct {
-	MemberStatus *MemberStatus `protobuf:"bytes,13,opt,name=member_status,json=memberStatus,proto3,oneof"`
-}
-
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Update) isResponse_Body() {}
@@ -909,8 +895,6 @@ func (*Response_Key) isResponse_Body() {}
 func (*Response_Keys) isResponse_Body() {}
 
 func (*Response_Status) isResponse_Body() {}
-
-func (*Response_MemberStatus) isResponse_Body() {}
 
 // Commands is the body of a log entry of kind Renewals or Commands.
 type Commands struct {
@@ -1317,7 +1301,9 @@ type Topology struct {
 	Members  []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	Gateways []string  `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The sender has caught up and answers queries.
-	Serving       bool `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
+	Serving bool `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The sender's disk has only its reserve left.
+	DiskFull      bool `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1380,13 @@ func (x *Topology) GetServing() bool {
 	return false
 }
 
+func (x *Topology) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
 var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
@@ -1442,7 +1435,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatusB\x06\n" +
-	"\x04body\"\xe1\x05\n" +
+	"\x04body\"\x9d\x05\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -1456,8 +1449,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x03key\x18\n" +
 	" \x01(\v2\x12.driftproof.v1.KeyH\x00R\x03key\x125\n" +
 	"\x04keys\x18\v \x01(\v2\x1f.driftproof.v1.ListKeysResponseH\x00R\x04keys\x126\n" +
-	"\x06status\x18\f \x01(\v2\x1c.driftproof.v1.ClusterStatusH\x00R\x06status\x12B\n" +
-	"\rmember_status\x18\r \x01(\v2\x1b.driftproof.v1.MemberStatusH\x00R\fmemberStatusB\x06\n" +
+	"\x06status\x18\f \x01(\v2\x1c.driftproof.v1.ClusterStatusH\x00R\x06statusB\x06\n" +
 	"\x04body\"D\n" +
 	"\bCommands\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.driftproof.internal.RequestR\brequests\"H\n" +
@@ -1478,14 +1470,15 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xb7\x01\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xd4\x01\n" +
 	"\bTopology\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
 	"\amembers\x18\x04 \x03(\v2\x15.driftproof.v1.MemberR\amembers\x12\x1a\n" +
 	"\bgateways\x18\x05 \x03(\tR\bgateways\x12\x18\n" +
-	"\aserving\x18\x06 \x01(\bR\aservingB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1b\n" +
+	"\tdisk_full\x18\a \x01(\bR\bdiskFullB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_protocol_proto_rawDescOnce sync.Once
@@ -1548,8 +1541,7 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*ListRetentionResponse)(nil), // 44: driftproof.v1.ListRetentionResponse
 	(*ListKeysResponse)(nil),      // 45: driftproof.v1.ListKeysResponse
 	(*ClusterStatus)(nil),         // 46: driftproof.v1.ClusterStatus
-	(*MemberStatus)(nil),          // 47: driftproof.v1.MemberStatus
-	(*Member)(nil),                // 48: driftproof.v1.Member
+	(*Member)(nil),                // 47: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	13, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -1591,17 +1583,16 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	23, // 36: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
 	45, // 37: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
 	46, // 38: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	47, // 39: driftproof.internal.Response.member_status:type_name -> driftproof.v1.MemberStatus
-	2,  // 40: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 41: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	8,  // 42: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	23, // 43: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	48, // 44: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	2,  // 39: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 40: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	8,  // 41: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	23, // 42: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	47, // 43: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -1652,7 +1643,6 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Key)(nil),
 		(*Response_Keys)(nil),
 		(*Response_Status)(nil),
-		(*Response_MemberStatus)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -16,6 +16,7 @@ type Outbox struct {
 	drain func() // o.flush, bound once
 
 	mu           sync.Mutex
+	taken        sync.Cond // the queue was handed to a write, or dropped
 	queue, spare []byte
 	open         int // where the frame that Extend may still add to starts, or -1
 	writing      bool
@@ -32,7 +33,7 @@ const (
 // NewOutbox returns an Outbox that holds at most about limit bytes.
 func NewOutbox(conn io.WriteCloser, limit int) *Outbox {
 	o := &Outbox{conn: conn, limit: limit, open: -1}
-	o.drain = o.flush
+	o.drain, o.taken.L = o.flush, &o.mu
 	return o
 }
 
@@ -64,6 +65,15 @@ func (o *Outbox) Queued() int {
 	return len(o.queue)
 }
 
+// WaitBelow blocks while at least n bytes are queued.
+func (o *Outbox) WaitBelow(n int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.queue) >= n {
+		o.taken.Wait()
+	}
+}
+
 // Close closes the connection once what is queued has been written. Later frames are dropped.
 func (o *Outbox) Close() {
 	o.mu.Lock()
@@ -92,7 +102,10 @@ func (o *Outbox) add(t Type, body func([]byte) []byte, extend bool) {
 	o.start()
 }
 
-func (o *Outbox) abandon() { o.closing, o.queue, o.open = true, nil, -1 }
+func (o *Outbox) abandon() {
+	o.closing, o.queue, o.open = true, nil, -1
+	o.taken.Broadcast()
+}
 
 func (o *Outbox) endFrame() {
 	if o.open >= 0 {
@@ -114,6 +127,7 @@ func (o *Outbox) flush() {
 		o.endFrame()
 		out := o.queue
 		o.queue, o.spare = o.spare[:0], nil
+		o.taken.Broadcast()
 		o.mu.Unlock()
 		_, err := o.conn.Write(out)
 		o.mu.Lock()

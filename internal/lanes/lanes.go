@@ -1,0 +1,130 @@
+// Package lanes decides what a leader puts in its log next: ticks and renewals first, then
+// appends, then grants, with no lane starved. It is pure, so the simulation runs it too.
+package lanes
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// TickEvery is the least time between ticks.
+	TickEvery = 50 * time.Millisecond
+	// appendWindow bounds the bytes of appends between proposal and apply. A renewal waits behind no more.
+	appendWindow = 16 << 20
+	// maxQueued bounds all waiting entries. Doors push back long before this.
+	maxQueued = 1 << 30
+)
+
+// Lanes holds the entries that wait for the log in one term. Each lane has its own window, so a
+// backlog in one delays the others by at most that window. The zero value leads in no term.
+type Lanes struct {
+	term                        uint64
+	renewals, appends, commands [][]byte
+	queued                      int // bytes in the three lanes
+
+	// What was proposed in this term and is not yet applied.
+	appendBytes         int
+	command, tick, deal bool
+
+	// ticked is when the last tick entered the log, or else when Next was first called in this term.
+	ticked  clock.Instant
+	started bool
+}
+
+// Lead drops everything and starts afresh in a term, or in none if it is 0. Doors send again what was dropped.
+func (l *Lanes) Lead(term uint64) {
+	if term != l.term {
+		*l = Lanes{term: term}
+	}
+}
+
+// Term returns the term given to Lead.
+func (l *Lanes) Term() uint64 { return l.term }
+
+// Add queues an entry of one of the three kinds that doors make. It reports false if there is no room.
+func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
+	if l.queued+len(entry) > maxQueued {
+		return false
+	}
+	switch kind {
+	case wire.KindRenewals:
+		l.renewals = append(l.renewals, entry)
+	case wire.KindAppends:
+		l.appends = append(l.appends, entry)
+	case wire.KindCommands:
+		l.commands = append(l.commands, entry)
+	default:
+		return false
+	}
+	l.queued += len(entry)
+	return true
+}
+
+// Next returns the entries to propose. They must enter the log at once, in the term given to Lead.
+// dealing says that the state machine has grants to make.
+//
+// That immediacy is what bounds service time. A tick measures the time between its own entry
+// into the log and the previous tick's. So of the ticks that follow a renewal, only the first can
+// count time from before the renewal, and it counts one cap at most.
+func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
+	if l.term == 0 {
+		return nil
+	}
+	var out [][]byte
+	if !l.started || now < l.ticked {
+		l.started, l.ticked = true, now
+	}
+	if moved := now.Sub(l.ticked); !l.tick && moved >= TickEvery {
+		out = append(out, wire.TickEntry(moved))
+		l.tick, l.ticked = true, now
+	}
+	for len(l.renewals) > 0 {
+		out = append(out, l.pop(&l.renewals))
+	}
+	for len(l.appends) > 0 && l.appendBytes < appendWindow {
+		entry := l.pop(&l.appends)
+		l.appendBytes += len(entry)
+		out = append(out, entry)
+	}
+	if len(l.commands) > 0 && !l.command {
+		l.command = true
+		out = append(out, l.pop(&l.commands))
+	}
+	if dealing && !l.deal {
+		l.deal = true
+		out = append(out, wire.BeginEntry(nil, wire.KindDeal, 0))
+	}
+	return out
+}
+
+func (l *Lanes) pop(lane *[][]byte) []byte {
+	entry := (*lane)[0]
+	(*lane)[0] = nil
+	if len(*lane) == 1 {
+		*lane = (*lane)[:0] // keeps the array for the next entry
+	} else {
+		*lane = (*lane)[1:]
+	}
+	l.queued -= len(entry)
+	return entry
+}
+
+// Applied opens the window that an entry of the given term, kind and size took up.
+func (l *Lanes) Applied(term uint64, kind wire.Kind, size int) {
+	if term != l.term {
+		return
+	}
+	switch kind {
+	case wire.KindAppends:
+		l.appendBytes -= size
+	case wire.KindCommands:
+		l.command = false
+	case wire.KindTick:
+		l.tick = false
+	case wire.KindDeal:
+		l.deal = false
+	}
+}
