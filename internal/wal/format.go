@@ -1,0 +1,213 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+// A segment is a row of sectors, and a write fills a whole number of them. Integers are little-endian.
+//
+//	sector:  payload (484 bytes), trailer (28 bytes)
+//	trailer: write number u64, segment u32, write's first sector u32, write's sectors u32,
+//	         header's bytes u24, version u8, CRC-32C u32 seeded with the sector's position
+//
+// The payloads of a write's sectors, put together, are:
+//
+//	header, entries (type u8, data), zeros to the end of the sector, header again
+//	header:    summary's bytes u32, summary, directory
+//	summary:   uvarints, in the order of summary.append
+//	directory: index, term and bytes of each entry, as uvarints
+const (
+	formatVersion = 1
+	sectorSize    = disk.SectorSize
+	payloadSize   = sectorSize - 28
+	maxHeader     = 1<<24 - 1
+	// maxSectors bounds a write and a segment, so that an offset in the two together fits 32 bits.
+	maxSectors = 1 << 21
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errHeader  = errors.New("wal: a write has good checksums and a malformed header")
+)
+
+// trailer says which write a sector belongs to.
+type trailer struct {
+	number                        uint64
+	segment, start, count, header uint32
+	version                       uint8
+}
+
+func sectorsFor(bytes int) uint32 { return uint32((bytes + payloadSize - 1) / payloadSize) }
+
+func sectorOffset(sector uint32) int64 { return int64(sector) * sectorSize }
+
+func checksum(sector []byte, position uint32) uint32 {
+	return crc32.Update(position, castagnoli, sector[:sectorSize-4])
+}
+
+func (t trailer) put(sector []byte, position uint32) {
+	b := sector[payloadSize:sectorSize]
+	le.PutUint64(b, t.number)
+	le.PutUint32(b[8:], t.segment)
+	le.PutUint32(b[12:], t.start)
+	le.PutUint32(b[16:], t.count)
+	le.PutUint32(b[20:], t.header|uint32(t.version)<<24)
+	le.PutUint32(b[24:], checksum(sector, position))
+}
+
+func intact(sector []byte, position uint32) bool {
+	return le.Uint32(sector[sectorSize-4:]) == checksum(sector, position)
+}
+
+func trailerOf(sector []byte) trailer {
+	b := sector[payloadSize:sectorSize]
+	return trailer{le.Uint64(b), le.Uint32(b[8:]), le.Uint32(b[12:]), le.Uint32(b[16:]), le.Uint32(b[20:]) & maxHeader, b[23]}
+}
+
+// scatter copies p to an offset in the payloads of sectors, and returns the offset after it.
+func scatter(sectors []byte, offset int, p []byte) int {
+	for len(p) > 0 {
+		n := copy(payloadFrom(sectors, offset), p)
+		p, offset = p[n:], offset+n
+	}
+	return offset
+}
+
+// gather appends the size bytes at an offset in the payloads of sectors.
+func gather(dst, sectors []byte, offset, size int) []byte {
+	for end := offset + size; offset < end; {
+		p := payloadFrom(sectors, offset)
+		p = p[:min(len(p), end-offset)]
+		dst, offset = append(dst, p...), offset+len(p)
+	}
+	return dst
+}
+
+func payloadFrom(sectors []byte, offset int) []byte {
+	return sectors[offset/payloadSize*sectorSize:][offset%payloadSize : payloadSize]
+}
+
+// summary is the whole log, but for the entries' data, as one write leaves it.
+type summary struct {
+	state    State
+	terms    terms
+	previous uint64 // the last synced write before this one
+	sealed   bool   // the log goes on in the next segment, which exists
+}
+
+func appendUvarints(b []byte, values ...uint64) []byte {
+	for _, v := range values {
+		b = binary.AppendUvarint(b, v)
+	}
+	return b
+}
+
+func bit(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (s summary) append(b []byte) []byte {
+	st, t := s.state, s.terms
+	b = appendUvarints(b, s.previous, bit(s.sealed), bit(st.Lost), st.Term, st.Vote, st.Commit,
+		st.TermFloor, st.FloorIndex, st.FloorTerm, st.Run, t.base, t.last, uint64(len(t.runs)))
+	var before run
+	for _, r := range t.runs {
+		b = appendUvarints(b, r.index-before.index, r.term-before.term)
+		before = r
+	}
+	return append(b, st.Extra...)
+}
+
+// uvarints reads numbers until one is malformed, and zeros from then on.
+type uvarints struct {
+	rest []byte
+	bad  bool
+}
+
+func (u *uvarints) next() uint64 {
+	v, n := binary.Uvarint(u.rest)
+	if n <= 0 {
+		u.rest, u.bad = nil, true
+		return 0
+	}
+	u.rest = u.rest[n:]
+	return v
+}
+
+func parseSummary(b []byte) (summary, error) {
+	u := uvarints{rest: b}
+	s := summary{previous: u.next(), sealed: u.next() == 1}
+	s.state = State{Lost: u.next() == 1, Term: u.next(), Vote: u.next(), Commit: u.next(),
+		TermFloor: u.next(), FloorIndex: u.next(), FloorTerm: u.next(), Run: u.next()}
+	t := terms{base: u.next(), last: u.next()}
+	var before run
+	for n := u.next(); n > 0 && !u.bad; n-- {
+		r := run{before.index + u.next(), before.term + u.next()}
+		if len(t.runs) > 0 && r.index <= before.index {
+			return s, errHeader
+		}
+		t.runs, before = append(t.runs, r), r
+	}
+	if u.bad || len(t.runs) == 0 || t.runs[0].index > t.base || t.base > t.last || before.index > t.last {
+		return s, errHeader
+	}
+	s.terms, s.state.Extra = t, string(u.rest)
+	return s, nil
+}
+
+func appendHeader(b []byte, s summary, entries []Entry) []byte {
+	start := len(b)
+	b = s.append(append(b, 0, 0, 0, 0))
+	le.PutUint32(b[start:], uint32(len(b)-start-4))
+	for _, e := range entries {
+		b = appendUvarints(b, e.Index, e.Term, uint64(e.size()))
+	}
+	return b
+}
+
+func splitHeader(header []byte) (summary, directory []byte, err error) {
+	if len(header) < 4 || int64(le.Uint32(header)) > int64(len(header)-4) {
+		return nil, nil, errHeader
+	}
+	end := 4 + le.Uint32(header)
+	return header[4:end], header[end:], nil
+}
+
+func (e Entry) size() int { return 1 + len(e.Data) }
+
+// sectorsOfWrite returns how many sectors a write fills.
+func sectorsOfWrite(header []byte, entries []Entry) uint32 {
+	bytes := len(header)
+	for _, e := range entries {
+		bytes += e.size()
+	}
+	return sectorsFor(bytes) + sectorsFor(len(header))
+}
+
+// encodeWrite lays a write out in buffer, which it grows as needed.
+func encodeWrite(buffer []byte, t trailer, header []byte, entries []Entry) []byte {
+	size := int(t.count) * sectorSize
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	second := int(t.count-sectorsFor(len(header))) * payloadSize
+	clear(payloadFrom(buffer, second-payloadSize))
+	clear(buffer[size-sectorSize:])
+	offset := scatter(buffer, 0, header)
+	for _, e := range entries {
+		payloadFrom(buffer, offset)[0] = e.Type
+		offset = scatter(buffer, offset+1, e.Data)
+	}
+	scatter(buffer, second, header)
+	for i := range t.count {
+		t.put(buffer[sectorOffset(i):], t.start+i)
+	}
+	return buffer
+}

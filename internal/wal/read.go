@@ -1,0 +1,222 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+)
+
+// place is where an entry lies: 16 bytes of memory for each entry, without pointers.
+type place struct {
+	segment uint32
+	write   uint32 // the low half of the write's number
+	offset  uint32 // in the segment's payloads
+	size    uint32 // zero if the entry is damaged; segment and offset then say where
+}
+
+func (t trailer) beforeEntries() place {
+	return place{t.segment, uint32(t.number), t.start*payloadSize + t.header, 0}
+}
+
+// next returns the place of an entry that follows directly.
+func (p place) next(size int) place {
+	p.offset, p.size = p.offset+p.size, uint32(size)
+	return p
+}
+
+func (p place) missing() bool { return p.size == 0 }
+
+// sectors returns the range of sectors that the entry touches.
+func (p place) sectors() (from, to uint32) {
+	return p.offset / payloadSize, sectorsFor(int(p.offset + p.size))
+}
+
+// at returns a missing place that blames one sector.
+func at(segment, sector uint32) place { return place{segment: segment, offset: sector * payloadSize} }
+
+func (p place) damage(index uint64) Damage {
+	return Damage{File: segmentName(p.segment), Offset: sectorOffset(p.offset / payloadSize), First: index, Last: index}
+}
+
+func (l *Log) placeOf(index uint64) *place { return &l.places[index-l.terms.base-1] }
+
+// First returns the index of the first entry kept. An empty log's is one more than its last.
+func (l *Log) First() uint64 { return l.summary().terms.base + 1 }
+
+// Last returns the index and term of the last entry, which may be compacted or damaged.
+func (l *Log) Last() (index, term uint64) {
+	t := l.summary().terms
+	return t.last, t.of(t.last)
+}
+
+// Term returns the term of an entry from First()-1 to Last(), damaged or not.
+func (l *Log) Term(index uint64) (uint64, error) {
+	switch t := l.summary().terms; {
+	case index < t.base:
+		return 0, ErrCompacted
+	case index > t.last:
+		return 0, ErrUnavailable
+	default:
+		return t.of(index), nil
+	}
+}
+
+// Damage lists what was found damaged, by Open or by a read since, and is neither repaired nor dropped.
+func (l *Log) Damage() []Damage {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var list []Damage
+	if l.damaged {
+		for i, p := range l.places {
+			switch index := l.terms.base + 1 + uint64(i); {
+			case !p.missing():
+			case i > 0 && l.places[i-1].missing():
+				list[len(list)-1].Last = index
+			default:
+				list = append(list, p.damage(index))
+			}
+		}
+		l.damaged = len(list) > 0
+	}
+	if l.snapshotDamage != nil {
+		list = slices.Insert(list, 0, *l.snapshotDamage)
+	}
+	return list
+}
+
+// Entries returns the entries in [lo, hi): as many as have maxBytes of data, but at least one. It
+// stops short of a damaged entry; if that is the first, the error is a *Damage. The caller owns the result.
+func (l *Log) Entries(lo, hi, maxBytes uint64) ([]Entry, error) {
+	for {
+		t, places, err := l.locate(lo, hi, maxBytes)
+		if err != nil || len(places) == 0 {
+			return nil, err
+		}
+		entries := make([]Entry, 0, len(places))
+		var buffer []byte
+		for len(entries) < len(places) {
+			span := nearby(places[len(entries):])
+			first, _ := span[0].sectors()
+			if buffer, err = l.readSpan(buffer, span); err != nil {
+				return nil, err
+			}
+			for _, p := range span {
+				index := lo + uint64(len(entries))
+				if sector, ok := p.verify(buffer, first); !ok {
+					l.suspect(index, p, sector)
+					places = places[:len(entries)]
+					break
+				}
+				b := gather(make([]byte, 0, p.size), buffer, int(p.offset-first*payloadSize), int(p.size))
+				e := Entry{Index: index, Term: t.of(index), Type: b[0]}
+				if len(b) > 1 {
+					e.Data = b[1:]
+				}
+				entries = append(entries, e)
+			}
+		}
+		if len(entries) > 0 {
+			return entries, nil
+		}
+		// The first entry is now marked damaged, or it was moved or dropped during the read.
+	}
+}
+
+func (l *Log) locate(lo, hi, maxBytes uint64) (terms, []place, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	t := l.terms
+	switch {
+	case l.segments == nil:
+		return t, nil, ErrClosed
+	case lo <= t.base:
+		return t, nil, ErrCompacted
+	case hi > t.last+1:
+		return t, nil, ErrUnavailable
+	case lo >= hi:
+		return t, nil, nil
+	case l.placeOf(lo).missing():
+		d := l.placeOf(lo).damage(lo)
+		return t, nil, &d
+	}
+	places := l.places[lo-t.base-1 : hi-t.base-1]
+	var bytes uint64
+	for i, p := range places {
+		if bytes += uint64(p.size) - 1; i > 0 && (p.missing() || bytes > maxBytes) {
+			places = places[:i]
+			break
+		}
+	}
+	return t, slices.Clone(places), nil
+}
+
+// nearby returns the leading places that are worth fetching with one read.
+func nearby(places []place) []place {
+	const maxSpan = 1 << 20
+	for i := 1; i < len(places); i++ {
+		if p := places[i]; p.segment != places[0].segment || p.offset < places[i-1].offset || p.offset-places[0].offset > maxSpan {
+			return places[:i]
+		}
+	}
+	return places
+}
+
+// readSpan reads the sectors under the places. If their segment has been dropped meanwhile, it
+// returns sectors that do not verify.
+func (l *Log) readSpan(buffer []byte, span []place) ([]byte, error) {
+	from, _ := span[0].sectors()
+	_, to := span[len(span)-1].sectors()
+	size := int(sectorOffset(to - from))
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	if s := l.segment(span[0].segment); s != nil {
+		if err := readSectors(s.file, buffer, from); err == nil || l.segment(s.id) != nil {
+			return buffer, err
+		}
+	}
+	clear(buffer)
+	return buffer, nil
+}
+
+// readSectors fills buffer. What lies past the end of the file reads as zeros, and a sector that the
+// disk cannot read as one with a bad checksum.
+func readSectors(file io.ReaderAt, buffer []byte, from uint32) error {
+	n, err := file.ReadAt(buffer, sectorOffset(from))
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+		clear(buffer[n:])
+		return nil
+	case !errors.Is(err, syscall.EIO):
+		return err
+	case len(buffer) == sectorSize:
+		clear(buffer)
+		buffer[0] = 1
+		return nil
+	}
+	half := uint32(len(buffer) / sectorSize / 2)
+	return errors.Join(readSectors(file, buffer[:sectorOffset(half)], from), readSectors(file, buffer[sectorOffset(half):], from+half))
+}
+
+// verify checks the entry's sectors in a buffer that starts at sector first, and names the first bad one.
+func (p place) verify(buffer []byte, first uint32) (bad uint32, ok bool) {
+	for i, to := p.sectors(); i < to; i++ {
+		sector := buffer[sectorOffset(i-first):]
+		if t := trailerOf(sector); !intact(sector, i) || t.segment != p.segment || uint32(t.number) != p.write {
+			return i, false
+		}
+	}
+	return 0, true
+}
+
+// suspect marks an entry as damaged, if it still lies where it failed to verify.
+func (l *Log) suspect(index uint64, p place, sector uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if index <= l.terms.base || index > l.terms.last || *l.placeOf(index) != p {
+		return
+	}
+	*l.placeOf(index), l.damaged = at(p.segment, sector), true
+	if s := l.segments[p.segment]; s != nil {
+		s.tainted = true
+	}
+}

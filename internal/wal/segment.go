@@ -1,0 +1,191 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+const (
+	logDir        = "log"
+	segmentFormat = logDir + "/%08x.seg"
+	freeFormat    = logDir + "/%08x.free"
+	// maxFree is how many dropped segments wait to be used again. A snapshot drops many at once, and
+	// writing new ones in their place would double the disk's work.
+	maxFree = 16
+)
+
+// segment is one file of the log. Ids start at 1 and rise.
+type segment struct {
+	id   uint32
+	file disk.File
+	size int64 // only a write that starts the segment may reach past this
+
+	// Guarded by Log.mu.
+	highest uint64 // no entry above this index lies here
+	tainted bool   // it has a bad sector, which after recycling could pass for damage to a new write
+}
+
+// freeSegment is a dropped segment, whose blocks are written already.
+type freeSegment struct {
+	name string
+	size int64
+}
+
+func segmentName(id uint32) string { return fmt.Sprintf(segmentFormat, id) }
+
+func (l *Log) segment(id uint32) *segment {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.segments[id]
+}
+
+// following describes the segment after the active one, and returns it if it exists.
+func (l *Log) following() (id uint32, size int64, s *segment) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	id, size = 1, l.opts.MinSegment
+	if l.active != nil {
+		id, size = l.active.id+1, min(2*l.active.size, l.opts.MaxSegment)
+	}
+	return id, size, l.segments[id]
+}
+
+// add makes a new segment's name durable, and then the segment known.
+func (l *Log) add(s *segment) error {
+	if err := l.fs.SyncDir(logDir); err != nil {
+		return l.poison(final(errors.Join(err, s.file.Close())))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments[s.id] = s
+	return nil
+}
+
+// obsolete needs l.mu.
+func (l *Log) obsolete(s *segment) bool {
+	return l.active != nil && s.id < l.active.id && s.highest <= l.syncedBase
+}
+
+// Bytes returns the size of the segments in use.
+func (l *Log) Bytes() (bytes int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.segments {
+		bytes += s.size
+	}
+	return bytes
+}
+
+// NeedsMaintenance reports whether Maintain has work. Only a write turns it true.
+func (l *Log) NeedsMaintenance() bool {
+	_, _, next := l.following()
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.segments {
+		if l.obsolete(s) {
+			return l.err == nil
+		}
+	}
+	return next == nil && l.err == nil
+}
+
+// Maintain drops the segments that hold no entry any more, and prepares the next one: syncing
+// blocks that were written before takes half as long. Call it in the background. The log works
+// without it, more slowly, and also after it has failed, unless Err says otherwise.
+func (l *Log) Maintain() error {
+	l.maintaining.Lock()
+	defer l.maintaining.Unlock()
+	if err := l.Err(); err != nil {
+		return err
+	}
+	if err := l.dropObsolete(); err != nil {
+		return err
+	}
+	_, size, next := l.following()
+	if next != nil {
+		return nil
+	}
+	for len(l.free) > 0 && l.free[0].size < size {
+		if err := l.fs.Remove(l.free[0].name); err != nil {
+			return err
+		}
+		l.free = l.free[1:]
+	}
+	if len(l.free) == 0 {
+		blank := freeSegment{fmt.Sprintf(freeFormat, 0), size}
+		if err := disk.Replace(l.fs, blank.name, func(w io.Writer) error { return writeZeros(w, size) }); err != nil {
+			return err
+		}
+		l.free = append(l.free, blank)
+	}
+	return l.recycle()
+}
+
+func writeZeros(w io.Writer, size int64) error {
+	zeros := make([]byte, min(size, 1<<20))
+	for ; size > 0; size -= int64(len(zeros)) {
+		if _, err := w.Write(zeros[:min(size, int64(len(zeros)))]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recycle makes the first free segment the next one, unless a write has just had to make its own.
+func (l *Log) recycle() error {
+	l.naming.Lock()
+	defer l.naming.Unlock()
+	id, _, next := l.following()
+	if next != nil {
+		return nil
+	}
+	free := l.free[0]
+	l.free = l.free[1:]
+	if err := l.fs.Rename(free.name, segmentName(id)); err != nil {
+		return err
+	}
+	file, err := l.fs.Open(segmentName(id))
+	if err != nil {
+		return err
+	}
+	return l.add(&segment{id: id, file: file, size: free.size})
+}
+
+func (l *Log) dropObsolete() (err error) {
+	var dropped []*segment
+	l.mu.Lock()
+	for id, s := range l.segments {
+		if l.obsolete(s) {
+			dropped = append(dropped, s)
+			delete(l.segments, id)
+		}
+	}
+	l.mu.Unlock()
+	slices.SortFunc(dropped, func(a, b *segment) int { return cmp.Compare(a.id, b.id) })
+	for _, s := range dropped {
+		err = errors.Join(err, l.drop(s))
+	}
+	return err
+}
+
+func (l *Log) drop(s *segment) error {
+	size, err := s.file.Size()
+	if err = errors.Join(err, s.file.Close()); err != nil {
+		return err
+	}
+	if s.tainted || len(l.free) >= maxFree {
+		return l.fs.Remove(segmentName(s.id))
+	}
+	// A segment that was never prepared is shorter than planned, and one huge write makes it longer.
+	free := freeSegment{fmt.Sprintf(freeFormat, s.id), min(size, l.opts.MaxSegment)}
+	if err := l.fs.Rename(segmentName(s.id), free.name); err != nil {
+		return err
+	}
+	l.free = append(l.free, free)
+	return nil
+}

@@ -1,0 +1,172 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+// Save makes the state and the entries durable, with one write and one sync. Each entry becomes the
+// last of the log: one whose index is already there replaces that entry and all after it.
+//
+// After an error that matches syscall.ENOSPC the log is as before, and any call may follow. A crash
+// may still bring the failed write to light. Any other error of the disk stops all writes for good.
+func (l *Log) Save(state State, entries []Entry) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	s := l.summary()
+	s.state = state
+	for _, e := range entries {
+		if e.Index <= s.terms.base || e.Index > s.terms.last+1 {
+			return fmt.Errorf("wal: entry %d does not fit a log of the entries %d to %d", e.Index, s.terms.base+1, s.terms.last)
+		}
+		s.terms = s.terms.with(e.Index, e.Term)
+	}
+	return l.commit(s, entries, func(p place) {
+		for _, e := range entries {
+			p = p.next(e.size())
+			if e.Index > l.terms.base { // Compact may have run during the sync
+				l.places = append(l.places[:e.Index-l.terms.base-1], p)
+				l.terms = l.terms.with(e.Index, e.Term)
+			}
+		}
+	})
+}
+
+// Reset drops all entries, and lets the log go on after a snapshot that is already installed.
+func (l *Log) Reset(state State, index, term uint64) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	s := summary{state: state, terms: startingAfter(index, term)}
+	return l.commit(s, nil, func(place) {
+		l.terms, l.places = s.terms, nil
+		for _, seg := range l.segments {
+			seg.highest = 0
+		}
+	})
+}
+
+// Repair writes again those of the entries that are damaged. It ignores the others, and any whose
+// term is not the one that the log has for that index.
+func (l *Log) Repair(entries []Entry) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	var wanted []Entry
+	l.mu.RLock()
+	for _, e := range entries {
+		if l.terms.holds(e.Index, e.Term) && l.placeOf(e.Index).missing() {
+			wanted = append(wanted, e)
+		}
+	}
+	l.mu.RUnlock()
+	if len(wanted) == 0 {
+		return nil
+	}
+	return l.commit(l.summary(), wanted, func(p place) {
+		for _, e := range wanted {
+			if p = p.next(e.size()); e.Index > l.terms.base {
+				*l.placeOf(e.Index) = p
+			}
+		}
+	})
+}
+
+// Compact drops the entries through an index, which must be committed and in the snapshot. It does
+// no I/O: the next write records it, and Maintain then frees the segments.
+func (l *Log) Compact(through uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if through = min(through, l.terms.last); through > l.terms.base {
+		l.places, l.terms = l.places[through-l.terms.base:], l.terms.after(through)
+	}
+}
+
+func (l *Log) summary() summary {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return summary{state: l.state, terms: l.terms}
+}
+
+// commit is write, in a new segment if this one is full.
+func (l *Log) commit(s summary, entries []Entry, publish func(place)) error {
+	if err := l.Err(); err != nil {
+		return err
+	}
+	l.header = appendHeader(l.header[:0], s, entries)
+	count := sectorsOfWrite(l.header, entries)
+	if len(l.header) >= maxHeader/2 || count > maxSectors {
+		return fmt.Errorf("wal: %d entries in %d sectors are too much for one write", len(entries), count)
+	}
+	seal := 2 * sectorsFor(len(l.header))
+	if l.active == nil || l.tail > 0 && sectorOffset(l.tail+count+seal) > l.active.size {
+		if err := l.roll(); err != nil {
+			return err
+		}
+	}
+	return l.write(s, entries, publish)
+}
+
+// roll moves on to the next segment. It first says so in the old one, so that the loss of the
+// newest segment does not pass for a log that ends early.
+func (l *Log) roll() error {
+	l.naming.Lock()
+	defer l.naming.Unlock()
+	id, size, next := l.following()
+	if next == nil { // Maintain is behind: growing a file is slower, but better than waiting
+		file, err := l.fs.Create(segmentName(id))
+		if err != nil {
+			return err
+		}
+		next = &segment{id: id, file: file, size: size}
+		if err := l.add(next); err != nil {
+			return err
+		}
+	}
+	if l.active != nil {
+		s := l.summary()
+		s.sealed = true
+		if err := l.write(s, nil, func(place) {}); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.active, l.tail = next, 0
+	return nil
+}
+
+// write writes and syncs at the tail. It then calls publish, under the lock, with an empty place
+// just before the first entry.
+func (l *Log) write(s summary, entries []Entry, publish func(place)) error {
+	l.attempt++
+	s.previous = l.writes
+	l.header = appendHeader(l.header[:0], s, entries)
+	t := trailer{l.attempt, l.active.id, l.tail, sectorsOfWrite(l.header, entries), uint32(len(l.header)), formatVersion}
+	l.buffer = encodeWrite(l.buffer, t, l.header, entries)
+	if _, err := l.active.file.WriteAt(l.buffer, sectorOffset(l.tail)); errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("wal: free some space on the disk: %w", err)
+	} else if err != nil {
+		return l.poison(err)
+	}
+	if err := l.active.file.Sync(); err != nil {
+		return l.poison(fmt.Errorf("a sync failed: %w", final(err)))
+	}
+	l.tail += t.count
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.state, l.writes, l.syncedBase = s.state, t.number, s.terms.base
+	for _, e := range entries {
+		l.active.highest = max(l.active.highest, e.Index)
+	}
+	publish(t.beforeEntries())
+	return nil
+}
+
+// final keeps the failure of a sync from matching ENOSPC, which callers take as a reason to retry.
+func final(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return errors.New(err.Error())
+	}
+	return err
+}
