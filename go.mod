@@ -3,12 +3,12 @@ module github.com/driftproof/driftproof
 go 1.26.8
 
 require (
+	github.com/gofrs/flock v0.13.2
 	github.com/minio/minlz v1.2.4
+	github.com/pelletier/go-toml/v2 v2.4.3
+	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.50.0
 	google.golang.org/protobuf v1.36.12
 )
 
-require (
-	github.com/klauspost/compress v1.20.5 // indirect
-	github.com/pelletier/go-toml/v2 v2.4.3 // indirect
-)
+require github.com/klauspost/compress v1.20.5 // indirect

@@ -19,6 +19,8 @@ const (
 	FrameHeader = 10
 	// MaxFrame bounds a frame's body.
 	MaxFrame = 16 << 20
+	// MaxLinkFrame bounds what a server sends to a door. The responses to one entry can each hold a page of changes.
+	MaxLinkFrame = 1 << 30
 )
 
 // Type says what a frame's body is.

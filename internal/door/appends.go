@@ -1,0 +1,185 @@
+package door
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Batching follows load, with no timer. While fewer than smallWindow bundles are unanswered, what
+// has arrived goes at once. After that a bundle fills until an answer comes, or until it is large
+// enough that sending it costs little for each event.
+const (
+	smallWindow = 2
+	largeBundle = 128 << 10
+)
+
+// Push-back. Below calmBytes unanswered a door takes everything. Above, a connection gets at most
+// an even share of sharedBytes, so that a flood is turned back and its neighbours are not. The door
+// answers Busy rather than stop reading, because renewals come in on the same connections.
+const (
+	calmBytes   = 32 << 20
+	sharedBytes = 64 << 20
+	mostBytes   = 128 << 20
+)
+
+// appendLane packs clients' appends into bundles.
+type appendLane struct {
+	upstream *upstream
+
+	mu      sync.Mutex
+	filling []*appendBundle // oldest first; only the last takes more
+	free    []*appendBundle
+	flying  int  // bundles sent and not answered
+	packing bool // a goroutine is compressing and sending, which keeps bundles in order
+	bytes   int  // unanswered
+	senders int  // connections with unanswered bytes
+}
+
+type appendBundle struct {
+	lane    *appendLane
+	builder wire.BundleBuilder
+	entry   []byte
+	acks    []wire.Ack
+	spans   []span
+}
+
+// span is a stretch of a bundle's appends that came from one connection.
+type span struct {
+	conn         *conn
+	count, bytes int
+}
+
+// add takes the appends of one frame of the given size, or returns the status that refuses them all.
+func (l *appendLane) add(c *conn, appends []tagged, size int) wire.Status {
+	if l.upstream.diskFull.Load() {
+		return wire.DiskFull
+	}
+	if len(appends) == 0 {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bytes >= mostBytes || (l.bytes >= calmBytes && c.appendBytes > sharedBytes/l.senders) {
+		return wire.Busy
+	}
+	if c.appendBytes == 0 {
+		l.senders++
+	}
+	c.appendBytes += size
+	l.bytes += size
+
+	var b *appendBundle
+	for i := range appends {
+		if b == nil || b.builder.Size() >= largeBundle {
+			b = l.open()
+			b.spans = append(b.spans, span{conn: c})
+		}
+		t := &appends[i]
+		b.builder.Add(&t.Append, t.events)
+		b.acks = append(b.acks, t.ack())
+		b.spans[len(b.spans)-1].count++
+	}
+	b.spans[len(b.spans)-1].bytes = size
+	if l.claim() {
+		l.packOne()
+		if l.claim() {
+			go l.packAll() // the reader goes back to its own client
+		}
+	}
+	return 0
+}
+
+// open returns a bundle that has room.
+func (l *appendLane) open() *appendBundle {
+	if n := len(l.filling); n > 0 && l.filling[n-1].builder.Size() < largeBundle {
+		return l.filling[n-1]
+	}
+	var b *appendBundle
+	if n := len(l.free); n > 0 {
+		b, l.free = l.free[n-1], l.free[:n-1]
+	} else {
+		b = &appendBundle{lane: l}
+	}
+	l.filling = append(l.filling, b)
+	return b
+}
+
+// claim reports whether a bundle is due to be sent and the caller is the one to do it.
+func (l *appendLane) claim() bool {
+	if l.packing || len(l.filling) == 0 || (l.flying >= smallWindow && l.filling[0].builder.Size() < largeBundle) {
+		return false
+	}
+	l.packing = true
+	return true
+}
+
+// packOne follows a claim. It lets go of the lock while it compresses.
+func (l *appendLane) packOne() {
+	b := l.filling[0]
+	l.filling = l.filling[:copy(l.filling, l.filling[1:])]
+	l.flying++
+	l.mu.Unlock()
+	number := l.upstream.nextNumber()
+	b.entry = b.builder.Finish(b.entry[:0], number)
+	l.upstream.submit(number, b.entry, b)
+	l.mu.Lock()
+	l.packing = false
+}
+
+func (l *appendLane) packAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for ok := true; ok; ok = l.claim() {
+		l.packOne()
+	}
+}
+
+// answered implements bundle.
+func (b *appendBundle) answered(statuses []byte) error {
+	l := b.lane
+	l.mu.Lock()
+	l.flying--
+	for _, s := range b.spans {
+		s.conn.appendBytes -= s.bytes
+		l.bytes -= s.bytes
+		if s.bytes > 0 && s.conn.appendBytes == 0 {
+			l.senders--
+		}
+	}
+	if l.claim() {
+		go l.packAll()
+	}
+	l.mu.Unlock()
+
+	defer b.recycle()
+	if len(statuses) != len(b.acks) {
+		return fmt.Errorf("%w: %d results for %d appends", wire.ErrGarbled, len(statuses), len(b.acks))
+	}
+	acks := b.acks
+	for _, s := range b.spans {
+		s.conn.out.Extend(wire.TypeAcks, func(out []byte) []byte {
+			for i, ack := range acks[:s.count] {
+				ack.Status = wire.Status(statuses[i])
+				out = ack.AppendTo(out)
+			}
+			return out
+		})
+		acks, statuses = acks[s.count:], statuses[s.count:]
+	}
+	return nil
+}
+
+const keepBundles = 64
+
+func (b *appendBundle) recycle() {
+	clear(b.spans)
+	b.acks, b.spans = b.acks[:0], b.spans[:0]
+	l := b.lane
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.free) < keepBundles {
+		l.free = append(l.free, b)
+	}
+}

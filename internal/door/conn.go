@@ -1,0 +1,212 @@
+package door
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxHelloBytes  = 4 << 10
+	maxClientFrame = 6 << 20
+	// A client that leaves this much unread is stuck, and is dropped.
+	maxUnread     = 128 << 20
+	maxUnanswered = 32768
+	// A client must say hello, and later finish each frame that it begins, within these times.
+	helloBeats = 10 * beatsPerSecond
+	frameBeats = 60 * beatsPerSecond
+	// farewell is how long a refused client gets to read why.
+	farewell = time.Second
+)
+
+// conn is one client's connection.
+type conn struct {
+	door   *Door
+	raw    net.Conn // beneath any TLS, so that closing it never blocks
+	stream net.Conn
+	frames *wire.Reader
+	out    *wire.Outbox
+	key    *pb.Key // set by the handshake
+
+	dropAt     atomic.Int64 // the beat by which the frame being read must be whole, or 0
+	unanswered atomic.Int32 // requests
+
+	welcomed    bool                     // guarded by Door.mu
+	appendBytes int                      // unanswered; guarded by appendLane.mu
+	secrets     map[wire.Secret]struct{} // guarded by sessions.mu
+	gone        bool                     // guarded by sessions.mu
+
+	parsed []tagged // the reader's scratch space
+}
+
+// tagged is an append as its client sent it.
+type tagged struct {
+	wire.Append
+	tag    uint32
+	events []byte
+}
+
+func (t *tagged) ack() wire.Ack {
+	return wire.Ack{Tag: t.tag, Shard: t.Shard, Token: t.Token, Seq: t.Seq}
+}
+
+func newConn(d *Door, raw net.Conn) *conn {
+	c := &conn{door: d, raw: raw, stream: raw}
+	if d.cfg.TLS != nil {
+		c.stream = tls.Server(raw, d.cfg.TLS)
+	}
+	c.frames, c.out = wire.NewReader(c), wire.NewOutbox(c.stream, maxUnread)
+	c.dropAt.Store(d.beats.Load() + helloBeats)
+	return c
+}
+
+// Read feeds c.frames, and notes when it waits in the middle of a frame.
+func (c *conn) Read(p []byte) (int, error) {
+	if c.frames.Buffered() > 0 {
+		c.dropAt.CompareAndSwap(0, c.door.beats.Load()+frameBeats)
+	}
+	return c.stream.Read(p)
+}
+
+func (c *conn) dropIfStalled(now int64) {
+	if at := c.dropAt.Load(); at != 0 && now > at {
+		_ = c.raw.Close()
+	}
+}
+
+func (c *conn) serve(doorFull bool) {
+	defer c.raw.Close()
+	err := c.handshake(doorFull)
+	for err == nil {
+		c.dropAt.Store(0)
+		err = c.handleFrame()
+	}
+	if refusal := refusalFor(err); refusal != nil {
+		c.out.SendMessage(wire.TypeError, refusal)
+		// Closing with bytes unread would reset the connection, and the client might never see why.
+		defer c.door.cfg.Clock.AfterFunc(farewell, func() { _ = c.raw.Close() }).Stop()
+		_, _ = io.Copy(io.Discard, c.raw)
+	}
+}
+
+// refusalFor returns what to tell the client, or nil if the connection just broke.
+func refusalFor(err error) *pb.Error {
+	switch {
+	case errors.Is(err, wire.ErrVersion):
+		return pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "%v", err)
+	case errors.Is(err, wire.ErrGarbled):
+		return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+	}
+	refusal, _ := errors.AsType[*pb.Error](err)
+	return refusal
+}
+
+func (c *conn) handshake(doorFull bool) error {
+	d := c.door
+	c.frames.Limit = maxHelloBytes
+	t, body, err := c.frames.Next()
+	if err != nil {
+		return err
+	}
+	if t != wire.TypeHello {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the first frame must be a hello, and this one is of type %d", t)
+	}
+	var hello pb.Hello
+	if err := wire.ParseMessage(body, &hello); err != nil {
+		return err
+	}
+	if id := hello.GetCluster(); id != "" && id != d.cfg.Cluster {
+		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER,
+			"this is cluster %s, and the client was talking to %q: it was replaced or restored from a backup, so start the client again", d.cfg.Cluster, id)
+	}
+	if doorFull {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the door %s is at its limit of %d connections: add a gateway", d.cfg.Addr, d.maxConns)
+	}
+	ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, time.Duration(helloBeats)*beat)
+	defer cancel()
+	if c.key, err = d.Authenticate(ctx, hello.GetKey()); err != nil {
+		return err
+	}
+	c.frames.Limit = maxClientFrame
+	d.greet(c)
+	return nil
+}
+
+func (c *conn) handleFrame() error {
+	t, body, err := c.frames.Next()
+	if err != nil {
+		return err
+	}
+	switch t {
+	case wire.TypeAppends:
+		return c.onAppends(body)
+	case wire.TypeRequest:
+		return c.onRequest(body)
+	case wire.TypeProbe:
+		var inTouch byte
+		if c.door.InTouch() {
+			inTouch = 1
+		}
+		c.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, inTouch) })
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_INVALID, "a client cannot send a frame of type %d", t)
+}
+
+func (c *conn) onAppends(body []byte) error {
+	if c.key.GetRole() < pb.Role_ROLE_WRITE {
+		return pb.Errorf(pb.Code_CODE_DENIED, "the key %q can only read", c.key.GetName())
+	}
+	size := len(body)
+	c.parsed = c.parsed[:0]
+	for len(body) > 0 {
+		c.parsed = append(c.parsed, tagged{})
+		t := &c.parsed[len(c.parsed)-1]
+		var err error
+		if t.tag, t.events, body, err = wire.ParseTagged(body, &t.Append); err != nil {
+			return err
+		}
+		if err := t.CheckEvents(t.events); err != nil {
+			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+		}
+	}
+	if refused := c.door.appends.add(c, c.parsed, size); refused != 0 {
+		c.out.Extend(wire.TypeAcks, func(b []byte) []byte {
+			for i := range c.parsed {
+				ack := c.parsed[i].ack()
+				ack.Status = refused
+				b = ack.AppendTo(b)
+			}
+			return b
+		})
+	}
+	return nil
+}
+
+func (c *conn) onRequest(body []byte) error {
+	id, body, err := wire.SplitID(body)
+	if err != nil {
+		return err
+	}
+	req := new(pb.Request)
+	if err := wire.ParseMessage(body, req); err != nil {
+		return err
+	}
+	reply := func(response []byte) {
+		c.unanswered.Add(-1)
+		c.out.SendBytes(wire.TypeReply, id, response)
+	}
+	if c.unanswered.Add(1) > maxUnanswered {
+		reply(failure(pb.Code_CODE_UNAVAILABLE, "a connection can have %d requests unanswered", maxUnanswered))
+		return nil
+	}
+	c.door.handle(c.key, req, c.door.sessions.watch(c, req, reply))
+	return nil
+}

@@ -1,0 +1,200 @@
+// Package door is where clients' connections end. A door packs what has arrived into bundles for
+// the leader, passes queries to a server, and sends both again after a failover, so that clients
+// stay connected. It holds nothing that must survive. Every server has one, and a gateway is one alone.
+package door
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A door times things by counting beats, not by subtracting clock readings. A pause of its own
+// process or a jump of its clock thus counts for one beat, and blames nobody else.
+const (
+	beat           = 100 * time.Millisecond
+	beatsPerSecond = int64(time.Second / beat)
+)
+
+// spareFiles is how many of the process's open files are kept from clients.
+const spareFiles = 768
+
+// Config sets up a door.
+type Config struct {
+	Cluster string
+	// Server is the id of the server that the door belongs to, or 0 in a gateway.
+	Server uint64
+	// Addr is where clients reach the door.
+	Addr string
+	// Seeds are the members to link to until one of them tells the present membership.
+	Seeds  []*pb.Member
+	Net    *transport.Network
+	TLS    *tls.Config // nil for none
+	Clock  clock.Clock
+	Faults *fault.Injector
+	Logger *slog.Logger
+}
+
+// Door serves clients.
+type Door struct {
+	cfg      Config
+	ctx      context.Context
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
+	beats    atomic.Int64
+	maxConns int
+
+	upstream           *upstream
+	appends            *appendLane
+	renewals, commands *commandLane
+	queries            *queries
+	keys               *keys
+	sessions           sessions
+
+	mu      sync.Mutex
+	conns   map[*conn]struct{}
+	welcome *pb.Welcome
+}
+
+// Start links a door to the servers. Call Serve to take clients.
+func Start(cfg Config) *Door {
+	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
+	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.upstream = newUpstream(d)
+	d.appends = &appendLane{upstream: d.upstream}
+	d.renewals = &commandLane{upstream: d.upstream, kind: wire.KindRenewals}
+	d.commands = &commandLane{upstream: d.upstream, kind: wire.KindCommands}
+	d.queries = &queries{door: d, pending: map[uint64]*query{}}
+	d.keys = &keys{door: d}
+	d.announce(cfg.Seeds, nil)
+	d.upstream.start()
+	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
+	return d
+}
+
+func connectionLimit() int {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		limit.Cur = 1024
+	}
+	files := int(min(limit.Cur, 1<<20))
+	return max(files-spareFiles, files/4)
+}
+
+// Serve takes clients from l, in the background, until the door closes.
+func (d *Door) Serve(l net.Listener) {
+	context.AfterFunc(d.ctx, func() { _ = l.Close() })
+	d.tasks.Go(func() {
+		for {
+			raw, err := l.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				d.cfg.Logger.Warn("cannot accept a client", "error", err)
+				_ = clock.Sleep(d.ctx, d.cfg.Clock, beat)
+				continue
+			}
+			d.accept(d.cfg.Faults.Conn(raw, fault.Clients))
+		}
+	})
+}
+
+func (d *Door) accept(raw net.Conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// A door that is just full tells clients so. Far past that, it has no files to spare for it.
+	if d.ctx.Err() != nil || len(d.conns) >= d.maxConns+spareFiles/4 {
+		_ = raw.Close()
+		return
+	}
+	c := newConn(d, raw)
+	d.conns[c] = struct{}{}
+	full := len(d.conns) > d.maxConns
+	d.tasks.Go(func() {
+		c.serve(full)
+		d.sessions.drop(c)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.conns, c)
+	})
+}
+
+// Close drops every client and link, and waits for the door's goroutines.
+func (d *Door) Close() {
+	d.stop()
+	d.mu.Lock()
+	for c := range d.conns {
+		_ = c.raw.Close()
+	}
+	d.mu.Unlock()
+	d.tasks.Wait()
+}
+
+// Connections returns the number of clients' connections.
+func (d *Door) Connections() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.conns)
+}
+
+func (d *Door) onBeat() {
+	now := d.beats.Add(1)
+	d.upstream.onBeat()
+	d.queries.onBeat(now)
+	if now%beatsPerSecond != 0 {
+		return
+	}
+	d.keys.expire(now)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for c := range d.conns {
+		c.dropIfStalled(now)
+	}
+}
+
+// announce tells clients which doors there are, if that has changed.
+func (d *Door) announce(members []*pb.Member, gateways []string) {
+	w := &pb.Welcome{Cluster: d.cfg.Cluster, Self: d.cfg.Addr, Doors: gateways}
+	for _, m := range members {
+		w.Servers = append(w.Servers, m.GetDoorAddr())
+		if m.GetId() == d.cfg.Server {
+			w.Self = m.GetDoorAddr()
+		}
+	}
+	if len(gateways) == 0 {
+		w.Doors = w.GetServers()
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if proto.Equal(w, d.welcome) {
+		return
+	}
+	d.welcome = w
+	for c := range d.conns {
+		if c.welcomed {
+			c.out.SendMessage(wire.TypeWelcome, w)
+		}
+	}
+}
+
+func (d *Door) greet(c *conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c.welcomed = true
+	c.out.SendMessage(wire.TypeWelcome, d.welcome)
+}

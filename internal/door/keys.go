@@ -1,0 +1,69 @@
+package door
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const keyCacheBeats = 5 * beatsPerSecond
+
+// keys remembers which key a secret belongs to, so that a fleet that connects at once asks once.
+// Remembering a revoked key is harmless: the servers check the key's id on every request.
+type keys struct {
+	door   *Door
+	asking singleflight.Group
+
+	mu    sync.Mutex
+	known map[[sha256.Size]byte]knownKey
+}
+
+type knownKey struct {
+	key   *pb.Key
+	until int64
+}
+
+// Authenticate returns the key that has this secret. A cluster with no keys accepts any.
+func (d *Door) Authenticate(ctx context.Context, secret string) (*pb.Key, error) {
+	k, hash := d.keys, sha256.Sum256([]byte(secret))
+	k.mu.Lock()
+	known, ok := k.known[hash]
+	k.mu.Unlock()
+	if ok {
+		return known.key, nil
+	}
+	select {
+	case result := <-k.asking.DoChan(string(hash[:]), func() (any, error) { return k.ask(hash) }):
+		key, _ := result.Val.(*pb.Key)
+		return key, result.Err
+	case <-ctx.Done():
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no server could check the key in time")
+	}
+}
+
+func (k *keys) ask(hash [sha256.Size]byte) (*pb.Key, error) {
+	d := k.door
+	req := &pb.Request{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{Hash: hash[:]}}}
+	resp, err := d.await(d.ctx, func(reply replyFunc) { d.queries.add(req, route{}, reply) })
+	if err != nil {
+		return nil, err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.known == nil {
+		k.known = map[[sha256.Size]byte]knownKey{}
+	}
+	k.known[hash] = knownKey{resp.GetKey(), d.beats.Load() + keyCacheBeats}
+	return resp.GetKey(), nil
+}
+
+func (k *keys) expire(now int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	maps.DeleteFunc(k.known, func(_ [sha256.Size]byte, known knownKey) bool { return now > known.until })
+}

@@ -1,0 +1,155 @@
+package door
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// After this much silence a link gets no queries, and the door says that it is out of touch.
+	quietBeats = 4
+	// After this much it is dialled again, since TCP backs off for longer than a partition lasts.
+	deadBeats   = 3 * beatsPerSecond
+	dialTimeout = 2 * time.Second
+	redialPause = 50 * time.Millisecond
+	maxLinkSend = 2 * mostBytes
+)
+
+// link is a door's pair of connections to one server. Queries have their own, so that a large
+// read never delays a result.
+type link struct {
+	door   *Door
+	id     uint64
+	addr   string
+	stop   context.CancelFunc
+	silent atomic.Int64 // beats since the last frame
+
+	// Guarded by upstream.mu, and nil while the link is down.
+	bundles, queries *wire.Outbox
+	hangUp           context.CancelFunc
+	topology         *pb.Topology
+}
+
+func startLink(d *Door, m *pb.Member) *link {
+	ctx, stop := context.WithCancel(d.ctx)
+	l := &link{door: d, id: m.GetId(), addr: m.GetPeerAddr(), stop: stop}
+	d.tasks.Go(func() {
+		var last string
+		for {
+			if err := l.connect(ctx); ctx.Err() == nil && err.Error() != last {
+				last = err.Error()
+				d.cfg.Logger.Debug("the door has no link to a server", "server", l.id, "error", err)
+			}
+			if clock.Sleep(ctx, d.cfg.Clock, redialPause) != nil {
+				return
+			}
+		}
+	})
+	return l
+}
+
+func (l *link) alive() bool { return l.topology != nil && l.silent.Load() <= quietBeats }
+
+func (l *link) onBeat() {
+	if l.bundles == nil {
+		return
+	}
+	if l.silent.Add(1) > deadBeats {
+		l.hangUp()
+	}
+	l.bundles.Send(wire.TypeProbe, func(b []byte) []byte { return b })
+}
+
+func (l *link) dial(ctx context.Context, service transport.Service) (net.Conn, error) {
+	dialing, cancel := clock.WithTimeout(ctx, l.door.cfg.Clock, dialTimeout)
+	defer cancel()
+	conn, err := l.door.cfg.Net.Dial(dialing, l.addr, service)
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+	}
+	return conn, err
+}
+
+// connect brings the link up, and returns why it went down.
+func (l *link) connect(ctx context.Context) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	readers, ctx := errgroup.WithContext(ctx)
+	bundleConn, err := l.dial(ctx, transport.Link)
+	if err != nil {
+		return err
+	}
+	queryConn, err := l.dial(ctx, transport.Query)
+	if err != nil {
+		return err
+	}
+	d, u := l.door, l.door.upstream
+	var hello pb.LinkHello
+	if d.cfg.Server == 0 {
+		hello.GatewayAddr = d.cfg.Addr
+	}
+	bundles := wire.NewOutbox(bundleConn, maxLinkSend)
+	bundles.SendMessage(wire.TypeLinkHello, &hello)
+
+	u.mu.Lock()
+	l.bundles, l.queries, l.hangUp = bundles, wire.NewOutbox(queryConn, maxLinkSend), hangUp
+	l.silent.Store(0)
+	u.mu.Unlock()
+
+	readers.Go(func() error { return l.read(bundleConn) })
+	readers.Go(func() error { return l.read(queryConn) })
+	err = readers.Wait()
+
+	u.mu.Lock()
+	l.bundles, l.queries, l.hangUp, l.topology = nil, nil, nil, nil
+	if u.leader == l {
+		u.leader = nil
+	}
+	u.checkDisks()
+	u.mu.Unlock()
+	d.queries.reroute(l)
+	return err
+}
+
+func (l *link) read(conn net.Conn) error {
+	d := l.door
+	frames := wire.NewReader(conn)
+	frames.Limit = wire.MaxLinkFrame
+	for {
+		t, body, err := frames.Next()
+		if err != nil {
+			return err
+		}
+		l.silent.Store(0)
+		switch t {
+		case wire.TypeResults:
+			err = d.upstream.onResults(body)
+		case wire.TypeReply:
+			err = d.queries.onReply(l, body)
+		case wire.TypeNotices:
+			err = d.sessions.notify(body)
+		case wire.TypeTopology:
+			topology := new(pb.Topology)
+			if err = wire.ParseMessage(body, topology); err == nil {
+				d.upstream.onTopology(l, topology)
+				d.queries.reroute(nil)
+			}
+		case wire.TypeProbed:
+		default:
+			err = fmt.Errorf("%w: a server sent a frame of type %d", wire.ErrGarbled, t)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package door
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// upstream keeps a link to every server, so that following a new leader needs no dialling. It
+// holds each bundle until it is answered, and sends them all again, in order, to each new leader.
+// Applying a bundle twice changes nothing.
+type upstream struct {
+	door     *Door
+	numbers  atomic.Uint64
+	diskFull atomic.Bool
+
+	mu       sync.Mutex
+	links    []*link
+	members  []*pb.Member
+	term     uint64 // the highest in which a server has said that it leads
+	leader   *link  // nil if it has stepped down or its link is broken
+	inFlight []sent // in the order sent
+	turn     int    // spreads queries over the servers
+}
+
+// bundle is what waits for the results of an entry.
+type bundle interface {
+	answered(results []byte) error
+}
+
+type sent struct {
+	number uint64
+	entry  []byte
+	bundle bundle
+}
+
+func newUpstream(d *Door) *upstream { return &upstream{door: d} }
+
+func (u *upstream) start() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.setMembers(u.door.cfg.Seeds)
+}
+
+func (u *upstream) nextNumber() uint64 { return u.numbers.Add(1) }
+
+func (u *upstream) submit(number uint64, entry []byte, b bundle) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.inFlight = append(u.inFlight, sent{number, entry, b})
+	if u.leader != nil {
+		u.leader.bundles.SendBytes(wire.TypeBundle, u.term, entry)
+	}
+}
+
+// onResults takes results from any server: a deposed leader's are of committed entries too.
+func (u *upstream) onResults(body []byte) error {
+	number, results, err := wire.SplitID(body)
+	if err != nil {
+		return err
+	}
+	u.mu.Lock()
+	i := slices.IndexFunc(u.inFlight, func(s sent) bool { return s.number == number })
+	if i < 0 {
+		u.mu.Unlock()
+		return nil
+	}
+	b := u.inFlight[i].bundle
+	u.inFlight = slices.Delete(u.inFlight, i, i+1)
+	u.mu.Unlock()
+	return b.answered(results)
+}
+
+func (u *upstream) onTopology(l *link, t *pb.Topology) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	l.topology = t
+	switch {
+	case t.GetLeading() && t.GetTerm() >= u.term:
+		if u.leader != l || u.term != t.GetTerm() {
+			u.leader, u.term = l, t.GetTerm()
+			for _, s := range u.inFlight {
+				l.bundles.SendBytes(wire.TypeBundle, u.term, s.entry)
+			}
+		}
+	case u.leader == l:
+		u.leader = nil
+	}
+	// A server that follows a leader knows enough to lead a door with outdated seeds to it.
+	if u.leader == l || (u.leader == nil && t.GetServing() && t.GetTerm() > u.term) {
+		u.setMembers(t.GetMembers())
+		u.door.announce(t.GetMembers(), t.GetGateways())
+	}
+	u.checkDisks()
+}
+
+func (u *upstream) setMembers(members []*pb.Member) {
+	u.members = members
+	same := func(l *link, m *pb.Member) bool { return l.id == m.GetId() && l.addr == m.GetPeerAddr() }
+	u.links = slices.DeleteFunc(u.links, func(l *link) bool {
+		gone := !slices.ContainsFunc(members, func(m *pb.Member) bool { return same(l, m) })
+		if gone {
+			l.stop()
+		}
+		return gone
+	})
+	for _, m := range members {
+		if !slices.ContainsFunc(u.links, func(l *link) bool { return same(l, m) }) {
+			u.links = append(u.links, startLink(u.door, m))
+		}
+	}
+}
+
+// checkDisks refuses appends while the leader, or so many servers that no majority is left, is
+// down to its reserve. The reserve keeps renewals and trims going.
+func (u *upstream) checkDisks() {
+	full := 0
+	for _, l := range u.links {
+		if l.topology.GetDiskFull() {
+			full++
+		}
+	}
+	u.diskFull.Store((full > 0 && 2*full >= len(u.links)) || (u.leader != nil && u.leader.topology.GetDiskFull()))
+}
+
+func (u *upstream) onBeat() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, l := range u.links {
+		l.onBeat()
+	}
+}
+
+// InTouch reports whether the door has lately heard from a leader.
+func (d *Door) InTouch() bool {
+	u := d.upstream
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.leader != nil && u.leader.alive()
+}
+
+// route says which servers may answer a query. The zero value allows any.
+type route struct {
+	leader bool
+	server uint64
+}
+
+func (d *Door) routeFor(req *pb.Request) route {
+	switch {
+	case req.GetMember().GetAction() == pb.MemberRequest_ACTION_VOUCH:
+		return route{server: req.GetMember().GetMember().GetId()}
+	case req.GetMember() != nil, req.GetChanges() != nil:
+		return route{leader: true}
+	case req.GetLocal():
+		return route{server: d.cfg.Server}
+	}
+	return route{}
+}
+
+// pick returns a live link on the route, other than those tried, and its outbox for queries.
+// It prefers a server that is serving, and among those the door's own.
+func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.turn++
+	var best *link
+	bestRank := 0
+	for i := range u.links {
+		l := u.links[(i+u.turn)%len(u.links)]
+		if !l.alive() || slices.Contains(tried, l) || (r.leader && l != u.leader) || (r.server != 0 && l.id != r.server) {
+			continue
+		}
+		rank := 1
+		if l.topology.GetServing() {
+			rank += 2
+		}
+		if l.id == u.door.cfg.Server {
+			rank++
+		}
+		if rank > bestRank {
+			best, bestRank = l, rank
+		}
+	}
+	if best == nil {
+		return nil, nil
+	}
+	return best, best.queries
+}
