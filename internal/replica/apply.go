@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/store"
+)
+
+// app is the replica as consensus calls it.
+type app struct{ *Replica }
+
+// Apply implements consensus.App.
+func (a app) Apply(entries []consensus.Entry) {
+	for _, e := range entries {
+		if a.ctx.Err() != nil {
+			return
+		}
+		if err := a.apply(e); err != nil {
+			a.fail(fmt.Errorf("applying log entry %d: %w", e.Index, err))
+		}
+	}
+	a.applied.fire()
+}
+
+func (r *Replica) apply(e consensus.Entry) error {
+	out := &r.outcome
+	batch := store.Batch{Index: e.Index, Entry: e.Data}
+	mine := e.Term == r.leader.lastTerm.Load()
+
+	r.mu.Lock()
+	if len(e.Data) > 0 {
+		out.Quiet = !mine
+		if err := r.machine.Apply(e.Index, e.Data, out); err != nil {
+			r.mu.Unlock()
+			return err
+		}
+		batch.Statuses, batch.Ended = out.Statuses, out.Ended
+	}
+	r.index, batch.ServiceTime = e.Index, r.machine.ServiceTime()
+	r.leader.dealing.Store(r.machine.HasWork())
+	r.mu.Unlock()
+
+	if mine {
+		r.answer(e, out)
+	}
+	if len(e.Data) > 0 && out.Owners {
+		r.owners.fire()
+	}
+	r.maybeSnapshot(e, r.store.Add(batch))
+	return nil
+}
+
+// Restore implements consensus.App.
+func (a app) Restore(index uint64, snapshot io.Reader) error {
+	machine, err := state.Load(snapshot)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	a.machine, a.index = machine, index
+	a.mu.Unlock()
+	a.store.Resume(index)
+	a.applied.fire()
+	a.owners.fire()
+	return nil
+}
+
+// FetchHistory implements consensus.App.
+func (a app) FetchHistory(ctx context.Context, from *pb.Member, through uint64) error {
+	return a.store.Fetch(ctx, from, through)
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// A door probes on every beat. One that has been silent for this many is gone.
+	silentBeats = 30
+	maxDoorSend = 256 << 20
+)
+
+// doors are the front doors that are linked to this server.
+type doors struct {
+	mu    sync.RWMutex
+	last  uint32
+	links map[uint32]*doorLink
+}
+
+type doorLink struct {
+	conn    net.Conn
+	out     *wire.Outbox
+	gateway string // its address for clients, or empty for a server's door
+	silent  atomic.Int32
+}
+
+func (d *doors) get(link uint32) *doorLink {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.links[link]
+}
+
+func (d *doors) gatewaysLocked() []string {
+	var addrs []string
+	for _, l := range d.links {
+		if l.gateway != "" {
+			addrs = append(addrs, l.gateway)
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+func (l *doorLink) sendStatuses(number uint64, statuses []wire.Status) {
+	l.out.Send(wire.TypeResults, func(b []byte) []byte {
+		b = wire.AppendID(b, number)
+		for _, s := range statuses {
+			b = append(b, byte(s))
+		}
+		return b
+	})
+}
+
+func (l *doorLink) sendNotices(notices []wire.Notice) {
+	if len(notices) == 0 {
+		return
+	}
+	l.out.Extend(wire.TypeNotices, func(b []byte) []byte {
+		for _, n := range notices {
+			b = n.AppendTo(b)
+		}
+		return b
+	})
+}
+
+func (r *Replica) notify(notices []wire.Notice) {
+	if len(notices) == 0 {
+		return
+	}
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	for _, l := range r.doors.links {
+		l.sendNotices(notices)
+	}
+}
+
+// announce tells every door how things stand. The lock keeps an older announcement from following a newer one.
+func (r *Replica) announce() {
+	r.doors.mu.Lock()
+	defer r.doors.mu.Unlock()
+	s := r.standing.Load()
+	t := &pb.Topology{Server: r.cfg.ID, Term: s.Term, Leading: s.Leading, Serving: s.serving(), DiskFull: r.diskFull(),
+		Members: s.Members, Gateways: r.doors.gatewaysLocked()}
+	for _, l := range r.doors.links {
+		l.out.SendMessage(wire.TypeTopology, t)
+	}
+}
+
+func (r *Replica) dropSilentDoors() {
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	for _, l := range r.doors.links {
+		// A server's door whose clock stands still sends no probes, and clients are never sent to it as a gateway.
+		if l.silent.Add(1) == silentBeats && l.gateway != "" {
+			go l.conn.Close() //nolint:errcheck // closing TLS may block, and the reader reports the end
+		}
+	}
+}
+
+// serveLink takes a door's bundles.
+func (r *Replica) serveLink(conn net.Conn, _ uint64) {
+	defer conn.Close()
+	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
+	frames := wire.NewReader(conn)
+	var hello pb.LinkHello
+	if t, body, err := frames.Next(); err != nil || t != wire.TypeLinkHello || wire.ParseMessage(body, &hello) != nil {
+		return
+	}
+	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr()}, &r.doors
+	d.mu.Lock()
+	d.last++
+	link := d.last
+	if d.links == nil {
+		d.links = map[uint32]*doorLink{}
+	}
+	d.links[link] = l
+	d.mu.Unlock()
+	r.announce()
+	if r.standing.Load().Leading {
+		l.sendNotices(r.unacked())
+	}
+
+	err := r.readLink(link, l, frames)
+	r.cfg.Logger.Debug("a door's link closed", "gateway", l.gateway, "error", err)
+	d.mu.Lock()
+	delete(d.links, link)
+	d.mu.Unlock()
+	r.announce()
+}
+
+func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error {
+	for {
+		t, body, err := frames.Next()
+		if err != nil {
+			return err
+		}
+		l.silent.Store(0)
+		switch t {
+		case wire.TypeProbe:
+			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
+		case wire.TypeBundle:
+			term, entry, err := wire.SplitID(body)
+			if err == nil {
+				err = r.enqueue(link, term, entry)
+			}
+			if err != nil {
+				return err
+			}
+			r.node.Wake()
+		default:
+			return fmt.Errorf("%w: a door sent a frame of type %d", wire.ErrGarbled, t)
+		}
+	}
+}

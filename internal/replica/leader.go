@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/lanes"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// ownLink stands in an entry's header for the server itself. Doors' links count from 1.
+const ownLink = 0
+
+// leader is what a replica needs to put entries in the log and answer for them.
+type leader struct {
+	// lastTerm is the latest term in which this process led. The entries of that term are its own
+	// proposals, so the link numbers in their headers are its own too.
+	lastTerm atomic.Uint64
+	dealing  atomic.Bool
+
+	mu        sync.Mutex
+	lanes     lanes.Lanes
+	proposals uint64
+	proposed  map[uint64]chan<- *pb.Response
+}
+
+// standing is the replica's place in the cluster.
+type standing struct {
+	consensus.View
+	// ctx ends with this term and leader, and with it whatever waits on them.
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func (r *Replica) newStanding(v consensus.View) *standing {
+	ctx, end := context.WithCancel(r.ctx)
+	return &standing{v, ctx, end}
+}
+
+func (s *standing) serving() bool { return s.Sure && s.Leader != 0 }
+
+// Changed implements consensus.App.
+func (a app) Changed(v consensus.View) {
+	var term uint64
+	if v.Leading {
+		term = v.Term
+		a.leader.lastTerm.Store(term)
+	}
+	a.leader.mu.Lock()
+	a.leader.lanes.Lead(term)
+	a.leader.mu.Unlock()
+
+	if old := a.standing.Load(); old.Term == v.Term && old.Leader == v.Leader {
+		a.standing.Store(&standing{v, old.ctx, old.end})
+	} else {
+		a.standing.Store(a.newStanding(v))
+		old.end()
+	}
+	a.announce()
+}
+
+// Propose implements consensus.App.
+func (a app) Propose(term uint64, now clock.Instant) [][]byte {
+	l := &a.leader
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.lanes.Term() != term {
+		return nil
+	}
+	return l.lanes.Next(now, l.dealing.Load())
+}
+
+// enqueue takes an entry that was meant for the leader of a term. If the replica is not that, it
+// drops the entry: the sender hears of the next leader and sends it there.
+func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
+	e, err := wire.ParseEntry(entry)
+	if err != nil {
+		return err
+	}
+	entry = bytes.Clone(entry)
+	wire.StampEntry(entry, link, r.cfg.Clock.Wall().UnixMilli())
+	l := &r.leader
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if term == l.lanes.Term() && term != 0 && !l.lanes.Add(e.Kind, entry) {
+		return fmt.Errorf("the leader has no room for an entry of kind %d", e.Kind)
+	}
+	return nil
+}
+
+// Submit commits a command of the server's own, if it leads. After an error the command may still commit.
+func (r *Replica) Submit(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	s, l := r.standing.Load(), &r.leader
+	if !s.Leading {
+		return nil, r.unavailable("is not the leader")
+	}
+	answered := make(chan *pb.Response, 1)
+	l.mu.Lock()
+	l.proposals++
+	number := l.proposals
+	if l.proposed == nil {
+		l.proposed = map[uint64]chan<- *pb.Response{}
+	}
+	l.proposed[number] = answered
+	l.mu.Unlock()
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.proposed, number)
+	}()
+
+	if err := r.enqueue(ownLink, s.Term, wire.CommandsEntry(wire.KindCommands, number, req)); err != nil {
+		return nil, err
+	}
+	r.node.Wake()
+	select {
+	case resp := <-answered:
+		if resp.GetError() != nil {
+			return nil, resp.GetError()
+		}
+		return resp, nil
+	case <-s.ctx.Done():
+		return nil, r.unavailable("is no longer the leader")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// answer sends out the outcome of an entry that this process proposed.
+func (r *Replica) answer(applied consensus.Entry, out *state.Outcome) {
+	e, err := wire.ParseEntry(applied.Data)
+	if err != nil {
+		// Raft's own entry, which begins each term. The last leader's final notices may never have left.
+		r.notify(r.unacked())
+		return
+	}
+	l := &r.leader
+	l.mu.Lock()
+	l.lanes.Applied(applied.Term, e.Kind, len(applied.Data))
+	if answered := l.proposed[e.Number]; answered != nil && e.Link == ownLink && len(out.Responses) == 1 {
+		answered <- out.Responses[0]
+	}
+	l.mu.Unlock()
+
+	switch door := r.doors.get(e.Link); {
+	case door == nil:
+	case e.Kind != wire.KindAppends:
+		door.out.SendCall(wire.TypeResults, e.Number, &pb.Responses{Responses: out.Responses})
+	case slices.Contains(out.Statuses, wire.Repeated):
+		statuses := slices.Clone(out.Statuses)
+		r.tasks.Go(func() {
+			r.compareRepeats(applied.Index, e.Body, statuses)
+			door.sendStatuses(e.Number, statuses)
+		})
+	default:
+		door.sendStatuses(e.Number, out.Statuses)
+	}
+	r.notify(out.Notices)
+}
+
+func (r *Replica) unacked() (notices []wire.Notice) {
+	_, _ = r.view(func(m *state.Machine) error {
+		notices = m.Unacked()
+		return nil
+	})
+	return notices
+}

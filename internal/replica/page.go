@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"runtime"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	pageBytes = 1 << 20
+	// A door that has this much unread gets no more pages until it catches up.
+	doorBacklog = 16 << 20
+)
+
+// readSlots leaves cores for appends however many reads there are.
+func readSlots() int { return max(runtime.GOMAXPROCS(0)/2, 2) }
+
+func field(m proto.Message, name protoreflect.Name) protowire.Number {
+	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
+// Pages of events are coded by hand, since building messages would allocate for each event.
+var (
+	eventSeq     = field(&pb.Event{}, "seq")
+	eventToken   = field(&pb.Event{}, "token")
+	eventTime    = field(&pb.Event{}, "time_unix_ms")
+	eventData    = field(&pb.Event{}, "data")
+	readEvents   = field(&pb.ReadResponse{}, "events")
+	feedStreams  = field(&pb.FeedResponse{}, "streams")
+	streamShard  = field(&pb.StreamEvents{}, "shard")
+	streamEvents = field(&pb.StreamEvents{}, "events")
+	responseRead = field(&pb.Response{}, "read")
+	responseFeed = field(&pb.Response{}, "feed")
+)
+
+// page is a ReadResponse or FeedResponse being coded, with room to build its parts.
+type page struct{ body, stream, name []byte }
+
+var pages = sync.Pool{New: func() any { return new(page) }}
+
+func newPage() *page {
+	p := pages.Get().(*page)
+	p.body, p.stream = p.body[:0], p.stream[:0]
+	return p
+}
+
+func appendBytes(b []byte, n protowire.Number, v []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, n, protowire.BytesType), v)
+}
+
+func appendNumber(b []byte, n protowire.Number, v uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, n, protowire.VarintType), v)
+}
+
+// appendEvent appends a pb.Event as field n.
+func appendEvent(b []byte, n protowire.Number, e store.Event) []byte {
+	var room [48]byte
+	head := appendNumber(room[:0], eventSeq, uint64(e.Seq))
+	head = appendNumber(head, eventToken, uint64(e.Token))
+	head = appendNumber(head, eventTime, uint64(e.UnixMilli))
+	head = protowire.AppendVarint(protowire.AppendTag(head, eventData, protowire.BytesType), uint64(len(e.Data)))
+	b = protowire.AppendVarint(protowire.AppendTag(b, n, protowire.BytesType), uint64(len(head)+len(e.Data)))
+	return append(append(b, head...), e.Data...)
+}
+
+// send ends the page with the fields of rest, and sends it as field n of a pb.Response.
+func (a asked) send(id uint64, n protowire.Number, p *page, rest proto.Message) {
+	p.body = wire.AppendMessage(p.body, rest)
+	a.door.Send(wire.TypeReply, func(b []byte) []byte { return appendBytes(wire.AppendID(b, id), n, p.body) })
+}
+
+// takeSlot waits for a turn to work on a page. Call the result to end the turn.
+func (a asked) takeSlot() (func(), error) {
+	a.door.WaitBelow(doorBacklog)
+	select {
+	case a.reading <- struct{}{}:
+		return func() { <-a.reading }, nil
+	case <-a.ctx.Done():
+		return nil, a.ctx.Err()
+	}
+}

@@ -1,0 +1,242 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// catchUpTimeout is how long a query waits for this server to catch up before the door tries another.
+	catchUpTimeout = 500 * time.Millisecond
+	// watchPause spaces out the looks of one who waits for a shard's holder, while many holders change.
+	watchPause    = 5 * time.Millisecond
+	memberTimeout = 10 * time.Second
+)
+
+// asked is one query being answered.
+type asked struct {
+	*Replica
+	ctx  context.Context // ends when the door's connection does
+	key  uint64
+	door *wire.Outbox
+}
+
+// serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
+func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	frames, out := wire.NewReader(conn), wire.NewOutbox(conn, maxDoorSend)
+	for {
+		t, body, err := frames.Next()
+		if err != nil || t != wire.TypeRequest {
+			return
+		}
+		req := new(pb.Request)
+		id, body, err := wire.SplitID(body)
+		if err != nil || wire.ParseMessage(body, req) != nil {
+			return
+		}
+		go asked{r, ctx, req.GetKeyId(), out}.reply(id, req)
+	}
+}
+
+func (a asked) reply(id uint64, req *pb.Request) {
+	var resp *pb.Response
+	var err error
+	switch body := req.GetBody().(type) {
+	case *pb.Request_Read:
+		err = a.read(id, body.Read)
+	case *pb.Request_Feed:
+		err = a.feed(id, body.Feed)
+	default:
+		resp, err = a.respond(req)
+	}
+	if errors.Is(err, context.Canceled) {
+		err = a.unavailable("stopped waiting, because it is shutting down or its leader changed")
+	}
+	if err != nil {
+		resp = pb.Failure(err)
+	}
+	if resp != nil {
+		a.door.SendCall(wire.TypeReply, id, resp)
+	}
+}
+
+func (a asked) respond(req *pb.Request) (*pb.Response, error) {
+	switch body := req.GetBody().(type) {
+	case *pb.Request_Changes:
+		// Changes are numbered and never altered, so any server that has seen the session open may tell them.
+		if err := a.waitApplied(a.ctx, body.Changes.GetSession().GetOpened()); err != nil {
+			return nil, err
+		}
+		return a.askMachine(req)
+	case *pb.Request_Authenticate:
+		// A known key is accepted with no quorum, so that status and stale reads work then.
+		resp, err := a.askMachine(req)
+		if err == nil && resp.GetError() != nil && a.barrier() == nil {
+			return a.askMachine(req)
+		}
+		return resp, err
+	case *pb.Request_MemberStatus:
+		return a.status(), nil
+	case *pb.Request_Member:
+		return &pb.Response{}, a.changeMembers(body.Member)
+	}
+	if err := a.barrier(); err != nil {
+		return nil, err
+	}
+	switch body := req.GetBody().(type) {
+	case *pb.Request_Settle:
+		return a.settle(body.Settle)
+	case *pb.Request_Describe:
+		return a.describe(req)
+	}
+	return a.askMachine(req)
+}
+
+func (r *Replica) askMachine(req *pb.Request) (resp *pb.Response, err error) {
+	_, err = r.view(func(m *state.Machine) error {
+		resp = m.Query(req)
+		return nil
+	})
+	return resp, err
+}
+
+// barrier returns once the state machine has everything that was confirmed before the call.
+func (a asked) barrier() error {
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, catchUpTimeout)
+	defer cancel()
+	index, err := a.node.ReadIndex(ctx)
+	if err != nil {
+		return a.unavailable("cannot confirm with a majority that it is up to date: see `driftproof status`")
+	}
+	return a.waitApplied(ctx, index)
+}
+
+func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
+	reached := func() bool {
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		return r.index >= index
+	}
+	if reached() {
+		return nil
+	}
+	ctx, cancel := clock.WithTimeout(ctx, r.cfg.Clock, catchUpTimeout)
+	defer cancel()
+	for {
+		rose := r.applied.wait()
+		if reached() {
+			return nil
+		}
+		select {
+		case <-rose:
+		case <-ctx.Done():
+			return r.unavailable("is still catching up")
+		}
+	}
+}
+
+// patience returns the context of a long poll. It also ends if this server loses its leader,
+// since it may then hear of nothing for a long time.
+func (a asked) patience(waitMs uint32) (context.Context, context.CancelFunc) {
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, min(time.Duration(waitMs)*time.Millisecond, wire.MaxWait))
+	stop := context.AfterFunc(a.standing.Load().ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// untilOwners calls look at once and after holders change, until it returns true or ctx ends.
+func (r *Replica) untilOwners(ctx context.Context, look func() bool) bool {
+	for {
+		changed := r.owners.wait()
+		if look() {
+			return true
+		}
+		select {
+		case <-changed:
+			_ = clock.Sleep(ctx, r.cfg.Clock, watchPause)
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (a asked) describe(req *pb.Request) (resp *pb.Response, err error) {
+	known := req.GetDescribe()
+	if known.GetWaitMs() == 0 {
+		return a.askMachine(req)
+	}
+	ctx, cancel := a.patience(known.GetWaitMs())
+	defer cancel()
+	a.untilOwners(ctx, func() bool {
+		resp, err = a.askMachine(req)
+		now := resp.GetShard()
+		return now == nil || now.GetToken() != known.GetKnownToken() || now.GetHeld() != known.GetKnownHeld()
+	})
+	return resp, err
+}
+
+func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
+	leases := req.GetLeases()
+	if len(leases) > wire.MaxShardsPerCall {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "one request settles at most %d leases, and this one has %d", wire.MaxShardsPerCall, len(leases))
+	}
+	settlements := make([]*pb.Settlement, len(leases))
+	for i, l := range leases {
+		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
+		var ended, older bool
+		var end wire.Seq
+		index, err := a.view(func(m *state.Machine) error {
+			if int(id) >= m.Shards() {
+				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
+			}
+			ended, end, older = m.Settle(id, token)
+			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
+		})
+		if err == nil && older {
+			if err = a.store.WaitVisible(a.ctx, index); err == nil {
+				end, err = a.store.Ended(a.ctx, id, token)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		settlements[i] = &pb.Settlement{Ended: ended || older, End: uint64(end)}
+	}
+	return &pb.Response{Body: &pb.Response_Settle{Settle: &pb.SettleResponse{Settlements: settlements}}}, nil
+}
+
+func (a asked) authorize(role pb.Role, name string) error {
+	_, err := a.view(func(m *state.Machine) error { return m.Authorize(a.key, role, name) })
+	return err
+}
+
+func (a asked) changeMembers(req *pb.MemberRequest) error {
+	if err := a.authorize(pb.Role_ROLE_ADMIN, ""); err != nil {
+		return err
+	}
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, memberTimeout)
+	defer cancel()
+	switch req.GetAction() {
+	case pb.MemberRequest_ACTION_ADD:
+		return a.node.AddMember(ctx, req.GetMember())
+	case pb.MemberRequest_ACTION_REMOVE:
+		return a.node.RemoveMember(ctx, req.GetMember().GetId())
+	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
+		return a.node.Transfer(ctx, req.GetMember().GetId())
+	case pb.MemberRequest_ACTION_VOUCH:
+		return a.node.Vouch()
+	}
+	return pb.Errorf(pb.Code_CODE_INVALID, "a member request needs an action")
+}

@@ -1,0 +1,170 @@
+// Package replica is one server's copy of the service. It applies the log to the state machine and
+// the store, takes bundles from doors while it leads, and answers their queries.
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	beat = 100 * time.Millisecond
+	// diskReserve is the free space at which appends stop, so that renewals, trims and snapshots can go on.
+	diskReserve = 256 << 20
+)
+
+// Config sets up a replica.
+type Config struct {
+	ID uint64
+	// Seeds stand in for the membership until the log tells it.
+	Seeds       []*pb.Member
+	FS, Witness disk.FS
+	Net         *transport.Network
+	Clock       clock.Clock
+	Logger      *slog.Logger
+}
+
+// Replica is a running copy of the service.
+type Replica struct {
+	cfg     Config
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	tasks   sync.WaitGroup
+	started chan struct{} // closed once node is set
+	node    *consensus.Node
+	store   *store.Store
+
+	// mu guards the state machine. Only the apply goroutine and snapshots take it to write, and
+	// readers hold it briefly, since every append waits for them.
+	mu      sync.RWMutex
+	machine *state.Machine // nil until a snapshot is loaded, which a wiped server must first fetch
+	index   uint64         // the last entry applied to machine
+	applied signal         // index rose
+	owners  signal         // a shard's holder changed
+
+	outcome   state.Outcome // the apply goroutine's
+	snapshots snapshots
+	leader    leader
+	doors     doors
+	standing  atomic.Pointer[standing]
+	free      atomic.Uint64 // bytes on the disk
+	reading   chan struct{} // a slot for each read that is working, not waiting
+}
+
+// Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
+func Start(cfg Config) (*Replica, error) {
+	r := &Replica{cfg: cfg, started: make(chan struct{}), reading: make(chan struct{}, readSlots())}
+	r.ctx, r.fail = context.WithCancelCause(context.Background())
+	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
+	r.checkDisk()
+
+	var err error
+	r.store, err = store.Open(store.Config{FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Peers: r.peers, First: r.firstKept})
+	if err != nil {
+		r.fail(err)
+		return nil, err
+	}
+	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
+		Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}})
+	if err != nil {
+		r.fail(err)
+		_ = r.store.Close()
+		return nil, err
+	}
+	close(r.started)
+	cfg.Net.Handle(transport.Link, r.serveLink)
+	cfg.Net.Handle(transport.Query, r.serveQueries)
+	r.tasks.Go(func() {
+		clock.Every(r.ctx, cfg.Clock, beat, func() {
+			r.checkDisk()
+			r.dropSilentDoors()
+		})
+	})
+	r.tasks.Go(func() {
+		<-r.node.Done()
+		r.fail(r.node.Err())
+	})
+	return r, nil
+}
+
+// Done is closed when the replica has stopped or failed.
+func (r *Replica) Done() <-chan struct{} { return r.ctx.Done() }
+
+// Err returns why the replica failed, or nil.
+func (r *Replica) Err() error {
+	if err := context.Cause(r.ctx); err != context.Canceled { //nolint:errorlint // only a plain stop gives exactly this
+		return err
+	}
+	return nil
+}
+
+// Stop hands over leadership, if the replica has it, and closes its files.
+func (r *Replica) Stop() error {
+	err := r.node.Stop()
+	r.fail(nil)
+	if closing := r.store.Close(); err == nil {
+		err = closing
+	}
+	r.tasks.Wait()
+	return err
+}
+
+// view runs f on the state machine, and returns the index that it was at.
+func (r *Replica) view(f func(*state.Machine) error) (uint64, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.machine == nil {
+		return 0, r.unavailable("has no data yet, and is waiting to copy it from the leader")
+	}
+	return r.index, f(r.machine)
+}
+
+func (r *Replica) unavailable(why string) error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d %s", r.cfg.ID, why)
+}
+
+func (r *Replica) firstKept(id wire.ShardID) wire.Seq {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.machine == nil || int(id) >= r.machine.Shards() {
+		return 1
+	}
+	first, _ := r.machine.Bounds(id)
+	return first
+}
+
+func (r *Replica) peers() []*pb.Member {
+	var peers []*pb.Member
+	for _, m := range r.standing.Load().Members {
+		if m.GetId() != r.cfg.ID {
+			peers = append(peers, m)
+		}
+	}
+	return peers
+}
+
+func (r *Replica) diskFull() bool { return r.free.Load() < diskReserve }
+
+func (r *Replica) checkDisk() {
+	free, err := r.cfg.FS.Free()
+	if err != nil {
+		r.cfg.Logger.Warn("cannot measure the free disk space", "error", err)
+		return
+	}
+	was := r.diskFull()
+	if r.free.Store(free); r.diskFull() != was {
+		r.announce()
+	}
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"io"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/state"
+)
+
+// A snapshot is due once the log has grown by this much, and by snapshotRatio times the last
+// snapshot, which keeps snapshots a small part of all writing. Each entry counts for entryCost
+// more than its size, so that an idle cluster's ticks are cut off too.
+const (
+	snapshotEvery = 256 << 20
+	snapshotRatio = 10
+	entryCost     = 640
+)
+
+type snapshots struct {
+	logged  int64 // since the last one began; the apply goroutine's
+	size    atomic.Int64
+	writing atomic.Bool
+}
+
+// maybeSnapshot starts a snapshot at e if one is due and the store ends a run there. A restart
+// rebuilds the store's tail by applying the log again, so the log may go only as far as it is sealed.
+func (r *Replica) maybeSnapshot(e consensus.Entry, runEnds bool) {
+	s := &r.snapshots
+	s.logged += int64(len(e.Data)) + entryCost
+	if !runEnds || s.logged < max(snapshotEvery, snapshotRatio*s.size.Load()) || !s.writing.CompareAndSwap(false, true) {
+		return
+	}
+	s.logged = 0
+	r.mu.Lock()
+	snapshot := r.machine.BeginSnapshot()
+	r.mu.Unlock()
+	r.tasks.Go(func() {
+		defer s.writing.Store(false)
+		defer r.abort(snapshot)
+		select {
+		case <-r.started:
+		case <-r.ctx.Done():
+			return
+		}
+		err := r.node.SaveSnapshot(e.Index, func(w io.Writer) error {
+			size, err := r.stream(snapshot, w)
+			if err != nil {
+				return err
+			}
+			s.size.Store(size)
+			return r.store.WaitSealed(r.ctx, e.Index)
+		})
+		if err != nil && r.ctx.Err() == nil {
+			r.cfg.Logger.Warn("cannot save a snapshot; the log grows until the next one", "index", e.Index, "error", err)
+		}
+	})
+}
+
+// stream writes out an open snapshot, holding the state machine for one small piece at a time.
+func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err error) {
+	var chunk []byte
+	for done := false; !done && err == nil; {
+		r.mu.Lock()
+		chunk, done = snapshot.Next(chunk[:0])
+		r.mu.Unlock()
+		size += int64(len(chunk))
+		if _, err = w.Write(chunk); err == nil {
+			err = r.ctx.Err()
+		}
+	}
+	return size, err
+}
+
+func (r *Replica) abort(snapshot *state.Snapshot) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	snapshot.Abort()
+}

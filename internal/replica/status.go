@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// status tells a door how this server sees itself. The door merges all the servers' answers.
+func (r *Replica) status() *pb.Response {
+	var totals state.Stats
+	// A server with no data yet has no totals, and its status is the one that matters most.
+	_, _ = r.view(func(m *state.Machine) error {
+		totals = m.Stats()
+		return nil
+	})
+	node, stored := r.node.Status(), r.store.Stats()
+	own := &pb.MemberStatus{
+		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,
+		Problem: cmp.Or(node.Problem, stored.Problem), DiskFreeBytes: r.free.Load(),
+		SealedBytes: stored.SealedBytes, SealedEvents: stored.SealedEvents, Version: version.String(),
+	}
+	if r.diskFull() {
+		own.Problem = fmt.Sprintf("has less than its reserve of %d MiB free on its disk", diskReserve>>20)
+	}
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
+		Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
+		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
+		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()),
+	}}}
+}
