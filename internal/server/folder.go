@@ -1,0 +1,123 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+)
+
+// A data folder holds an empty file named "driftproof.<format>.<cluster>.<server id>". With the
+// label in a name there are no bytes to damage, so a server can always tell whose folder it has.
+const (
+	labelPrefix  = "driftproof."
+	folderFormat = "v1"
+	lockFile     = "lock"
+)
+
+// folder is a data folder that this process has locked.
+type folder struct {
+	dir   disk.Dir
+	lock  *flock.Flock
+	label string // the one that it should have
+	empty bool
+}
+
+func openFolder(dir, cluster string, id uint64) (*folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot make the data folder: %w", err)
+	}
+	f := &folder{dir: disk.Dir(dir), lock: flock.New(filepath.Join(dir, lockFile)),
+		label: labelPrefix + folderFormat + "." + cluster + "." + strconv.FormatUint(id, 10)}
+	if locked, err := f.lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("cannot lock the data folder %s: %w", dir, err)
+	} else if !locked {
+		return nil, fmt.Errorf("the data folder %s is in use by another process: stop that one, or choose another folder", dir)
+	}
+	if err := f.checkLabel(); err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+func (f *folder) checkLabel() error {
+	names, err := f.dir.List(".")
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == lockFile || name == "lost+found" })
+	if f.empty = len(names) == 0; f.empty || slices.Contains(names, f.label) {
+		return nil
+	}
+	for _, name := range names {
+		switch parts := strings.Split(name, "."); {
+		case !strings.HasPrefix(name, labelPrefix) || len(parts) != 4:
+		case parts[1] != folderFormat:
+			return fmt.Errorf("the data folder %s has format %s, and this program reads %s: use a newer Driftproof", f.dir, parts[1], folderFormat)
+		default:
+			return fmt.Errorf("the data folder %s belongs to server %s of cluster %s: check --dir, --cluster and --id", f.dir, parts[3], parts[2])
+		}
+	}
+	return fmt.Errorf("%s is neither empty nor a Driftproof data folder (it holds %q): choose another folder", f.dir, names[0])
+}
+
+func (f *folder) writeLabel() error {
+	file, err := f.dir.Create(f.label)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), f.dir.SyncDir("."), f.dir.SyncDir(".."))
+}
+
+func (f *folder) close() error { return f.lock.Unlock() }
+
+// Founding describes a new cluster, and which of its members a folder is for.
+type Founding struct {
+	Cluster string
+	ID      uint64
+	Members []*pb.Member
+	Genesis *pb.Genesis
+}
+
+// Found prepares an empty folder for a founding member. Every member must be given the same
+// cluster id, members and genesis. It is the only way that a cluster comes to exist.
+func Found(dir string, c Founding) error {
+	if err := checkCluster(c.Cluster, c.Members); err != nil {
+		return err
+	}
+	if _, err := findMember(c.Members, c.ID); err != nil {
+		return err
+	}
+	f, err := openFolder(dir, c.Cluster, c.ID)
+	if err != nil {
+		return err
+	}
+	defer f.close() //nolint:errcheck // the lock goes with the process in any case
+	if !f.empty {
+		return fmt.Errorf("the data folder %s is already in use by this cluster: start it with `driftproof server`", dir)
+	}
+	snapshot := state.New(c.Genesis).BeginSnapshot()
+	err = consensus.Found(f.dir, c.Members, 1, func(w io.Writer) (err error) {
+		var chunk []byte
+		for done := false; !done && err == nil; {
+			chunk, done = snapshot.Next(chunk)
+			_, err = w.Write(chunk)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return f.writeLabel()
+}

@@ -1,0 +1,106 @@
+// Package server wires the parts of a server or a gateway together.
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"regexp"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/transport"
+)
+
+// Node is what servers and gateways are both configured with.
+type Node struct {
+	Cluster string
+	// Members are where the node first looks for the cluster. The log's membership then takes over.
+	Members []*pb.Member
+	// Listen is for clients, and PeerListen for other nodes. A server's default to its own addresses in Members.
+	Listen, PeerListen string
+	// TLS is nil for none, which confines the node to loopback unless Insecure is set.
+	TLS      *security.Node
+	Insecure bool
+
+	// These may be nil.
+	Clock  clock.Clock
+	Faults *fault.Injector
+	Logger *slog.Logger
+}
+
+var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+
+func checkCluster(id string, members []*pb.Member) error {
+	if !clusterID.MatchString(id) {
+		return fmt.Errorf("the cluster id %q must be 1 to 64 letters, digits, hyphens or underscores", id)
+	}
+	if len(members) == 0 {
+		return errors.New("no members are given: name each server with --member")
+	}
+	seen := map[uint64]bool{}
+	for _, m := range members {
+		if m.GetId() == 0 || seen[m.GetId()] {
+			return fmt.Errorf("each member needs its own id above 0, and %d is not that", m.GetId())
+		}
+		seen[m.GetId()] = true
+	}
+	return nil
+}
+
+func findMember(members []*pb.Member, id uint64) (*pb.Member, error) {
+	for _, m := range members {
+		if m.GetId() == id {
+			return m, nil
+		}
+	}
+	return nil, fmt.Errorf("server %d is not among the members: name it with --member too", id)
+}
+
+func (n *Node) complete() error {
+	if n.Clock == nil {
+		n.Clock = clock.System{}
+	}
+	if n.Logger == nil {
+		n.Logger = slog.New(slog.DiscardHandler)
+	}
+	return checkCluster(n.Cluster, n.Members)
+}
+
+// listen refuses to open an unprotected port to other machines.
+func (n *Node) listen(addr string) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
+	}
+	if !resolved.IP.IsLoopback() && n.TLS == nil && !n.Insecure {
+		return nil, fmt.Errorf("%s is not a loopback address, and anyone who reaches it could read and write everything: "+
+			"set up TLS and keys with `driftproof init`, or pass --insecure", addr)
+	}
+	l, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, fmt.Errorf("%w: stop what is using the address, or choose another", err)
+	}
+	return l, nil
+}
+
+func (n *Node) network(self *pb.Member) *transport.Network {
+	return transport.New(transport.Config{Cluster: n.Cluster, Self: self.GetId(), SelfAddr: self.GetPeerAddr(),
+		TLS: n.TLS, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
+}
+
+func (n *Node) startDoor(network *transport.Network, server uint64, addr string, clients net.Listener) *door.Door {
+	var config *tls.Config
+	if n.TLS != nil {
+		config = n.TLS.DoorTLS()
+	}
+	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network,
+		TLS: config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
+	d.Serve(clients)
+	return d
+}

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/replica"
+)
+
+// sharedMemory is a file system that outlives a process but not its machine.
+const sharedMemory = "/dev/shm"
+
+// Config describes a server.
+type Config struct {
+	Node
+	ID  uint64
+	Dir string
+	// WitnessDir is a folder in memory, outside Dir. It defaults to one under /dev/shm.
+	WitnessDir string
+}
+
+// Server is a running member of a cluster.
+type Server struct {
+	replica *replica.Replica
+	stop    func() error
+}
+
+// teardown collects what must be undone, and undoes it in reverse.
+type teardown []func() error
+
+func (t *teardown) add(undo func() error) { *t = append(*t, undo) }
+
+func (t *teardown) addFunc(undo func()) {
+	t.add(func() error {
+		undo()
+		return nil
+	})
+}
+
+func (t *teardown) run() (err error) {
+	for _, undo := range slices.Backward(*t) {
+		if failed := undo(); !errors.Is(failed, net.ErrClosed) {
+			err = errors.Join(err, failed)
+		}
+	}
+	return err
+}
+
+// Start runs a server. With an empty folder it waits to be caught up by the others.
+func Start(c Config) (_ *Server, err error) {
+	var undo teardown
+	defer func() {
+		if err != nil {
+			_ = undo.run()
+		}
+	}()
+	if err := c.complete(); err != nil {
+		return nil, err
+	}
+	self, err := findMember(c.Members, c.ID)
+	if err != nil {
+		return nil, err
+	}
+	folder, err := openFolder(c.Dir, c.Cluster, c.ID)
+	if err != nil {
+		return nil, err
+	}
+	undo.add(folder.close)
+	clients, err := c.listen(cmp.Or(c.Listen, self.GetDoorAddr()))
+	if err != nil {
+		return nil, err
+	}
+	undo.add(clients.Close)
+	peers, err := c.listen(cmp.Or(c.PeerListen, self.GetPeerAddr()))
+	if err != nil {
+		return nil, err
+	}
+	undo.add(peers.Close)
+	if folder.empty {
+		if err := folder.writeLabel(); err != nil {
+			return nil, err
+		}
+	}
+	witness, err := c.witness()
+	if err != nil {
+		return nil, err
+	}
+
+	network := c.network(self)
+	undo.addFunc(network.Close)
+	r, err := replica.Start(replica.Config{ID: c.ID, Seeds: c.Members, FS: c.Faults.FS(folder.dir), Witness: witness,
+		Net: network, Clock: c.Clock, Logger: c.Logger})
+	if err != nil {
+		return nil, err
+	}
+	network.Serve(peers)
+	// The replica stops first, so that the door can still pass on its last results.
+	undo.addFunc(c.startDoor(network, c.ID, self.GetDoorAddr(), clients).Close)
+	undo.add(r.Stop)
+	c.Logger.Info("server started", "cluster", c.Cluster, "id", c.ID, "clients", clients.Addr().String(), "peers", peers.Addr().String())
+	return &Server{replica: r, stop: sync.OnceValue(undo.run)}, nil
+}
+
+func (c *Config) witness() (disk.FS, error) {
+	dir := c.WitnessDir
+	if dir == "" {
+		if _, err := os.Stat(sharedMemory); err != nil {
+			c.Logger.Warn("there is no folder in memory for the witness, so after each start this server needs the others to vouch for its disk")
+			return disk.NewMem(rand.New(rand.NewPCG(0, 0))), nil
+		}
+		dir = filepath.Join(sharedMemory, fmt.Sprintf("driftproof-%s-%d", c.Cluster, c.ID))
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot make the witness folder: %w", err)
+	}
+	return disk.Dir(dir), nil
+}
+
+// Stop hands over leadership, if the server has it, and shuts down.
+func (s *Server) Stop() error { return s.stop() }
+
+// Done is closed when the server has stopped or failed. Call Stop then too.
+func (s *Server) Done() <-chan struct{} { return s.replica.Done() }
+
+// Err returns why the server failed, or nil.
+func (s *Server) Err() error { return s.replica.Err() }
