@@ -39,11 +39,15 @@ type Report struct {
 	Setup  Setup  `json:"setup"`
 	Server Server `json:"server"`
 
-	EventsChecked int64    `json:"events_checked"`
-	Timeline      []Second `json:"timeline"`
-	Faults        []Fault  `json:"faults"`
-	Violations    []string `json:"violations"`
-	Missed        []string `json:"missed"` // bounds of [expect]
+	EventsChecked     int64 `json:"events_checked"`
+	ConfirmedByCursor int64 `json:"confirmed_by_cursor"`
+	ReadsChecked      int64 `json:"reads_checked"`
+	ProbeOperations   int64 `json:"probe_operations"`
+
+	Timeline   []Second `json:"timeline"`
+	Faults     []Fault  `json:"faults"`
+	Violations []string `json:"violations"`
+	Missed     []string `json:"missed"` // bounds of [expect]
 }
 
 // Waits are percentiles, in milliseconds.

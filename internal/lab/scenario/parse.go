@@ -100,7 +100,7 @@ var shorthands = map[string]string{
 	"machines": "fleet", "workers": "fleet", "share_connection": "fleet", "shards": "fleet", "lease": "fleet",
 	"clock_offset": "fleet", "clock_drift": "fleet",
 	"rate": "traffic", "zipf": "traffic", "hot": "traffic", "hot_moves_every": "traffic", "group": "traffic",
-	"payload": "traffic", "incompressible": "traffic",
+	"payload": "traffic", "incompressible": "traffic", "preload": "traffic",
 }
 
 // override returns the file with one key set. A value that is not TOML is taken as a string.

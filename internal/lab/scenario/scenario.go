@@ -52,6 +52,8 @@ type Traffic struct {
 	Group          int       `toml:"group"`
 	Payload        Payload   `toml:"payload,inline"`
 	Incompressible bool      `toml:"incompressible"`
+	// Preload is how many events are stored before the warm-up.
+	Preload int64 `toml:"preload"`
 }
 
 // Payload is a log-normal distribution of sizes, in bytes.

@@ -34,6 +34,7 @@ func (s *Scenario) validate() error {
 		within("traffic.rate", traffic.Rate, 0, maxRate),
 		within("traffic.zipf", traffic.Zipf, 0, 10),
 		within("traffic.hot_moves_every", traffic.HotMovesEvery.Duration, 0, 24*time.Hour),
+		within("traffic.preload", traffic.Preload, 0, 1<<40),
 		within("traffic.group", traffic.Group, 1, 10_000),
 		within("traffic.payload.median", traffic.Payload.Median, 1, maxPayload),
 		within("traffic.payload.p99", traffic.Payload.P99, traffic.Payload.Median, maxPayload),
@@ -109,7 +110,7 @@ func validateBound(field string, b Bound) error {
 	return nil
 }
 
-func within[T int | float64 | time.Duration](key string, v, low, high T) error {
+func within[T int | int64 | float64 | time.Duration](key string, v, low, high T) error {
 	if v >= low && v <= high {
 		return nil
 	}
