@@ -17,10 +17,10 @@ import (
 //
 // The payloads of a write's sectors, put together, are:
 //
-//	header, entries (type u8, data), zeros to the end of the sector, header again
+//	header, data of the entries, zeros to the end of the sector, header again
 //	header:    summary's bytes u32, summary, directory
 //	summary:   uvarints, in the order of summary.append
-//	directory: index, term and bytes of each entry, as uvarints
+//	directory: index, term, type and bytes of each entry, as uvarints
 const (
 	formatVersion = 1
 	sectorSize    = disk.SectorSize
@@ -169,7 +169,7 @@ func appendHeader(b []byte, s summary, entries []Entry) []byte {
 	b = s.append(append(b, 0, 0, 0, 0))
 	le.PutUint32(b[start:], uint32(len(b)-start-4))
 	for _, e := range entries {
-		b = appendUvarints(b, e.Index, e.Term, uint64(e.size()))
+		b = appendUvarints(b, e.Index, e.Term, uint64(e.Type), uint64(len(e.Data)))
 	}
 	return b
 }
@@ -182,13 +182,11 @@ func splitHeader(header []byte) (summary, directory []byte, err error) {
 	return header[4:end], header[end:], nil
 }
 
-func (e Entry) size() int { return 1 + len(e.Data) }
-
 // sectorsOfWrite returns how many sectors a write fills.
 func sectorsOfWrite(header []byte, entries []Entry) uint32 {
 	bytes := len(header)
 	for _, e := range entries {
-		bytes += e.size()
+		bytes += len(e.Data)
 	}
 	return sectorsFor(bytes) + sectorsFor(len(header))
 }
@@ -202,8 +200,7 @@ func encodeWrite(buffer []byte, t trailer, header []byte, entries []Entry) []byt
 	clear(buffer[size-sectorSize:])
 	offset := scatter(buffer, 0, header)
 	for _, e := range entries {
-		payloadFrom(buffer, offset)[0] = e.Type
-		offset = scatter(buffer, offset+1, e.Data)
+		offset = scatter(buffer, offset, e.Data)
 	}
 	scatter(buffer, second, header)
 	for i := range t.count {

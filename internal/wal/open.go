@@ -77,6 +77,14 @@ func (l *Log) recover() error {
 	if l.active != nil {
 		l.tail = sc.ends[l.active.id]
 	}
+	if head.number == 0 {
+		// Segment ids may start again, and the old sectors of a free segment would then pass for new.
+		for ; len(l.free) > 0; l.free = l.free[1:] {
+			if err := l.fs.Remove(l.free[0].name); err != nil {
+				return err
+			}
+		}
+	}
 	if err := l.resync(head); err != nil {
 		return err
 	}
@@ -159,7 +167,7 @@ func (l *Log) index(sc *scanner) {
 		if !l.terms.holds(e.index, e.term) {
 			continue
 		}
-		if p := l.placeOf(e.index); p.missing() || !e.place.missing() {
+		if p := l.placeOf(e.index); *p == (place{}) || p.missing || !e.place.missing {
 			*p = e.place
 		}
 	}
@@ -169,14 +177,13 @@ func (l *Log) index(sc *scanner) {
 		blame = sc.gaps[len(sc.gaps)-1]
 	}
 	for i, p := range slices.Backward(l.places) {
-		l.damaged = l.damaged || p.missing()
-		if !p.missing() {
-			s := l.segments[p.segment]
-			s.highest = max(s.highest, l.terms.base+1+uint64(i))
-		}
 		if p == (place{}) {
-			l.places[i] = blame
-		} else if i > 0 && l.places[i-1] == (place{}) {
+			l.places[i], l.damaged = blame, true
+			continue
+		}
+		s := l.segments[p.segment]
+		s.highest, l.damaged = max(s.highest, l.terms.base+1+uint64(i)), l.damaged || p.missing
+		if i > 0 && l.places[i-1] == (place{}) {
 			n, _ := slices.BinarySearchFunc(sc.gaps, p, func(a, b place) int {
 				return cmp.Or(cmp.Compare(a.segment, b.segment), cmp.Compare(a.offset, b.offset))
 			})

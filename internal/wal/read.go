@@ -10,30 +10,36 @@ import (
 // place is where an entry lies: 16 bytes of memory for each entry, without pointers.
 type place struct {
 	segment uint32
-	write   uint32 // the low half of the write's number
 	offset  uint32 // in the segment's payloads
-	size    uint32 // zero if the entry is damaged; segment and offset then say where
+	size    uint32
+	write   uint16 // the low bits of the write's number, to tell it from a failed attempt at the same spot
+	kind    uint8  // Entry.Type
+	missing bool   // the entry is damaged, and segment and offset say where
 }
 
 func (t trailer) beforeEntries() place {
-	return place{t.segment, uint32(t.number), t.start*payloadSize + t.header, 0}
+	return place{segment: t.segment, offset: t.start*payloadSize + t.header, write: uint16(t.number)}
 }
 
 // next returns the place of an entry that follows directly.
-func (p place) next(size int) place {
-	p.offset, p.size = p.offset+p.size, uint32(size)
+func (p place) next(kind uint8, size int) place {
+	p.offset, p.size, p.kind = p.offset+p.size, uint32(size), kind
 	return p
 }
-
-func (p place) missing() bool { return p.size == 0 }
 
 // sectors returns the range of sectors that the entry touches.
 func (p place) sectors() (from, to uint32) {
 	return p.offset / payloadSize, sectorsFor(int(p.offset + p.size))
 }
 
-// at returns a missing place that blames one sector.
-func at(segment, sector uint32) place { return place{segment: segment, offset: sector * payloadSize} }
+// failedAt returns the place as missing, blamed on one sector.
+func (p place) failedAt(sector uint32) place {
+	p.offset, p.missing = sector*payloadSize, true
+	return p
+}
+
+// at returns a missing place about which no more is known.
+func at(segment, sector uint32) place { return place{segment: segment}.failedAt(sector) }
 
 func (p place) damage(index uint64) Damage {
 	return Damage{File: segmentName(p.segment), Offset: sectorOffset(p.offset / payloadSize), First: index, Last: index}
@@ -62,6 +68,18 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	}
 }
 
+// Describe returns the type of an entry and the size of its data, without I/O. Both are zero for an
+// entry that is not in the log, or whose write was lost together with both copies of its header.
+func (l *Log) Describe(index uint64) (entryType uint8, size int) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if index <= l.terms.base || index > l.terms.last {
+		return 0, 0
+	}
+	p := l.placeOf(index)
+	return p.kind, int(p.size)
+}
+
 // Damage lists what was found damaged, by Open or by a read since, and is neither repaired nor dropped.
 func (l *Log) Damage() []Damage {
 	l.mu.Lock()
@@ -70,8 +88,8 @@ func (l *Log) Damage() []Damage {
 	if l.damaged {
 		for i, p := range l.places {
 			switch index := l.terms.base + 1 + uint64(i); {
-			case !p.missing():
-			case i > 0 && l.places[i-1].missing():
+			case !p.missing:
+			case i > 0 && l.places[i-1].missing:
 				list[len(list)-1].Last = index
 			default:
 				list = append(list, p.damage(index))
@@ -108,12 +126,8 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]Entry, error) {
 					places = places[:len(entries)]
 					break
 				}
-				b := gather(make([]byte, 0, p.size), buffer, int(p.offset-first*payloadSize), int(p.size))
-				e := Entry{Index: index, Term: t.of(index), Type: b[0]}
-				if len(b) > 1 {
-					e.Data = b[1:]
-				}
-				entries = append(entries, e)
+				data := gather(slices.Grow([]byte(nil), int(p.size)), buffer, int(p.offset-first*payloadSize), int(p.size))
+				entries = append(entries, Entry{index, t.of(index), p.kind, data})
 			}
 		}
 		if len(entries) > 0 {
@@ -136,14 +150,14 @@ func (l *Log) locate(lo, hi, maxBytes uint64) (terms, []place, error) {
 		return t, nil, ErrUnavailable
 	case lo >= hi:
 		return t, nil, nil
-	case l.placeOf(lo).missing():
+	case l.placeOf(lo).missing:
 		d := l.placeOf(lo).damage(lo)
 		return t, nil, &d
 	}
 	places := l.places[lo-t.base-1 : hi-t.base-1]
 	var bytes uint64
 	for i, p := range places {
-		if bytes += uint64(p.size) - 1; i > 0 && (p.missing() || bytes > maxBytes) {
+		if bytes += uint64(p.size); i > 0 && (p.missing || bytes > maxBytes) {
 			places = places[:i]
 			break
 		}
@@ -201,7 +215,7 @@ func readSectors(file io.ReaderAt, buffer []byte, from uint32) error {
 func (p place) verify(buffer []byte, first uint32) (bad uint32, ok bool) {
 	for i, to := p.sectors(); i < to; i++ {
 		sector := buffer[sectorOffset(i-first):]
-		if t := trailerOf(sector); !intact(sector, i) || t.segment != p.segment || uint32(t.number) != p.write {
+		if t := trailerOf(sector); !intact(sector, i) || t.segment != p.segment || uint16(t.number) != p.write {
 			return i, false
 		}
 	}
@@ -215,7 +229,7 @@ func (l *Log) suspect(index uint64, p place, sector uint32) {
 	if index <= l.terms.base || index > l.terms.last || *l.placeOf(index) != p {
 		return
 	}
-	*l.placeOf(index), l.damaged = at(p.segment, sector), true
+	*l.placeOf(index), l.damaged = p.failedAt(sector), true
 	if s := l.segments[p.segment]; s != nil {
 		s.tainted = true
 	}

@@ -164,15 +164,15 @@ func (sc *scanner) examine(t trailer) error {
 func (sc *scanner) list(w foundWrite, directory []byte) error {
 	p, limit := w.beforeEntries(), (w.start+w.count)*payloadSize
 	for u := (uvarints{rest: directory}); len(u.rest) > 0; {
-		index, term, size := u.next(), u.next(), u.next()
-		if u.bad || size == 0 || size > uint64(limit-p.offset-p.size) {
+		index, term, kind, size := u.next(), u.next(), u.next(), u.next()
+		if u.bad || size > uint64(limit-p.offset-p.size) {
 			return errHeader
 		}
-		p = p.next(int(size))
+		p = p.next(uint8(kind), int(size))
 		e := foundEntry{index, term, p}
 		if from, to := p.sectors(); !w.whole {
 			if bad := sc.firstOther(w.number, from, to); bad < to {
-				e.place = at(w.segment, bad)
+				e.place = p.failedAt(bad)
 			}
 		}
 		sc.entries = append(sc.entries, e)

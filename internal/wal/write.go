@@ -24,7 +24,7 @@ func (l *Log) Save(state State, entries []Entry) error {
 	}
 	return l.commit(s, entries, func(p place) {
 		for _, e := range entries {
-			p = p.next(e.size())
+			p = p.next(e.Type, len(e.Data))
 			if e.Index > l.terms.base { // Compact may have run during the sync
 				l.places = append(l.places[:e.Index-l.terms.base-1], p)
 				l.terms = l.terms.with(e.Index, e.Term)
@@ -54,7 +54,7 @@ func (l *Log) Repair(entries []Entry) error {
 	var wanted []Entry
 	l.mu.RLock()
 	for _, e := range entries {
-		if l.terms.holds(e.Index, e.Term) && l.placeOf(e.Index).missing() {
+		if l.terms.holds(e.Index, e.Term) && l.placeOf(e.Index).missing {
 			wanted = append(wanted, e)
 		}
 	}
@@ -64,7 +64,7 @@ func (l *Log) Repair(entries []Entry) error {
 	}
 	return l.commit(l.summary(), wanted, func(p place) {
 		for _, e := range wanted {
-			if p = p.next(e.size()); e.Index > l.terms.base {
+			if p = p.next(e.Type, len(e.Data)); e.Index > l.terms.base {
 				*l.placeOf(e.Index) = p
 			}
 		}
