@@ -1,0 +1,170 @@
+package holder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	// The door resends after a failover, so silence mostly means "wait". These are for the rest.
+	resendCommandAfter = 2 * time.Second
+	resendQueryAfter   = 15 * time.Second
+
+	firstRetry   = 10 * time.Millisecond
+	longestRetry = 400 * time.Millisecond
+
+	// With this many copies unanswered, nothing is sent again on a timeout. An outage thus cannot
+	// fill the door's allowance of 32,768.
+	crowded = 8192
+)
+
+// Call is a request that awaits its reply. It is sent again until it has one.
+type Call struct {
+	id      uint64
+	request *pb.Request
+	// reply takes the outcome, and returns true to have the request sent again after a pause.
+	reply func(*pb.Response, error) (again bool)
+	// wait is how long the server may rightly hold the request.
+	wait time.Duration
+	// resendAfter is 0 for a call that is sent only once.
+	resendAfter time.Duration
+
+	timer    timer
+	resendUp bool // the timer is set for the next copy, not for becoming overdue
+	overdue  bool
+	pause    time.Duration
+	setback  *pb.Error
+}
+
+// Setback returns why the service last asked for the call to be sent again, or nil.
+func (call *Call) Setback() *pb.Error { return call.setback }
+
+type callTable struct {
+	byID       map[uint64]*Call
+	lastID     uint64
+	overdue    int // calls
+	unanswered int // copies, on this connection
+}
+
+func (t *callTable) inOrder() []*Call {
+	return slices.SortedFunc(maps.Values(t.byID), func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
+}
+
+// Call sends a request that is not about a session, and that the server may hold for wait. Unless
+// it is cancelled, done is called once, under the same rules as a Host's methods.
+func (c *Core) Call(r *pb.Request, wait time.Duration, done func(*pb.Response, error)) *Call {
+	call := &Call{request: r, wait: wait, resendAfter: resendQueryAfter, reply: func(r *pb.Response, err error) bool {
+		done(r, err)
+		return false
+	}}
+	if c.aborted != nil {
+		done(nil, c.aborted)
+		return call
+	}
+	return c.start(call)
+}
+
+// Cancel forgets a call, if it is not nil. The request may still take effect.
+func (c *Core) Cancel(call *Call) {
+	if call == nil {
+		return
+	}
+	delete(c.calls.byID, call.id)
+	c.stop(&call.timer)
+	c.markOverdue(call, false)
+}
+
+// Reply takes the door's answer to a request.
+func (c *Core) Reply(id uint64, r *pb.Response) {
+	c.heard()
+	c.calls.unanswered = max(c.calls.unanswered-1, 0)
+	call := c.calls.byID[id]
+	if call == nil {
+		return
+	}
+	var err error
+	if e := r.GetError(); e != nil {
+		if e.Code == pb.Code_CODE_UNAVAILABLE || e.Code == pb.Code_CODE_OUT_OF_ORDER {
+			call.setback = e
+			c.markOverdue(call, true)
+			c.retry(call)
+			return
+		}
+		r, err = nil, e
+	}
+	c.watch.progressAt = c.now
+	c.Cancel(call)
+	if call.reply(r, err) {
+		c.calls.byID[id] = call
+		c.retry(call)
+	}
+}
+
+func (c *Core) start(call *Call) *Call {
+	c.calls.lastID++
+	call.id = c.calls.lastID
+	call.timer.fire = func() { c.callDue(call) }
+	c.calls.byID[call.id] = call
+	c.sendCall(call)
+	return call
+}
+
+func (c *Core) sendCall(call *Call) {
+	if !c.connected {
+		return
+	}
+	c.calls.unanswered++
+	c.host.SendRequest(call.id, call.request)
+	call.resendUp = false
+	c.set(&call.timer, c.now.Add(call.wait+overdueAfter))
+}
+
+func (c *Core) callDue(call *Call) {
+	if call.resendUp && !c.isCrowded() {
+		c.sendCall(call)
+		return
+	}
+	c.markOverdue(call, true)
+	c.resendIn(call, call.resendAfter)
+}
+
+func (c *Core) retry(call *Call) {
+	call.pause = min(max(2*call.pause, firstRetry), longestRetry)
+	c.resendIn(call, call.pause)
+}
+
+func (c *Core) resendIn(call *Call, d time.Duration) {
+	if call.resendAfter > 0 {
+		call.resendUp = true
+		c.set(&call.timer, c.now.Add(c.jitter(d)))
+	}
+}
+
+func (c *Core) resendCalls() {
+	c.calls.unanswered = 0
+	for _, call := range c.calls.inOrder() {
+		c.markOverdue(call, false)
+		c.sendCall(call)
+	}
+}
+
+func (c *Core) isCrowded() bool { return c.calls.unanswered >= crowded }
+
+func (c *Core) markOverdue(call *Call, overdue bool) {
+	if call.overdue == overdue {
+		return
+	}
+	if call.overdue = overdue; overdue {
+		c.calls.overdue++
+		c.watchBy(c.now)
+	} else {
+		c.calls.overdue--
+	}
+}
+
+// isFinal says that sending the request again cannot help.
+func isFinal(err error) bool { return pb.CodeOf(err) != pb.Code_CODE_INTERNAL }

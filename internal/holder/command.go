@@ -1,0 +1,138 @@
+package holder
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A command is an acquire, a release, a join or a leave. A session sends one at a time, and what
+// is asked for meanwhile is merged into the next. A command is finished once the changes up to its
+// reply are applied, so by then its outcome is known.
+type command struct {
+	kind commandKind
+
+	shards   []string // to acquire, or in a release, whose queues to leave
+	releases []*Lease
+	pool     string
+	joined   func(error)
+	refusal  *pb.Error
+
+	sent, answered bool
+	version        uint64 // of the reply
+}
+
+type commandKind uint8
+
+const (
+	acquireOrFail commandKind = iota
+	acquireOrWait
+	release
+	join
+	leave
+)
+
+// Join asks a pool to deal to the session. It calls done once, under the same rules as a Host's methods.
+func (s *Session) Join(pool string, done func(error)) { s.changePool(pool, false, done) }
+
+// Leave undoes Join. Every grant from the pool is told before done is called.
+func (s *Session) Leave(pool string, done func(error)) { s.changePool(pool, true, done) }
+
+func (s *Session) changePool(pool string, leaving bool, done func(error)) {
+	if err := s.refusal(); err != nil {
+		done(err)
+		return
+	}
+	s.joinPool(pool, leaving, done)
+}
+
+func (s *Session) joinPool(pool string, leaving bool, done func(error)) {
+	cmd := &command{kind: leave, pool: pool, joined: done}
+	s.pools = slices.DeleteFunc(s.pools, func(p string) bool { return p == pool })
+	if !leaving {
+		cmd.kind, s.pools = join, append(s.pools, pool)
+	}
+	s.commands = append(s.commands, cmd)
+	s.sendSoon()
+}
+
+// commandFor returns a command of this kind that is last in the queue and has room.
+func (s *Session) commandFor(kind commandKind) *command {
+	s.sendSoon()
+	if n := len(s.commands); n > 0 {
+		last := s.commands[n-1]
+		if last.kind == kind && !last.sent && len(last.shards)+len(last.releases) < wire.MaxShardsPerCall {
+			return last
+		}
+	}
+	s.commands = append(s.commands, &command{kind: kind})
+	return s.commands[len(s.commands)-1]
+}
+
+func (s *Session) queueRelease(l *Lease) {
+	cmd := s.commandFor(release)
+	cmd.releases = append(cmd.releases, l)
+}
+
+// sendSoon leaves the sending to the next Advance, so that one input makes one command.
+func (s *Session) sendSoon() {
+	if len(s.commands) == 0 || !s.commands[0].sent {
+		s.core.set(&s.commandTimer, s.core.now)
+	}
+}
+
+func (s *Session) sendCommand() {
+	if len(s.commands) == 0 || s.commands[0].sent || s.phase != open && s.phase != flushing {
+		return
+	}
+	cmd := s.commands[0]
+	cmd.sent = true
+	s.counter++
+	s.command = s.call(s.request(cmd), func(u *pb.SessionUpdate) bool {
+		cmd.answered, cmd.version = true, u.GetVersion()
+		s.update(u)
+		return false
+	})
+}
+
+func (s *Session) request(cmd *command) *pb.Request {
+	switch cmd.kind {
+	case acquireOrFail, acquireOrWait:
+		return &pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{
+			Session: s.id, Counter: s.counter, Have: s.have, Shards: cmd.shards, Wait: cmd.kind == acquireOrWait,
+		}}}
+	case release:
+		r := &pb.ReleaseRequest{Session: s.id, Counter: s.counter, Have: s.have, Withdraw: cmd.shards}
+		for _, l := range cmd.releases {
+			r.Leases = append(r.Leases, &pb.LeaseRef{ShardId: uint32(l.ID), Token: uint64(l.Token)})
+		}
+		return &pb.Request{Body: &pb.Request_Release{Release: r}}
+	default:
+		return &pb.Request{Body: &pb.Request_JoinPool{JoinPool: &pb.JoinPoolRequest{
+			Session: s.id, Counter: s.counter, Have: s.have, Pool: cmd.pool, Leave: cmd.kind == leave,
+		}}}
+	}
+}
+
+func (s *Session) finishCommand() {
+	if len(s.commands) == 0 || !s.commands[0].answered || s.have < s.commands[0].version {
+		return
+	}
+	cmd := s.commands[0]
+	s.commands = slices.Delete(s.commands, 0, 1)
+	switch {
+	case cmd.kind == release:
+		for _, l := range cmd.releases {
+			l.released()
+		}
+		for _, shard := range cmd.shards {
+			s.vacate(shard)
+		}
+	case cmd.joined != nil && cmd.refusal != nil:
+		cmd.joined(cmd.refusal)
+	case cmd.joined != nil:
+		cmd.joined(nil)
+	}
+	s.sendCommand()
+}

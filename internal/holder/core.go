@@ -1,0 +1,213 @@
+// Package holder is the client's side of the protocol: sessions, leases, appends, and the calls
+// that carry them over one connection. It has no clock, goroutine or socket, so the Go client and
+// the simulation run the same code.
+//
+// The host calls Advance before each input or question, and again at the time that Wake gives.
+// Messages may be lost, late, repeated or reordered. Nothing here is safe for concurrent use.
+package holder
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// The reasons for refusals and ends. The root package documents them for users.
+var (
+	ErrWindowFull     = errors.New("too many appends await their answers")
+	ErrSuspended      = errors.New("the lease is suspended until a renewal is confirmed")
+	ErrCursorRequired = errors.New("the stream has a cursor, so every append must carry one")
+	ErrLost           = errors.New("the lease is lost")
+	ErrReleased       = errors.New("the lease was released")
+	ErrConflict       = errors.New("the numbers hold other events")
+	ErrBusy           = errors.New("the shard is held")
+	ErrClosed         = errors.New("the client or session is closed")
+)
+
+// Host takes a Core's effects. Its methods must not call the Core, except to read.
+type Host interface {
+	// SendAppend sends one item of an Appends frame. The bytes are valid during the call.
+	SendAppend(item []byte)
+	// SendRequest sends a request, which is not changed afterward.
+	SendRequest(id uint64, r *pb.Request)
+	SendProbe()
+	// Answered gives the outcome of each append, once, and in the order of its lease.
+	Answered(Answer)
+	Happened(Event)
+}
+
+// Kind says what an Event tells.
+type Kind uint8
+
+// The kinds of Event. Each has a Session.
+const (
+	Opened       Kind = 1 + iota
+	Suspended         // no lease of the session is held
+	Resumed           // they are held again
+	Writable          // an append that met ErrWindowFull or ErrSuspended may now be taken
+	Ended             // with Err; every lease has ended before this
+	Granted           // with Lease, and with Want unless a pool dealt it
+	Refused           // with Want and Err
+	Recalled          // with Lease
+	ReleaseBegun      // with Lease
+	Released          // with Lease
+	Lost              // with Lease; the answers to its pending appends follow
+)
+
+// Event is something that happened in a session.
+type Event struct {
+	Kind    Kind
+	Session *Session
+	Lease   *Lease
+	Want    *Want
+	Err     error
+}
+
+// Core is the state of one connection and of the sessions that share it.
+type Core struct {
+	host Host
+	rand *rand.Rand
+
+	// now never goes back: it is the boot clock plus every backward step seen, which is lostTime.
+	// All instants in this package are on that scale, so a step delays no timer.
+	now      clock.Instant
+	lostTime time.Duration
+	started  bool
+	timers   timerHeap
+
+	connected bool
+	aborted   error
+	sessions  []*Session // those that have not ended, oldest first
+	bySecret  map[wire.Secret]*Session
+
+	calls    callTable
+	window   window
+	settling settling
+	watch    watch
+}
+
+// New returns a Core that is not connected. It draws only jitter from random.
+func New(host Host, random *rand.Rand) *Core {
+	c := &Core{host: host, rand: random, bySecret: map[wire.Secret]*Session{}}
+	c.calls.byID = map[uint64]*Call{}
+	c.window.slots = make([]batch, 1) // slot 0 stands for none
+	c.window.retry.fire = c.resendStalled
+	c.settling.timer.fire = c.settle
+	c.watch.timer.fire = c.checkDoor
+	return c
+}
+
+// Advance takes a reading of the boot clock, and does all that is due.
+func (c *Core) Advance(boot clock.Instant) {
+	now := boot.Add(c.lostTime)
+	switch {
+	case !c.started:
+		c.started, c.now = true, now
+	case now < c.now:
+		c.lostTime += c.now.Sub(now)
+		for _, s := range c.sessions {
+			s.distrustClock()
+		}
+	default:
+		c.now = now
+	}
+	for len(c.timers) > 0 && c.timers[0].at <= c.now {
+		t := c.timers[0]
+		c.stop(t)
+		t.fire()
+	}
+}
+
+// Wake returns the reading of the boot clock at which Advance next has work, if it has any.
+func (c *Core) Wake() (clock.Instant, bool) {
+	if len(c.timers) == 0 {
+		return 0, false
+	}
+	return c.timers[0].at.Add(-c.lostTime), true
+}
+
+// Connected says that a new connection has replaced the last. Whatever is unanswered is sent again.
+func (c *Core) Connected() {
+	c.Disconnected()
+	if c.aborted != nil {
+		return
+	}
+	c.connected = true
+	c.watch.progressAt = c.now
+	for _, s := range c.sessions {
+		s.dropRenewals()
+	}
+	c.resendCalls()
+	for _, s := range c.sessions {
+		s.renew() // also tells the new door where the session's notices go
+	}
+	c.sendWaiting()
+}
+
+// Disconnected says that the connection has ended.
+func (c *Core) Disconnected() {
+	if c.connected {
+		c.connected = false
+		c.rewindAll()
+		c.resetWatch()
+	}
+}
+
+// Frame takes a frame from the door. An error means that the connection is of no more use.
+func (c *Core) Frame(t wire.Type, body []byte) (err error) {
+	c.heard()
+	switch t {
+	case wire.TypeAcks:
+		for len(body) > 0 {
+			var ack wire.Ack
+			if ack, body, err = wire.ParseAck(body); err != nil {
+				return err
+			}
+			c.Ack(ack)
+		}
+	case wire.TypeNotices:
+		for len(body) > 0 {
+			var n wire.Notice
+			if n, body, err = wire.ParseNotice(body); err != nil {
+				return err
+			}
+			c.Notice(n)
+		}
+	case wire.TypeProbed:
+		c.Probed(len(body) == 1 && body[0] == 1)
+	}
+	return nil
+}
+
+// Abort ends every session, append and call without the service's word, and for good.
+func (c *Core) Abort(cause error) {
+	if c.aborted != nil {
+		return
+	}
+	c.Disconnected()
+	c.aborted = cause
+	for _, s := range slices.Clone(c.sessions) {
+		s.end(cause)
+	}
+	c.abandonSettling(cause)
+	for _, call := range c.calls.inOrder() {
+		c.Cancel(call)
+		call.reply(nil, cause)
+	}
+}
+
+// Err returns what Abort was given, or nil.
+func (c *Core) Err() error { return c.aborted }
+
+// Sessions returns those that have not ended, oldest first.
+func (c *Core) Sessions() []*Session { return slices.Clone(c.sessions) }
+
+// jitter returns d, or up to a quarter less.
+func (c *Core) jitter(d time.Duration) time.Duration {
+	return d - time.Duration(c.rand.Int64N(int64(d/4)+1))
+}

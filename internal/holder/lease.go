@@ -1,0 +1,145 @@
+package holder
+
+import (
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Phase is where a lease stands. It only moves forward.
+type Phase uint8
+
+// The phases.
+const (
+	PhaseLive      Phase = iota // held, unless the session is suspended
+	PhaseReleasing              // being flushed, or its release awaits the reply
+	PhaseReleased
+	PhaseLost
+)
+
+// Lease is one grant. Its exported fields never change, apart from Owner.
+type Lease struct {
+	// Owner is the host's to use.
+	Owner  any
+	Shard  string
+	Cursor []byte // the stream's, at the grant
+	Token  wire.Token
+	ID     wire.ShardID
+	Index  int32 // in its pool, or -1
+
+	session *Session
+	err     error // why it was lost
+
+	// The numbers from the grant's first up to stored are known to be stored. Those from there up
+	// to next are each bound to a batch, for good.
+	stored, next wire.Seq
+
+	// The pending batches are a list from head to tail, in order. Those before unsent have been
+	// sent in this round, and inFlight of them are unanswered.
+	head, tail, unsent slot
+	inFlight           int32
+	// allowed caps inFlight while the lease recovers from a refusal. 0 means no cap.
+	allowed int32
+	// stalled says that a copy was refused. Later ones will be too, so none is sent until all are
+	// answered and a pause has passed. Then a new round starts from head.
+	stalled bool
+	listed  bool // it is in window.waiting
+
+	hasCursor bool
+	phase     Phase
+}
+
+// Session returns the lease's session.
+func (l *Lease) Session() *Session { return l.session }
+
+// Phase returns where the lease stands.
+func (l *Lease) Phase() Phase { return l.phase }
+
+// Held says whether the lease is held, as of the last Advance.
+func (l *Lease) Held() bool { return l.phase == PhaseLive && l.session.Remaining() > 0 }
+
+// Next returns the number that the next append is bound to.
+func (l *Lease) Next() wire.Seq { return l.next }
+
+// Stored returns one past the last number that is known to be stored.
+func (l *Lease) Stored() wire.Seq { return l.stored }
+
+// Pending says whether any append has no outcome yet.
+func (l *Lease) Pending() bool { return l.head != none }
+
+// Err returns why the lease takes no more appends, or nil.
+func (l *Lease) Err() error {
+	switch l.phase {
+	case PhaseLive:
+		return nil
+	case PhaseLost:
+		return l.err
+	default:
+		return ErrReleased
+	}
+}
+
+// Append copies the events and binds the next numbers to them. The caller has checked the limits
+// with wire.CheckAppend. After an error nothing is bound; otherwise one Answer with this tag follows.
+func (l *Lease) Append(tag uint64, cursor []byte, events [][]byte) error {
+	s := l.session
+	switch {
+	case l.phase != PhaseLive:
+		return l.Err()
+	case l.hasCursor && len(cursor) == 0:
+		return ErrCursorRequired
+	case !l.Held():
+		return ErrSuspended
+	case !s.core.admit(s):
+		return ErrWindowFull
+	}
+	s.core.bind(l, tag, cursor, events)
+	l.hasCursor = len(cursor) > 0
+	s.core.send(l)
+	return nil
+}
+
+// Release turns Held false at once, and gives the shard back once every append is answered.
+func (l *Lease) Release() {
+	if l.phase == PhaseLive {
+		l.phase = PhaseReleasing
+		l.session.tell(Event{Kind: ReleaseBegun, Lease: l})
+		l.releaseIfFlushed()
+	}
+}
+
+func (l *Lease) releaseIfFlushed() {
+	if s := l.session; l.phase == PhaseReleasing && !l.Pending() && s.leases[l.ID] == l {
+		s.queueRelease(l)
+		s.forget(l)
+	}
+}
+
+func (l *Lease) released() {
+	if l.phase == PhaseReleasing {
+		l.phase = PhaseReleased
+		l.session.tell(Event{Kind: Released, Lease: l})
+	}
+}
+
+// giveUp ends the token, which is the only way to abandon a batch.
+func (l *Lease) giveUp(cause error) {
+	if l.phase < PhaseReleased {
+		l.session.queueRelease(l)
+		l.lose(fmt.Errorf("%w: %w", ErrLost, cause))
+	}
+}
+
+func (l *Lease) lose(cause error) {
+	if l.phase >= PhaseReleased {
+		return
+	}
+	s := l.session
+	l.phase, l.err = PhaseLost, cause
+	s.forget(l)
+	s.tell(Event{Kind: Lost, Lease: l})
+	if l.Pending() {
+		s.core.rewind(l)
+		s.core.settleSoon(l)
+	}
+}

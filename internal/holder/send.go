@@ -1,0 +1,187 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// After a refusal the pause doubles for as long as refusals keep coming.
+	firstPause, longestPause = 4 * time.Millisecond, 128 * time.Millisecond
+	diskFullPause            = 500 * time.Millisecond
+	// A lease that was refused starts again with this many batches, and adds one for each that is stored.
+	restartWith = 16
+
+	// A copy is taken for lost if the service answers other things this long after it was sent.
+	forgottenAfter = 3 * time.Second
+	sweepEvery     = time.Second
+)
+
+// Outcome is what became of an append.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Stored Outcome = iota
+	NotStored
+	// Unknown is said only if the service can no longer be asked, or after a conflict.
+	Unknown
+)
+
+// Answer is the outcome of the append that has the numbers from Seq on.
+type Answer struct {
+	Lease   *Lease
+	Tag     uint64
+	Seq     wire.Seq
+	Count   uint32
+	Outcome Outcome
+	Err     error // the cause, unless it was stored
+}
+
+// Ack takes the answer to one copy of an append.
+func (c *Core) Ack(ack wire.Ack) {
+	w := &c.window
+	if ack.Status != wire.Busy { // which a door that is cut off says by itself
+		w.movedAt, c.watch.progressAt = c.now, c.now
+	}
+	if uint64(ack.Tag) >= uint64(len(w.slots)) {
+		return
+	}
+	b := &w.slots[ack.Tag]
+	l := b.lease
+	if l == nil || l.ID != ack.Shard || l.Token != ack.Token || b.seq != ack.Seq {
+		return // about a batch that has had its answer
+	}
+	switch ack.Status {
+	case wire.Stored:
+		for end := b.end(); l.Pending() && l.stored < end && !w.slots[l.head].rejected; {
+			c.answer(l, Stored, nil)
+			if l.allowed > 0 {
+				l.allowed++
+			}
+		}
+	case wire.Fenced:
+		if l.phase != PhaseLost {
+			l.lose(errRevoked)
+			l.session.fetchChanges() // the whole session may have ended
+		}
+	case wire.Conflict:
+		b.rejected = true
+		l.giveUp(ErrConflict)
+	case wire.CursorRequired:
+		l.giveUp(ErrCursorRequired)
+	case wire.DiskFull:
+		c.refused(b, diskFullPause)
+	default:
+		c.refused(b, 0)
+	}
+	c.send(l)
+	c.unwatchIfIdle()
+}
+
+// send sends what the lease may send now, and sees to it that the rest is sent later.
+func (c *Core) send(l *Lease) {
+	w := &c.window
+	if !l.Pending() || l.phase == PhaseLost {
+		return
+	}
+	if l.stalled || !c.connected || l.session.Remaining() == 0 {
+		if !l.listed {
+			l.listed, w.waiting = true, append(w.waiting, l)
+		}
+		if l.stalled && l.inFlight == 0 && !w.retry.isSet() {
+			c.set(&w.retry, c.now.Add(c.jitter(w.pause)))
+		}
+		return
+	}
+	for l.unsent != none && (l.allowed == 0 || l.inFlight < l.allowed) {
+		if w.inFlight == 0 {
+			w.movedAt = c.now
+			c.watchBy(c.now.Add(overdueAfter))
+		}
+		b := &w.slots[l.unsent]
+		b.everSent, b.inFlight, b.sentAt = true, true, c.now
+		l.unsent = b.next
+		l.inFlight++
+		w.inFlight++
+		c.host.SendAppend(b.item)
+	}
+	if l.unsent == none {
+		l.allowed = 0
+	}
+}
+
+func (c *Core) sendWaiting() {
+	waiting := c.window.waiting
+	c.window.waiting = nil
+	for _, l := range waiting {
+		l.listed = false
+		c.send(l)
+	}
+}
+
+func (c *Core) refused(b *batch, atLeast time.Duration) {
+	if !b.inFlight {
+		return
+	}
+	c.land(b)
+	b.lease.stalled = true
+	w := &c.window
+	if c.now.Sub(w.refusedAt) > 2*max(w.pause, longestPause) {
+		w.pause = 0
+	}
+	w.pause, w.refusedAt = max(w.pause, firstPause, atLeast), c.now
+}
+
+func (c *Core) resendStalled() {
+	w := &c.window
+	w.pause = min(2*w.pause, longestPause)
+	for _, l := range w.waiting {
+		if l.stalled && l.inFlight == 0 {
+			l.stalled, l.unsent, l.allowed = false, l.head, restartWith
+		}
+	}
+	c.sendWaiting()
+}
+
+// land notes that no copy of the batch awaits an answer.
+func (c *Core) land(b *batch) {
+	if b.inFlight {
+		b.inFlight = false
+		b.lease.inFlight--
+		c.window.inFlight--
+	}
+}
+
+// rewind stops waiting for answers to the lease's copies.
+func (c *Core) rewind(l *Lease) {
+	for at := l.head; at != none; at = c.window.slots[at].next {
+		c.land(&c.window.slots[at])
+	}
+	l.unsent, l.stalled = l.head, false
+}
+
+// rewindAll has every pending batch sent again on the next connection.
+func (c *Core) rewindAll() {
+	for at := range c.window.slots {
+		if l := c.window.slots[at].lease; l != nil && l.head == slot(at) {
+			c.rewind(l)
+			c.send(l)
+		}
+	}
+}
+
+// sweepForgotten treats a copy that the service seems to have missed as refused. During an outage
+// it resends nothing, since the door still holds the copies.
+func (c *Core) sweepForgotten() {
+	if c.window.inFlight == 0 {
+		return
+	}
+	for at := range c.window.slots {
+		if b := &c.window.slots[at]; b.inFlight && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
+			c.refused(b, 0)
+			c.send(b.lease)
+		}
+	}
+}

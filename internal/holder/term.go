@@ -1,0 +1,164 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// The holder expires early. The service keeps a session for more than T·(1+ρ) of its own time
+// after it applies a renewal, and answers with hold, at most T·(1−ρ). The holder counts hold from
+// when it sent that renewal, which was before the service applied it. With both clocks within ρ,
+// the holder's count thus ends first. Counting from the reply instead would fail: a reply can be
+// delayed for any time.
+//
+// A confirmation says "as of version V, you have hold more". It extends nothing until V is
+// applied, since one of the changes up to V may revoke a lease.
+
+const (
+	longestRenewalRetry = time.Second
+	// Renewals that await a reply, and confirmations that await changes, are each kept up to this many.
+	keptRenewals = 8
+)
+
+type term struct {
+	// deadline only rises, except that a backward step of the clock cuts it to now.
+	deadline  clock.Instant
+	suspended bool // the host was told that the deadline has passed
+	// steps counts backward steps. What was sent before one was sent at a time that is now unknown.
+	steps uint64
+
+	number, heard uint64
+	unanswered    []renewal
+	waiting       []confirmation
+
+	renewal, expiry timer
+}
+
+type renewal struct {
+	number uint64
+	steps  uint64
+	sentAt clock.Instant
+	call   *Call
+}
+
+type confirmation struct {
+	version uint64
+	until   clock.Instant
+}
+
+// Remaining returns how much longer the session's leases are held without a renewal.
+func (s *Session) Remaining() time.Duration {
+	if s.phase == opening || s.phase == ended {
+		return 0
+	}
+	return max(s.term.deadline.Sub(s.core.now), 0)
+}
+
+func (s *Session) stamp(number uint64) renewal {
+	if number == 0 {
+		s.term.deadline = s.core.now
+	}
+	return renewal{number: number, steps: s.term.steps, sentAt: s.core.now}
+}
+
+// renew sends a renewal. Each try has a new number, so that its confirmation counts from this try.
+func (s *Session) renew() {
+	c, t := s.core, &s.term
+	if s.phase != open && s.phase != flushing || !c.connected {
+		return // Connected renews
+	}
+	c.set(&t.renewal, c.now.Add(c.jitter(min(s.duration/6, longestRenewalRetry))))
+	if len(t.unanswered) > 0 && c.isCrowded() {
+		return
+	}
+	if len(t.unanswered) == keptRenewals {
+		// Keep the oldest, which a slow service answers first, and the newest, which are worth most.
+		c.Cancel(t.unanswered[keptRenewals/2].call)
+		t.unanswered = slices.Delete(t.unanswered, keptRenewals/2, keptRenewals/2+1)
+	}
+	t.number++
+	r := s.stamp(t.number)
+	r.call = s.call(&pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{
+		Session: s.id, Number: t.number, Heard: t.heard, Have: s.have, ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds()),
+	}}}, func(u *pb.SessionUpdate) bool {
+		s.confirm(r, u)
+		return false
+	})
+	r.call.resendAfter = 0
+	t.unanswered = append(t.unanswered, r)
+}
+
+// confirm takes the reply to a renewal, or to the open, which is renewal 0.
+func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
+	c, t := s.core, &s.term
+	t.heard = max(t.heard, r.number)
+	for len(t.unanswered) > 0 && t.unanswered[0].number <= r.number {
+		c.Cancel(t.unanswered[0].call)
+		t.unanswered = slices.Delete(t.unanswered, 0, 1)
+	}
+	hold := min(time.Duration(u.GetHoldMs())*time.Millisecond, s.duration)
+	next := c.now.Add(firstRetry)
+	if hold > 0 && r.steps == t.steps {
+		if len(t.waiting) == keptRenewals {
+			t.waiting = t.waiting[:keptRenewals-1]
+		}
+		t.waiting = append(t.waiting, confirmation{version: u.GetVersion(), until: r.sentAt.Add(hold)})
+		next = r.sentAt.Add(c.jitter(min(s.duration/3, hold/2)))
+	}
+	// A later try may still be on its way, and then its timer stands. But after an outage that try
+	// is old too, so its reply brings the next one at once.
+	if r.number == t.number {
+		c.set(&t.renewal, next)
+	}
+	s.update(u)
+}
+
+// extend uses the confirmations whose versions are applied.
+func (s *Session) extend() {
+	c, t := s.core, &s.term
+	t.waiting = slices.DeleteFunc(t.waiting, func(conf confirmation) bool {
+		if conf.version <= s.have {
+			t.deadline = max(t.deadline, conf.until)
+		}
+		return conf.version <= s.have
+	})
+	if t.deadline <= c.now {
+		s.suspend()
+		return
+	}
+	c.set(&t.expiry, t.deadline)
+	if t.suspended {
+		t.suspended = false
+		s.tell(Event{Kind: Resumed})
+		s.tell(Event{Kind: Writable})
+		c.sendWaiting()
+	}
+}
+
+func (s *Session) suspend() {
+	if !s.term.suspended {
+		s.term.suspended = true
+		s.tell(Event{Kind: Suspended})
+	}
+}
+
+// distrustClock follows a backward step, after which nothing says how much time has really passed.
+func (s *Session) distrustClock() {
+	t := &s.term
+	t.steps++
+	t.deadline, t.waiting = s.core.now, nil
+	if s.phase == open || s.phase == flushing {
+		s.suspend()
+		s.renew()
+	}
+}
+
+func (s *Session) dropRenewals() {
+	for _, r := range s.term.unanswered {
+		s.core.Cancel(r.call)
+	}
+	s.term.unanswered = nil
+}

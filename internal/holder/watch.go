@@ -1,0 +1,144 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+// A door is probed only while a request is overdue, and answers by itself. That tells a door that
+// is paused or unreachable from one that waits for an election, which a client should sit out.
+const (
+	overdueAfter = 150 * time.Millisecond
+	probeEvery   = 200 * time.Millisecond
+	// A door is silent if a probe goes unanswered for this long, or for some times as long as
+	// recent probes took, so that a saturated machine does not look like a dead one.
+	silentAfter, silentAtMost = 200 * time.Millisecond, 2 * time.Second
+	// A door is cut off if it still has no leader this long after a request became overdue.
+	cutOffAfter = 450 * time.Millisecond
+	// It is also if it claims a leader and yet answers nothing for this long.
+	stuckAfter = 4 * time.Second
+	// Probes slow down to this once a wait is no ordinary election.
+	probeEveryInOutage = 800 * time.Millisecond
+)
+
+// Door is what a Core makes of its door.
+type Door uint8
+
+// The host should look for another door while this one is not DoorWell.
+const (
+	DoorWell Door = iota
+	DoorSilent
+	DoorCutOff
+)
+
+type watch struct {
+	timer   timer
+	verdict Door
+
+	heardAt    clock.Instant // of anything from the door
+	progressAt clock.Instant // of any answer from the service behind it
+	sweptAt    clock.Instant
+
+	overdue      bool
+	overdueSince clock.Instant
+	probing      bool // a probe is unanswered
+	probedAt     clock.Instant
+	leaderless   bool          // as the last answer to a probe said
+	slowness     time.Duration // of recent probes, decaying
+}
+
+// Door says how the door is doing.
+func (c *Core) Door() Door { return c.watch.verdict }
+
+// Probed takes the door's answer to a probe.
+func (c *Core) Probed(hasLeader bool) {
+	c.heard()
+	w := &c.watch
+	if w.probing {
+		w.slowness = max(c.now.Sub(w.probedAt), w.slowness/2)
+	}
+	w.probing, w.leaderless = false, !hasLeader
+	if w.overdue {
+		c.checkDoor()
+	}
+}
+
+func (c *Core) heard() {
+	w := &c.watch
+	w.heardAt = c.now
+	if w.verdict != DoorWell {
+		c.watchBy(c.now)
+	}
+}
+
+// watchBy has the door checked no later than at.
+func (c *Core) watchBy(at clock.Instant) {
+	if t := &c.watch.timer; c.connected && (!t.isSet() || at < t.at) {
+		c.set(t, at)
+	}
+}
+
+func (c *Core) resetWatch() {
+	w := &c.watch
+	w.verdict, w.overdue, w.probing, w.leaderless = DoorWell, false, false, false
+	c.stop(&w.timer)
+}
+
+// unwatchIfIdle spares a client whose appends are answered in time from any wake-up.
+func (c *Core) unwatchIfIdle() {
+	if c.window.inFlight == 0 && c.calls.overdue == 0 {
+		c.resetWatch()
+	}
+}
+
+func (c *Core) checkDoor() {
+	w := &c.watch
+	if c.now.Sub(w.sweptAt) >= sweepEvery {
+		w.sweptAt = c.now
+		c.sweepForgotten()
+	}
+	appendsDue := c.window.movedAt.Add(overdueAfter)
+	if c.calls.overdue == 0 && (c.window.inFlight == 0 || c.now < appendsDue) {
+		c.resetWatch()
+		if c.window.inFlight > 0 {
+			c.set(&w.timer, appendsDue)
+		}
+		return
+	}
+	if !w.overdue {
+		w.overdue, w.overdueSince = true, c.now
+		c.probe()
+	}
+	waited, every := c.now.Sub(w.overdueSince), probeEvery
+	if waited > 2*cutOffAfter {
+		every = probeEveryInOutage
+	}
+	if !w.probing && c.now.Sub(w.probedAt) >= every {
+		c.probe()
+	}
+
+	silentAt := max(w.probedAt, w.heardAt).Add(min(max(silentAfter, 4*w.slowness), silentAtMost))
+	switch {
+	case w.probing && c.now >= silentAt:
+		w.verdict = DoorSilent
+	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2,
+		waited >= stuckAfter && c.now.Sub(w.progressAt) >= stuckAfter:
+		w.verdict = DoorCutOff
+	default:
+		w.verdict = DoorWell
+	}
+	switch {
+	case !w.probing:
+		c.set(&w.timer, w.probedAt.Add(every))
+	case c.now < silentAt:
+		c.set(&w.timer, silentAt)
+	default:
+		c.set(&w.timer, c.now.Add(sweepEvery))
+	}
+}
+
+func (c *Core) probe() {
+	c.watch.probing, c.watch.probedAt = true, c.now
+	c.host.SendProbe()
+}
