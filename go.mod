@@ -3,6 +3,7 @@ module github.com/driftproof/driftproof
 go 1.26.8
 
 require (
+	connectrpc.com/connect v1.21.1
 	github.com/gofrs/flock v0.13.2
 	github.com/minio/minlz v1.2.4
 	github.com/pelletier/go-toml/v2 v2.4.3

@@ -34,7 +34,7 @@ type appendLane struct {
 	flying  int  // bundles sent and not answered
 	packing bool // a goroutine is compressing and sending, which keeps bundles in order
 	bytes   int  // unanswered
-	senders int  // connections with unanswered bytes
+	senders int  // with unanswered bytes
 }
 
 type appendBundle struct {
@@ -45,14 +45,21 @@ type appendBundle struct {
 	spans   []span
 }
 
-// span is a stretch of a bundle's appends that came from one connection.
+// sender is where appends come from: a connection, or one call of Door.Append.
+type sender struct {
+	out    *wire.Outbox     // a connection's
+	status chan wire.Status // a call's
+	bytes  int              // unanswered; guarded by appendLane.mu
+}
+
+// span is a stretch of a bundle's appends that came from one sender.
 type span struct {
-	conn         *conn
+	from         *sender
 	count, bytes int
 }
 
 // add takes the appends of one frame of the given size, or returns the status that refuses them all.
-func (l *appendLane) add(c *conn, appends []tagged, size int) wire.Status {
+func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 	if l.upstream.diskFull.Load() {
 		return wire.DiskFull
 	}
@@ -61,20 +68,20 @@ func (l *appendLane) add(c *conn, appends []tagged, size int) wire.Status {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bytes >= mostBytes || (l.bytes >= calmBytes && c.appendBytes > sharedBytes/l.senders) {
+	if l.bytes >= mostBytes || (l.bytes >= calmBytes && c.bytes > sharedBytes/l.senders) {
 		return wire.Busy
 	}
-	if c.appendBytes == 0 {
+	if c.bytes == 0 {
 		l.senders++
 	}
-	c.appendBytes += size
+	c.bytes += size
 	l.bytes += size
 
 	var b *appendBundle
 	for i := range appends {
 		if b == nil || b.builder.Size() >= largeBundle {
 			b = l.open()
-			b.spans = append(b.spans, span{conn: c})
+			b.spans = append(b.spans, span{from: c})
 		}
 		t := &appends[i]
 		b.builder.Add(&t.Append, t.events)
@@ -142,9 +149,9 @@ func (b *appendBundle) answered(statuses []byte) error {
 	l.mu.Lock()
 	l.flying--
 	for _, s := range b.spans {
-		s.conn.appendBytes -= s.bytes
+		s.from.bytes -= s.bytes
 		l.bytes -= s.bytes
-		if s.bytes > 0 && s.conn.appendBytes == 0 {
+		if s.bytes > 0 && s.from.bytes == 0 {
 			l.senders--
 		}
 	}
@@ -159,16 +166,24 @@ func (b *appendBundle) answered(statuses []byte) error {
 	}
 	acks := b.acks
 	for _, s := range b.spans {
-		s.conn.out.Extend(wire.TypeAcks, func(out []byte) []byte {
-			for i, ack := range acks[:s.count] {
-				ack.Status = wire.Status(statuses[i])
-				out = ack.AppendTo(out)
-			}
-			return out
-		})
+		s.from.acknowledge(acks[:s.count], statuses)
 		acks, statuses = acks[s.count:], statuses[s.count:]
 	}
 	return nil
+}
+
+func (s *sender) acknowledge(acks []wire.Ack, statuses []byte) {
+	if s.out == nil {
+		s.status <- wire.Status(statuses[0])
+		return
+	}
+	s.out.Extend(wire.TypeAcks, func(out []byte) []byte {
+		for i, ack := range acks {
+			ack.Status = wire.Status(statuses[i])
+			out = ack.AppendTo(out)
+		}
+		return out
+	})
 }
 
 const keepBundles = 64

@@ -32,16 +32,15 @@ type conn struct {
 	raw    net.Conn // beneath any TLS, so that closing it never blocks
 	stream net.Conn
 	frames *wire.Reader
-	out    *wire.Outbox
-	key    *pb.Key // set by the handshake
+	sender
+	key *pb.Key // set by the handshake
 
 	dropAt     atomic.Int64 // the beat by which the frame being read must be whole, or 0
 	unanswered atomic.Int32 // requests
 
-	welcomed    bool                     // guarded by Door.mu
-	appendBytes int                      // unanswered; guarded by appendLane.mu
-	secrets     map[wire.Secret]struct{} // guarded by sessions.mu
-	gone        bool                     // guarded by sessions.mu
+	welcomed bool                     // guarded by Door.mu
+	secrets  map[wire.Secret]struct{} // guarded by sessions.mu
+	gone     bool                     // guarded by sessions.mu
 
 	parsed []tagged // the reader's scratch space
 }
@@ -83,6 +82,11 @@ func (c *conn) dropIfStalled(now int64) {
 
 func (c *conn) serve(doorFull bool) {
 	defer c.raw.Close()
+	if first, err := c.frames.Peek(); err == nil && isHTTP(first) && !doorFull {
+		c.dropAt.Store(0)
+		c.door.serveHTTP(&httpConn{Conn: c.stream, read: first})
+		return
+	}
 	err := c.handshake(doorFull)
 	for err == nil {
 		c.dropAt.Store(0)
@@ -161,8 +165,8 @@ func (c *conn) handleFrame() error {
 }
 
 func (c *conn) onAppends(body []byte) error {
-	if c.key.GetRole() < pb.Role_ROLE_WRITE {
-		return pb.Errorf(pb.Code_CODE_DENIED, "the key %q can only read", c.key.GetName())
+	if err := mayAppend(c.key); err != nil {
+		return err
 	}
 	size := len(body)
 	c.parsed = c.parsed[:0]
@@ -177,7 +181,7 @@ func (c *conn) onAppends(body []byte) error {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 		}
 	}
-	if refused := c.door.appends.add(c, c.parsed, size); refused != 0 {
+	if refused := c.door.appends.add(&c.sender, c.parsed, size); refused != 0 {
 		c.out.Extend(wire.TypeAcks, func(b []byte) []byte {
 			for i := range c.parsed {
 				ack := c.parsed[i].ack()

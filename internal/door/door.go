@@ -51,12 +51,13 @@ type Config struct {
 
 // Door serves clients.
 type Door struct {
-	cfg      Config
-	ctx      context.Context
-	stop     context.CancelFunc
-	tasks    sync.WaitGroup
-	beats    atomic.Int64
-	maxConns int
+	cfg       Config
+	ctx       context.Context
+	stop      context.CancelFunc
+	tasks     sync.WaitGroup
+	beats     atomic.Int64
+	maxConns  int
+	serveHTTP func(net.Conn)
 
 	upstream           *upstream
 	appends            *appendLane
@@ -95,8 +96,10 @@ func connectionLimit() int {
 	return max(files-spareFiles, files/4)
 }
 
-// Serve takes clients from l, in the background, until the door closes.
-func (d *Door) Serve(l net.Listener) {
+// Serve takes clients from l, in the background, until the door closes. Connections that speak
+// HTTP go to serveHTTP, which returns when it is done with one.
+func (d *Door) Serve(l net.Listener, serveHTTP func(net.Conn)) {
+	d.serveHTTP = serveHTTP
 	context.AfterFunc(d.ctx, func() { _ = l.Close() })
 	d.tasks.Go(func() {
 		for {

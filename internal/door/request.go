@@ -42,23 +42,60 @@ func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Resp
 	return d.await(ctx, func(reply replyFunc) { d.handle(key, req, reply) })
 }
 
+// Append sends one append as if a client with this key had, and waits for the answer. After an
+// error of CODE_UNAVAILABLE it may still be stored.
+func (d *Door) Append(ctx context.Context, key *pb.Key, a wire.Append, events [][]byte) (wire.Status, error) {
+	if err := mayAppend(key); err != nil {
+		return 0, err
+	}
+	if err := wire.CheckAppend(a.Cursor, events); err != nil {
+		return 0, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+	}
+	t := tagged{Append: a}
+	t.Count = uint32(len(events))
+	for _, e := range events {
+		t.events = wire.AppendEvent(t.events, e)
+	}
+	from := &sender{status: make(chan wire.Status, 1)}
+	if refused := d.appends.add(from, []tagged{t}, len(t.events)+commandOverhead); refused != 0 {
+		return refused, nil
+	}
+	return receive(ctx, d, from.status)
+}
+
+// mayAppend keeps a reader's appends out of the log. The state machine would fence them in any case.
+func mayAppend(key *pb.Key) error {
+	if key.GetRole() < pb.Role_ROLE_WRITE {
+		return pb.Errorf(pb.Code_CODE_DENIED, "the key %q can only read", key.GetName())
+	}
+	return nil
+}
+
 func (d *Door) await(ctx context.Context, start func(replyFunc)) (*pb.Response, error) {
 	replied := make(chan []byte, 1)
 	start(func(response []byte) { replied <- bytes.Clone(response) })
+	coded, err := receive(ctx, d, replied)
+	if err != nil {
+		return nil, err
+	}
+	resp := new(pb.Response)
+	if err := wire.ParseMessage(coded, resp); err != nil {
+		return nil, err
+	}
+	if resp.GetError() != nil {
+		return nil, resp.GetError()
+	}
+	return resp, nil
+}
+
+func receive[T any](ctx context.Context, d *Door, answer <-chan T) (none T, _ error) {
 	select {
-	case coded := <-replied:
-		resp := new(pb.Response)
-		if err := wire.ParseMessage(coded, resp); err != nil {
-			return nil, err
-		}
-		if resp.GetError() != nil {
-			return nil, resp.GetError()
-		}
-		return resp, nil
+	case v := <-answer:
+		return v, nil
 	case <-ctx.Done():
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no answer came: %v", context.Cause(ctx))
+		return none, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no answer came in time, and the request may still take effect: send it again unchanged")
 	case <-d.ctx.Done():
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is shutting down")
+		return none, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is shutting down: send the request again unchanged, to another door")
 	}
 }
 

@@ -33,7 +33,7 @@ const (
 	Code_CODE_ALREADY_EXISTS Code = 3
 	// The session has ended, and all of its leases with it.
 	Code_CODE_SESSION_ENDED Code = 4
-	// An earlier counter has not arrived. Send again, in order.
+	// An earlier counter or append has not arrived. Send again, in order.
 	Code_CODE_OUT_OF_ORDER Code = 5
 	// No answer can be given now. Send again unchanged.
 	Code_CODE_UNAVAILABLE     Code = 6
@@ -46,6 +46,10 @@ const (
 	// The peer speaks a version that this node cannot read.
 	Code_CODE_UNSUPPORTED_VERSION Code = 11
 	Code_CODE_INTERNAL            Code = 12
+	// The append's token is not the shard's live grant. An earlier copy may have been stored: settle.
+	Code_CODE_FENCED Code = 13
+	// The append's numbers belong to other bytes.
+	Code_CODE_CONFLICT Code = 14
 )
 
 // Enum value maps for Code.
@@ -64,6 +68,8 @@ var (
 		10: "CODE_WRONG_CLUSTER",
 		11: "CODE_UNSUPPORTED_VERSION",
 		12: "CODE_INTERNAL",
+		13: "CODE_FENCED",
+		14: "CODE_CONFLICT",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":         0,
@@ -79,6 +85,8 @@ var (
 		"CODE_WRONG_CLUSTER":       10,
 		"CODE_UNSUPPORTED_VERSION": 11,
 		"CODE_INTERNAL":            12,
+		"CODE_FENCED":              13,
+		"CODE_CONFLICT":            14,
 	}
 )
 
@@ -280,7 +288,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Error struct {
@@ -908,9 +916,11 @@ func (x *JoinPoolRequest) GetLeave() bool {
 }
 
 type ChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	Have          uint64                 `protobuf:"varint,2,opt,name=have,proto3" json:"have,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Have    uint64                 `protobuf:"varint,2,opt,name=have,proto3" json:"have,omitempty"`
+	// If there is no change after `have`, wait this long for one.
+	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +965,13 @@ func (x *ChangesRequest) GetSession() *Session {
 func (x *ChangesRequest) GetHave() uint64 {
 	if x != nil {
 		return x.Have
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
 	}
 	return 0
 }
@@ -1151,6 +1168,147 @@ func (x *SessionUpdate) GetHoldMs() uint32 {
 	return 0
 }
 
+// AppendRequest is an atomic batch. Under one token a number is bound to its batch for good, so
+// after any doubt send the same request again.
+type AppendRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	ShardId uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Token   uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	// The number that the first event must get.
+	Seq           uint64   `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Events        [][]byte `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	Cursor        []byte   `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendRequest) Reset() {
+	*x = AppendRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendRequest) ProtoMessage() {}
+
+func (x *AppendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
+func (*AppendRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AppendRequest) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetEvents() [][]byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// AppendResponse says that the batch is durable.
+type AppendResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The number for the next batch.
+	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendResponse) Reset() {
+	*x = AppendResponse{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendResponse) ProtoMessage() {}
+
+func (x *AppendResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
+func (*AppendResponse) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AppendResponse) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *AppendResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 // SettleRequest asks what was stored under tokens.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1161,7 +1319,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[13]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1331,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[13]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1344,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleRequest) GetLeases() []*LeaseRef {
@@ -1208,7 +1366,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[14]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1378,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[14]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1391,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Settlement) GetEnded() bool {
@@ -1259,7 +1417,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1429,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1442,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettleResponse) GetSettlements() []*Settlement {
@@ -1305,7 +1463,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1475,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1488,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeRequest) GetShard() string {
@@ -1360,7 +1518,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1530,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1543,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DescribeRequest) GetShard() string {
@@ -1439,7 +1597,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1609,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1622,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardInfo) GetShard() string {
@@ -1556,7 +1714,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1726,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1739,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListShardsRequest) GetPrefix() string {
@@ -1617,7 +1775,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1787,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1800,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardInfo {
@@ -1676,7 +1834,7 @@ type PoolSpec struct {
 
 func (x *PoolSpec) Reset() {
 	*x = PoolSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1846,7 @@ func (x *PoolSpec) String() string {
 func (*PoolSpec) ProtoMessage() {}
 
 func (x *PoolSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1859,7 @@ func (x *PoolSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSpec.ProtoReflect.Descriptor instead.
 func (*PoolSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PoolSpec) GetName() string {
@@ -1749,7 +1907,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1919,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1932,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -1799,7 +1957,7 @@ type PoolInfo struct {
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1969,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1982,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -1885,7 +2043,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2055,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2068,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -1933,7 +2091,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2103,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2116,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -2008,7 +2166,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2178,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2191,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -2098,7 +2256,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2268,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2281,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -2163,7 +2321,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2333,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2346,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -2244,7 +2402,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2414,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2427,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -2301,7 +2459,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2471,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2484,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -2368,7 +2526,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2538,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2551,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -2425,7 +2583,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2595,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2608,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -2489,7 +2647,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2659,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2672,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 type ListRetentionResponse struct {
@@ -2526,7 +2684,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2696,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2709,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -2577,7 +2735,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2747,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2760,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Key) GetId() uint64 {
@@ -2649,7 +2807,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2819,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2832,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -2692,7 +2850,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2862,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2875,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 type ListKeysResponse struct {
@@ -2729,7 +2887,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2899,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2912,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2776,7 +2934,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2946,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2959,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Member) GetId() uint64 {
@@ -2842,7 +3000,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3012,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +3025,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -2892,7 +3050,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3062,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3075,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 type MemberStatus struct {
@@ -2942,7 +3100,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3112,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3125,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -3067,7 +3225,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3237,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3250,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -3217,10 +3375,11 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x04R\x04have\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x14\n" +
-	"\x05leave\x18\x05 \x01(\bR\x05leave\"V\n" +
+	"\x05leave\x18\x05 \x01(\bR\x05leave\"o\n" +
 	"\x0eChangesRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x12\n" +
-	"\x04have\x18\x02 \x01(\x04R\x04have\"\xaf\x03\n" +
+	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xaf\x03\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.driftproof.v1.Change.KindR\x04kind\x12\x14\n" +
@@ -3246,7 +3405,17 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.driftproof.v1.ChangeR\achanges\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"@\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\xb4\x01\n" +
+	"\rAppendRequest\x120\n" +
+	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x19\n" +
+	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x10\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06events\x18\x05 \x03(\fR\x06events\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\fR\x06cursor\"6\n" +
+	"\x0eAppendResponse\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
 	"\rSettleRequest\x12/\n" +
 	"\x06leases\x18\x01 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\"4\n" +
 	"\n" +
@@ -3401,7 +3570,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06shards\x18\t \x01(\x04R\x06shards\x12\x16\n" +
 	"\x06events\x18\n" +
 	" \x01(\x04R\x06events\x12&\n" +
-	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs*\xa6\x02\n" +
+	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs*\xca\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +
@@ -3416,14 +3585,40 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x12CODE_WRONG_CLUSTER\x10\n" +
 	"\x12\x1c\n" +
 	"\x18CODE_UNSUPPORTED_VERSION\x10\v\x12\x11\n" +
-	"\rCODE_INTERNAL\x10\f*K\n" +
+	"\rCODE_INTERNAL\x10\f\x12\x0f\n" +
+	"\vCODE_FENCED\x10\r\x12\x11\n" +
+	"\rCODE_CONFLICT\x10\x0e*K\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_READ\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x03B.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"ROLE_ADMIN\x10\x032\xef\v\n" +
+	"\n" +
+	"Driftproof\x12N\n" +
+	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
+	"\x05Renew\x12\x1b.driftproof.v1.RenewRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12G\n" +
+	"\fCloseSession\x12\".driftproof.v1.CloseSessionRequest\x1a\x13.driftproof.v1.Done\x12F\n" +
+	"\aAcquire\x12\x1d.driftproof.v1.AcquireRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12F\n" +
+	"\aRelease\x12\x1d.driftproof.v1.ReleaseRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12H\n" +
+	"\bJoinPool\x12\x1e.driftproof.v1.JoinPoolRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12F\n" +
+	"\aChanges\x12\x1d.driftproof.v1.ChangesRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12E\n" +
+	"\x06Append\x12\x1c.driftproof.v1.AppendRequest\x1a\x1d.driftproof.v1.AppendResponse\x12E\n" +
+	"\x06Settle\x12\x1c.driftproof.v1.SettleRequest\x1a\x1d.driftproof.v1.SettleResponse\x12?\n" +
+	"\x04Read\x12\x1a.driftproof.v1.ReadRequest\x1a\x1b.driftproof.v1.ReadResponse\x12C\n" +
+	"\x06Follow\x12\x1a.driftproof.v1.ReadRequest\x1a\x1b.driftproof.v1.ReadResponse0\x01\x12?\n" +
+	"\x04Feed\x12\x1a.driftproof.v1.FeedRequest\x1a\x1b.driftproof.v1.FeedResponse\x12D\n" +
+	"\bDescribe\x12\x1e.driftproof.v1.DescribeRequest\x1a\x18.driftproof.v1.ShardInfo\x12Q\n" +
+	"\n" +
+	"ListShards\x12 .driftproof.v1.ListShardsRequest\x1a!.driftproof.v1.ListShardsResponse\x12N\n" +
+	"\tListPools\x12\x1f.driftproof.v1.ListPoolsRequest\x1a .driftproof.v1.ListPoolsResponse\x12D\n" +
+	"\x06Status\x12\x1c.driftproof.v1.StatusRequest\x1a\x1c.driftproof.v1.ClusterStatus\x12D\n" +
+	"\aPutPool\x12\x17.driftproof.v1.PoolSpec\x1a .driftproof.v1.ListPoolsResponse\x12;\n" +
+	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
+	"\x04Trim\x12\x1a.driftproof.v1.TrimRequest\x1a\x18.driftproof.v1.ShardInfo\x12A\n" +
+	"\fPutRetention\x12\x1c.driftproof.v1.RetentionRule\x1a\x13.driftproof.v1.Done\x12Z\n" +
+	"\rListRetention\x12#.driftproof.v1.ListRetentionRequest\x1a$.driftproof.v1.ListRetentionResponseB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_v1_driftproof_proto_rawDescOnce sync.Once
@@ -3438,7 +3633,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                     // 0: driftproof.v1.Code
 	(Role)(0),                     // 1: driftproof.v1.Role
@@ -3457,37 +3652,39 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ChangesRequest)(nil),        // 14: driftproof.v1.ChangesRequest
 	(*Change)(nil),                // 15: driftproof.v1.Change
 	(*SessionUpdate)(nil),         // 16: driftproof.v1.SessionUpdate
-	(*SettleRequest)(nil),         // 17: driftproof.v1.SettleRequest
-	(*Settlement)(nil),            // 18: driftproof.v1.Settlement
-	(*SettleResponse)(nil),        // 19: driftproof.v1.SettleResponse
-	(*RevokeRequest)(nil),         // 20: driftproof.v1.RevokeRequest
-	(*DescribeRequest)(nil),       // 21: driftproof.v1.DescribeRequest
-	(*ShardInfo)(nil),             // 22: driftproof.v1.ShardInfo
-	(*ListShardsRequest)(nil),     // 23: driftproof.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),    // 24: driftproof.v1.ListShardsResponse
-	(*PoolSpec)(nil),              // 25: driftproof.v1.PoolSpec
-	(*ListPoolsRequest)(nil),      // 26: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),              // 27: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),     // 28: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                 // 29: driftproof.v1.Event
-	(*ReadRequest)(nil),           // 30: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),          // 31: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),           // 32: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),          // 33: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),          // 34: driftproof.v1.FeedResponse
-	(*TrimRequest)(nil),           // 35: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 36: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),  // 37: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil), // 38: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                   // 39: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 40: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),       // 41: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),      // 42: driftproof.v1.ListKeysResponse
-	(*Member)(nil),                // 43: driftproof.v1.Member
-	(*MemberRequest)(nil),         // 44: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),         // 45: driftproof.v1.StatusRequest
-	(*MemberStatus)(nil),          // 46: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),         // 47: driftproof.v1.ClusterStatus
+	(*AppendRequest)(nil),         // 17: driftproof.v1.AppendRequest
+	(*AppendResponse)(nil),        // 18: driftproof.v1.AppendResponse
+	(*SettleRequest)(nil),         // 19: driftproof.v1.SettleRequest
+	(*Settlement)(nil),            // 20: driftproof.v1.Settlement
+	(*SettleResponse)(nil),        // 21: driftproof.v1.SettleResponse
+	(*RevokeRequest)(nil),         // 22: driftproof.v1.RevokeRequest
+	(*DescribeRequest)(nil),       // 23: driftproof.v1.DescribeRequest
+	(*ShardInfo)(nil),             // 24: driftproof.v1.ShardInfo
+	(*ListShardsRequest)(nil),     // 25: driftproof.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),    // 26: driftproof.v1.ListShardsResponse
+	(*PoolSpec)(nil),              // 27: driftproof.v1.PoolSpec
+	(*ListPoolsRequest)(nil),      // 28: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),              // 29: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),     // 30: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                 // 31: driftproof.v1.Event
+	(*ReadRequest)(nil),           // 32: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),          // 33: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),           // 34: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),          // 35: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),          // 36: driftproof.v1.FeedResponse
+	(*TrimRequest)(nil),           // 37: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 38: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),  // 39: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil), // 40: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                   // 41: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 42: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),       // 43: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),      // 44: driftproof.v1.ListKeysResponse
+	(*Member)(nil),                // 45: driftproof.v1.Member
+	(*MemberRequest)(nil),         // 46: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),         // 47: driftproof.v1.StatusRequest
+	(*MemberStatus)(nil),          // 48: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),         // 49: driftproof.v1.ClusterStatus
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -3502,26 +3699,69 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	4,  // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
 	6,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
 	15, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
-	11, // 12: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
-	18, // 13: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
-	22, // 14: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	25, // 15: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	27, // 16: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	29, // 17: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	29, // 18: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	33, // 19: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	36, // 20: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	1,  // 21: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	39, // 22: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	3,  // 23: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	43, // 24: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	43, // 25: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	46, // 26: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
+	11, // 13: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
+	20, // 14: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
+	24, // 15: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
+	27, // 16: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	29, // 17: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	31, // 18: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	31, // 19: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	35, // 20: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	38, // 21: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	1,  // 22: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	41, // 23: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	3,  // 24: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	45, // 25: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	45, // 26: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	48, // 27: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	7,  // 28: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	8,  // 29: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	9,  // 30: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	10, // 31: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	12, // 32: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	13, // 33: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	14, // 34: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	17, // 35: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	19, // 36: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	32, // 37: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	32, // 38: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	34, // 39: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	23, // 40: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	25, // 41: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	28, // 42: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	47, // 43: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	27, // 44: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	22, // 45: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	37, // 46: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	38, // 47: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	39, // 48: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	16, // 49: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	16, // 50: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	5,  // 51: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	16, // 52: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	16, // 53: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	16, // 54: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	16, // 55: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	18, // 56: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	21, // 57: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	33, // 58: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	33, // 59: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	36, // 60: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	24, // 61: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	26, // 62: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	30, // 63: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	49, // 64: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	30, // 65: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	5,  // 66: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	24, // 67: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	5,  // 68: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	40, // 69: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	49, // [49:70] is the sub-list for method output_type
+	28, // [28:49] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -3535,9 +3775,9 @@ func file_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_driftproof_v1_driftproof_proto_goTypes,
 		DependencyIndexes: file_driftproof_v1_driftproof_proto_depIdxs,

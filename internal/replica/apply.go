@@ -48,7 +48,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 	if mine {
 		r.answer(e, out)
 	}
-	if len(e.Data) > 0 && out.Owners {
+	if len(e.Data) > 0 && (out.Owners || len(out.Notices) > 0) {
 		r.owners.fire()
 	}
 	r.maybeSnapshot(e, r.store.Add(batch))

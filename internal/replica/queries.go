@@ -77,7 +77,9 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 		if err := a.waitApplied(a.ctx, body.Changes.GetSession().GetOpened()); err != nil {
 			return nil, err
 		}
-		return a.askMachine(req)
+		return a.watch(req, body.Changes.GetWaitMs(), func(resp *pb.Response) bool {
+			return resp.GetUpdate().GetVersion() > body.Changes.GetHave()
+		})
 	case *pb.Request_Authenticate:
 		// A known key is accepted with no quorum, so that status and stale reads work then.
 		resp, err := a.askMachine(req)
@@ -97,7 +99,10 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Settle:
 		return a.settle(body.Settle)
 	case *pb.Request_Describe:
-		return a.describe(req)
+		known := body.Describe
+		return a.watch(req, known.GetWaitMs(), func(resp *pb.Response) bool {
+			return resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld()
+		})
 	}
 	return a.askMachine(req)
 }
@@ -172,17 +177,16 @@ func (r *Replica) untilOwners(ctx context.Context, look func() bool) bool {
 	}
 }
 
-func (a asked) describe(req *pb.Request) (resp *pb.Response, err error) {
-	known := req.GetDescribe()
-	if known.GetWaitMs() == 0 {
+// watch asks the state machine until its answer is news or an error, or the wait is over.
+func (a asked) watch(req *pb.Request, waitMs uint32, news func(*pb.Response) bool) (resp *pb.Response, err error) {
+	if waitMs == 0 {
 		return a.askMachine(req)
 	}
-	ctx, cancel := a.patience(known.GetWaitMs())
+	ctx, cancel := a.patience(waitMs)
 	defer cancel()
 	a.untilOwners(ctx, func() bool {
 		resp, err = a.askMachine(req)
-		now := resp.GetShard()
-		return now == nil || now.GetToken() != known.GetKnownToken() || now.GetHeld() != known.GetKnownHeld()
+		return err != nil || resp.GetError() != nil || news(resp)
 	})
 	return resp, err
 }

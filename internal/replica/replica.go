@@ -52,7 +52,7 @@ type Replica struct {
 	machine *state.Machine // nil until a snapshot is loaded, which a wiped server must first fetch
 	index   uint64         // the last entry applied to machine
 	applied signal         // index rose
-	owners  signal         // a shard's holder changed
+	owners  signal         // a shard's holder or a session's holdings changed
 
 	outcome   state.Outcome // the apply goroutine's
 	snapshots snapshots

@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/web"
 )
 
 // Node is what servers and gateways are both configured with.
@@ -94,13 +95,19 @@ func (n *Node) network(self *pb.Member) *transport.Network {
 		TLS: n.TLS, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
 }
 
-func (n *Node) startDoor(network *transport.Network, server uint64, addr string, clients net.Listener) *door.Door {
+// openDoor serves clients, natively and over HTTP on one port, and returns what closes it.
+func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener) func() {
 	var config *tls.Config
 	if n.TLS != nil {
 		config = n.TLS.DoorTLS()
+		config.NextProtos = []string{"h2", "http/1.1"}
 	}
 	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network,
 		TLS: config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
-	d.Serve(clients)
-	return d
+	site := web.Start(web.Config{Door: d, LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
+	d.Serve(clients, site.Serve)
+	return func() {
+		site.Close()
+		d.Close()
+	}
 }

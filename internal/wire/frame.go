@@ -169,6 +169,12 @@ func (r *Reader) Next() (Type, []byte, error) {
 	return Type(f[1]), f[FrameHeader:len(f):len(f)], nil
 }
 
+// Peek waits for a byte, and returns all that has been read beyond the last frame.
+func (r *Reader) Peek() ([]byte, error) {
+	err := r.fill(1)
+	return r.buf[r.start:r.end], err
+}
+
 // Buffered returns how many bytes have been read beyond the last frame.
 func (r *Reader) Buffered() int { return r.end - r.start }
 

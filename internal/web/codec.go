@@ -1,0 +1,67 @@
+package web
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// jsonCodec differs from Connect's own in two ways. A misspelt field is an error, because
+// ignoring it could drop a cursor. And zeros are written out, because 0 is a real shard id.
+type jsonCodec string
+
+func strictJSON() connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+}
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Marshal(m any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(data []byte, m any) error {
+	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), m.(proto.Message))
+}
+
+// codeHeader carries the exact pb.Code, for clients that do not decode error details.
+const codeHeader = "Driftproof-Code"
+
+var connectCodes = map[pb.Code]connect.Code{
+	pb.Code_CODE_INVALID:             connect.CodeInvalidArgument,
+	pb.Code_CODE_NOT_FOUND:           connect.CodeNotFound,
+	pb.Code_CODE_ALREADY_EXISTS:      connect.CodeAlreadyExists,
+	pb.Code_CODE_SESSION_ENDED:       connect.CodeFailedPrecondition,
+	pb.Code_CODE_OUT_OF_ORDER:        connect.CodeAborted,
+	pb.Code_CODE_UNAVAILABLE:         connect.CodeUnavailable,
+	pb.Code_CODE_UNAUTHENTICATED:     connect.CodeUnauthenticated,
+	pb.Code_CODE_DENIED:              connect.CodePermissionDenied,
+	pb.Code_CODE_TRIMMED:             connect.CodeOutOfRange,
+	pb.Code_CODE_WRONG_CLUSTER:       connect.CodeFailedPrecondition,
+	pb.Code_CODE_UNSUPPORTED_VERSION: connect.CodeUnimplemented,
+	pb.Code_CODE_FENCED:              connect.CodeFailedPrecondition,
+	pb.Code_CODE_CONFLICT:            connect.CodeAlreadyExists,
+}
+
+func connectError(err error) error {
+	if err == nil {
+		return nil
+	}
+	cause := pb.Failure(err).GetError()
+	code, ok := connectCodes[cause.GetCode()]
+	if !ok {
+		code = connect.CodeInternal
+	}
+	out := connect.NewError(code, errors.New(cause.GetMessage()))
+	out.Meta().Set(codeHeader, strings.TrimPrefix(cause.GetCode().String(), "CODE_"))
+	if detail, err := connect.NewErrorDetail(cause); err == nil {
+		out.AddDetail(detail)
+	}
+	return out
+}

@@ -1,0 +1,172 @@
+package web
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// callTimeout is how long a call waits for a leader, beyond any wait that it asked for.
+	callTimeout = 10 * time.Second
+	// followPause lets events gather between the pages of a follower who is keeping up.
+	followPause = 2 * time.Millisecond
+)
+
+// service passes each call to the door, where it meets the native protocol's requests.
+type service struct {
+	door  *door.Door
+	clock clock.Clock
+}
+
+func call[T any](ctx context.Context, s service, req *pb.Request, body func(*pb.Response) *T) (*T, error) {
+	wait := req.GetRead().GetWaitMs() | req.GetFeed().GetWaitMs() | req.GetDescribe().GetWaitMs() | req.GetChanges().GetWaitMs()
+	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout+time.Duration(wait)*time.Millisecond)
+	defer cancel()
+	resp, err := s.door.Call(ctx, keyOf(ctx), req)
+	return body(resp), connectError(err)
+}
+
+func done(*pb.Response) *pb.Done { return &pb.Done{} }
+
+func (s service) Append(ctx context.Context, req *pb.AppendRequest) (*pb.AppendResponse, error) {
+	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
+	defer cancel()
+	if req.GetSession().GetSecret() == 0 || req.GetToken() == 0 || req.GetSeq() == 0 {
+		return nil, connectError(pb.Errorf(pb.Code_CODE_INVALID, "an append needs its session, and the token and next number of its grant"))
+	}
+	status, err := s.door.Append(ctx, keyOf(ctx), wire.Append{Secret: wire.Secret(req.GetSession().GetSecret()),
+		Shard: wire.ShardID(req.GetShardId()), Token: wire.Token(req.GetToken()), Seq: wire.Seq(req.GetSeq()), Cursor: req.GetCursor()}, req.GetEvents())
+	if err == nil {
+		err = appendError(status, req)
+	}
+	if err != nil {
+		return nil, connectError(err)
+	}
+	return &pb.AppendResponse{Seq: req.GetSeq(), Next: req.GetSeq() + uint64(len(req.GetEvents()))}, nil
+}
+
+func appendError(status wire.Status, req *pb.AppendRequest) error {
+	switch status {
+	case wire.Stored:
+		return nil
+	case wire.OutOfOrder:
+		return pb.Errorf(pb.Code_CODE_OUT_OF_ORDER, "the batch before number %d has not arrived: send them again, in order", req.GetSeq())
+	case wire.Fenced:
+		return pb.Errorf(pb.Code_CODE_FENCED, "token %d is not this session's live grant of the shard: stop writing, and call Settle to learn what was stored", req.GetToken())
+	case wire.Conflict:
+		return pb.Errorf(pb.Code_CODE_CONFLICT, "number %d already belongs to another batch: this one was not stored", req.GetSeq())
+	case wire.CursorRequired:
+		return pb.Errorf(pb.Code_CODE_INVALID, "the stream has a cursor, so every append must carry one: this one was not stored")
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the append was pushed back (%v): send it again unchanged", status)
+}
+
+func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect.ServerStream[pb.ReadResponse]) error {
+	for first := true; ; first = false {
+		page, err := s.Read(ctx, req)
+		if err != nil && (first || ctx.Err() != nil || connect.CodeOf(err) != connect.CodeUnavailable) {
+			return err
+		}
+		if err == nil {
+			if err := pages.Send(page); err != nil {
+				return err
+			}
+			req = &pb.ReadRequest{Shard: req.GetShard(), From: page.GetNext(), Limit: req.GetLimit(), Stale: req.GetStale(),
+				WaitMs: uint32(wire.MaxWait.Milliseconds())}
+		}
+		if page.GetNext() >= page.GetEnd() {
+			_ = clock.Sleep(ctx, s.clock, followPause)
+		}
+	}
+}
+
+// OpenSession picks the secret for a caller who gives none.
+func (s service) OpenSession(ctx context.Context, req *pb.OpenSessionRequest) (*pb.SessionUpdate, error) {
+	for req.GetSecret() == 0 {
+		var random [8]byte
+		_, _ = rand.Read(random[:]) // it never fails
+		req.Secret = binary.LittleEndian.Uint64(random[:])
+	}
+	return call(ctx, s, &pb.Request{Body: &pb.Request_OpenSession{OpenSession: req}}, (*pb.Response).GetUpdate)
+}
+
+func (s service) Renew(ctx context.Context, req *pb.RenewRequest) (*pb.SessionUpdate, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Renew{Renew: req}}, (*pb.Response).GetUpdate)
+}
+
+func (s service) CloseSession(ctx context.Context, req *pb.CloseSessionRequest) (*pb.Done, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_CloseSession{CloseSession: req}}, done)
+}
+
+func (s service) Acquire(ctx context.Context, req *pb.AcquireRequest) (*pb.SessionUpdate, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Acquire{Acquire: req}}, (*pb.Response).GetUpdate)
+}
+
+func (s service) Release(ctx context.Context, req *pb.ReleaseRequest) (*pb.SessionUpdate, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Release{Release: req}}, (*pb.Response).GetUpdate)
+}
+
+func (s service) JoinPool(ctx context.Context, req *pb.JoinPoolRequest) (*pb.SessionUpdate, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_JoinPool{JoinPool: req}}, (*pb.Response).GetUpdate)
+}
+
+func (s service) Changes(ctx context.Context, req *pb.ChangesRequest) (*pb.SessionUpdate, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Changes{Changes: req}}, (*pb.Response).GetUpdate)
+}
+
+func (s service) Settle(ctx context.Context, req *pb.SettleRequest) (*pb.SettleResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Settle{Settle: req}}, (*pb.Response).GetSettle)
+}
+
+func (s service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Read{Read: req}}, (*pb.Response).GetRead)
+}
+
+func (s service) Feed(ctx context.Context, req *pb.FeedRequest) (*pb.FeedResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Feed{Feed: req}}, (*pb.Response).GetFeed)
+}
+
+func (s service) Describe(ctx context.Context, req *pb.DescribeRequest) (*pb.ShardInfo, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Describe{Describe: req}}, (*pb.Response).GetShard)
+}
+
+func (s service) ListShards(ctx context.Context, req *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_ListShards{ListShards: req}}, (*pb.Response).GetShards)
+}
+
+func (s service) ListPools(ctx context.Context, req *pb.ListPoolsRequest) (*pb.ListPoolsResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_ListPools{ListPools: req}}, (*pb.Response).GetPools)
+}
+
+func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.ClusterStatus, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Status{Status: req}}, (*pb.Response).GetStatus)
+}
+
+func (s service) PutPool(ctx context.Context, req *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_PutPool{PutPool: req}}, (*pb.Response).GetPools)
+}
+
+func (s service) Revoke(ctx context.Context, req *pb.RevokeRequest) (*pb.Done, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Revoke{Revoke: req}}, done)
+}
+
+func (s service) Trim(ctx context.Context, req *pb.TrimRequest) (*pb.ShardInfo, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Trim{Trim: req}}, (*pb.Response).GetShard)
+}
+
+func (s service) PutRetention(ctx context.Context, req *pb.RetentionRule) (*pb.Done, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: req}}, done)
+}
+
+func (s service) ListRetention(ctx context.Context, req *pb.ListRetentionRequest) (*pb.ListRetentionResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_ListRetention{ListRetention: req}}, (*pb.Response).GetRetention)
+}

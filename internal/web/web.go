@@ -1,0 +1,112 @@
+// Package web is the HTTP side of a door: the API for other languages, and what operators look at.
+package web
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/pb/pbconnect"
+)
+
+// maxRequestBytes fits the largest append in base64.
+const maxRequestBytes = 7 << 20
+
+// Config sets up a Site.
+type Config struct {
+	Door *door.Door
+	// LocalOnly says that only being on loopback protects the door.
+	LocalOnly bool
+	Clock     clock.Clock
+	Logger    *slog.Logger
+}
+
+// Site serves the connections that a door hands it.
+type Site struct {
+	server *http.Server
+	conns  chan net.Conn
+	ctx    context.Context
+	stop   context.CancelFunc
+}
+
+// Start returns a Site that is ready for Serve.
+func Start(c Config) *Site {
+	mux := http.NewServeMux()
+	path, api := pbconnect.NewDriftproofHandler(service{c.Door, c.Clock},
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes), strictJSON())
+	mux.Handle(path, authenticated(c.Door, api))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := c.Door.Ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = w.Write([]byte("ready\n"))
+	})
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("GET /debug/pprof/"+path, authenticated(c.Door, adminOnly(handler)))
+	}
+
+	s := &Site{conns: make(chan net.Conn)}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	// The door has taken off any TLS, so HTTP/2 always looks unencrypted here.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	s.server = &http.Server{
+		Handler: guard(c.LocalOnly, mux), Protocols: &protocols, MaxHeaderBytes: 16 << 10,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(c.Logger.Handler(), slog.LevelDebug),
+	}
+	go s.server.Serve(listener{s}) //nolint:errcheck // it only ever says that the site closed
+	return s
+}
+
+// Serve speaks HTTP on conn, and returns when it is closed.
+func (s *Site) Serve(conn net.Conn) {
+	c := &watchedConn{Conn: conn, closed: make(chan struct{})}
+	select {
+	case s.conns <- c:
+		<-c.closed
+	case <-s.ctx.Done():
+	}
+}
+
+// Close drops every connection.
+func (s *Site) Close() {
+	s.stop()
+	_ = s.server.Close()
+}
+
+type listener struct{ site *Site }
+
+func (l listener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.site.conns:
+		return c, nil
+	case <-l.site.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (listener) Close() error   { return nil }
+func (listener) Addr() net.Addr { return &net.TCPAddr{} }
+
+type watchedConn struct {
+	net.Conn
+	once   sync.Once
+	closed chan struct{}
+}
+
+func (c *watchedConn) Close() error {
+	defer c.once.Do(func() { close(c.closed) })
+	return c.Conn.Close()
+}
