@@ -1,0 +1,124 @@
+package state
+
+import (
+	stdheap "container/heap"
+	"math/bits"
+)
+
+// chunkSize is how many elements a table allocates at a time.
+const chunkSize = 1024
+
+// table is an array that starts as all zeros and is allocated in chunks on first write. Growing it
+// copies no element, and pointers to elements stay valid.
+type table[T any] struct {
+	chunks []*[chunkSize]T
+	zero   T
+}
+
+// peek returns an element that must not be written to.
+func (t *table[T]) peek(i uint32) *T {
+	if c := int(i / chunkSize); c < len(t.chunks) && t.chunks[c] != nil {
+		return &t.chunks[c][i%chunkSize]
+	}
+	return &t.zero
+}
+
+func (t *table[T]) at(i uint32) *T {
+	c := int(i / chunkSize)
+	for len(t.chunks) <= c {
+		t.chunks = append(t.chunks, nil)
+	}
+	if t.chunks[c] == nil {
+		t.chunks[c] = new([chunkSize]T)
+	}
+	return &t.chunks[c][i%chunkSize]
+}
+
+// bitmap is a set of numbers that can find the lowest one that it lacks.
+type bitmap struct {
+	words []uint64
+	full  int // the words before this one are all ones
+	count int
+}
+
+func (b *bitmap) add(i uint32) {
+	for len(b.words) <= int(i/64) {
+		b.words = append(b.words, 0)
+	}
+	b.words[i/64] |= 1 << (i % 64)
+	b.count++
+}
+
+func (b *bitmap) remove(i uint32) {
+	b.words[i/64] &^= 1 << (i % 64)
+	b.full = min(b.full, int(i/64))
+	b.count--
+}
+
+func (b *bitmap) lowestMissing() uint32 {
+	for ; b.full < len(b.words); b.full++ {
+		if missing := ^b.words[b.full]; missing != 0 {
+			return uint32(b.full*64 + bits.TrailingZeros64(missing))
+		}
+	}
+	return uint32(b.full * 64)
+}
+
+// heap is a priority queue. less must be a total order, so that top does not depend on history.
+type heap[T any] struct {
+	items []T
+	less  func(a, b T) bool
+	// place, which only file needs, returns where an item keeps its position plus one, or 0 if it is absent.
+	place func(T) *int
+}
+
+func (h *heap[T]) top() T { return h.items[0] }
+
+func (h *heap[T]) add(item T) {
+	h.items = append(h.items, item)
+	h.mark(len(h.items) - 1)
+	stdheap.Fix(h, len(h.items)-1)
+}
+
+func (h *heap[T]) removeAt(i int) T {
+	item, last := h.items[i], len(h.items)-1
+	h.Swap(i, last)
+	clear(h.items[last:])
+	h.items = h.items[:last]
+	if i < last {
+		stdheap.Fix(h, i)
+	}
+	return item
+}
+
+// file adds, moves or removes an item whose key may have changed.
+func (h *heap[T]) file(item T, present bool) {
+	switch at := h.place(item); {
+	case present && *at == 0:
+		h.add(item)
+	case present:
+		stdheap.Fix(h, *at-1)
+	case *at != 0:
+		h.removeAt(*at - 1)
+		*at = 0
+	}
+}
+
+func (h *heap[T]) mark(i int) {
+	if h.place != nil {
+		*h.place(h.items[i]) = i + 1
+	}
+}
+
+// The rest is for container/heap. Push and Pop would allocate, so add and removeAt use only its Fix.
+
+func (h *heap[T]) Len() int           { return len(h.items) }
+func (h *heap[T]) Less(i, j int) bool { return h.less(h.items[i], h.items[j]) }
+func (h *heap[T]) Push(item any)      { h.add(item.(T)) }
+func (h *heap[T]) Pop() any           { return h.removeAt(len(h.items) - 1) }
+
+func (h *heap[T]) Swap(i, j int) {
+	h.items[i], h.items[j] = h.items[j], h.items[i]
+	h.mark(i)
+	h.mark(j)
+}

@@ -1,0 +1,176 @@
+package state
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Dealing keeps no plan. A fair share is the pool's blocks divided by its fit members. Free blocks go
+// to the least loaded member, up to that share, and blocks are recalled from the most loaded while it
+// has more. Both are the top of a heap, so no step walks the workers or the shards.
+//
+// The share counts the blocks of overdue workers as if they were already free. When half a fleet dies,
+// its sessions end over several seconds, and each survivor still gets all its new shards at once.
+
+const (
+	// A pool with no members holds its first deal until joins pause for gatherQuiet, and a little more
+	// for each shard: the larger the pool, the more a wrong first deal costs.
+	gatherQuiet    = 400 * time.Millisecond
+	gatherPerShard = 500 * time.Nanosecond
+	maxGatherQuiet = 2 * time.Second
+	maxGather      = 7 * time.Second
+
+	// maxDelays is for how many rebalance delays a membership that never calms can put off rebalancing.
+	maxDelays = 10
+
+	// A shard that comes back unasked rests for firstRest, and twice as long with each strike. Being
+	// held for forgiveSeconds clears them.
+	firstRest      = 100 * time.Millisecond
+	maxStrikes     = 8
+	forgiveSeconds = 30
+)
+
+// stir comes just before a member joins or leaves.
+func (p *pool) stir(now time.Duration, joins bool) {
+	if joins && p.members == 0 {
+		p.gather.begin(now)
+	}
+	if joins && (p.members == 0 || now < p.gather.ends) {
+		p.gather.extend(now, min(gatherQuiet+gatherPerShard*time.Duration(p.size), maxGatherQuiet), maxGather)
+	}
+	if p.mustRecall(now) {
+		return // rebalancing has begun, and steady churn must not stop it
+	}
+	if now >= p.calm.ends {
+		p.calm.begin(now)
+	}
+	p.calm.extend(now, p.delay, maxDelays*p.delay)
+}
+
+// share returns the blocks that each fit member should have, and how many of them get one more.
+func (p *pool) share() (each, extra int) {
+	blocks := p.blocksOf(int(p.size)) - p.departed
+	return blocks / p.givers.Len(), blocks % p.givers.Len()
+}
+
+func (p *pool) freeBlocks() int { return p.blocksOf(int(p.size)) - p.busy.count }
+
+func (p *pool) canDeal(now time.Duration) bool {
+	return now >= p.gather.ends && p.freeBlocks() > 0 && p.takers.Len() > 0
+}
+
+func (p *pool) mustRecall(now time.Duration) bool { return now >= p.calm.ends && p.surplus() > 0 }
+
+// surplus returns how many blocks the most loaded member should give up.
+func (p *pool) surplus() int {
+	if p.givers.Len() == 0 {
+		return 0
+	}
+	each, extra := p.share()
+	load := p.givers.top().filed.load
+	if over := load - min(each+one(extra > 0), p.maxLoad()); over > 0 {
+		return over
+	}
+	return one(load > each && p.atLoad[load] > extra)
+}
+
+// balance deals and then recalls, until the pool is even or the budget is spent.
+func (m *Machine) balance(p *pool, budget int) int {
+	for budget > 0 {
+		switch {
+		case p.canDeal(m.clock.now):
+			budget -= grantCost * m.dealShare(p)
+		case p.mustRecall(m.clock.now):
+			budget -= recallCost * m.recallSurplus(p)
+		default:
+			return budget
+		}
+		budget -= sessionCost
+		m.reindex()
+	}
+	return budget
+}
+
+// blocksPerTurn bounds what one member is dealt, or asked for, at a time. A turn is never cut short
+// by the budget, so that a share of an ordinary size comes with one notice.
+func (p *pool) blocksPerTurn() int { return p.blocksOf(1024) }
+
+// dealShare tops up the least loaded member, and returns the number of shards granted.
+func (m *Machine) dealShare(p *pool) (shards int) {
+	h := p.takers.top()
+	each, _ := p.share()
+	room := p.maxLoad() - p.blocksOf(len(h.shards))
+	blocks := min(max(each-h.filed.load, 1), room, p.freeBlocks(), p.blocksPerTurn())
+	h.reserve(blocks * int(p.block))
+	for range blocks {
+		for index, end := p.span(p.busy.lowestMissing()); index < end; index++ {
+			m.grant(h, p.id(index))
+			shards++
+		}
+	}
+	p.grants += uint64(shards)
+	return shards
+}
+
+// recallSurplus asks the most loaded member for its latest blocks, and returns their size.
+func (m *Machine) recallSurplus(p *pool) (shards int) {
+	h := p.givers.top()
+	for n := min(p.surplus(), p.blocksPerTurn()); n > 0 && h.kept > 0; n-- {
+		_, index := m.poolOf(h.shards[h.kept-1])
+		m.recall(p, index/p.block)
+		shards += int(p.block)
+	}
+	return shards
+}
+
+// recall asks for a block back. What has not come back after one lease is revoked.
+func (m *Machine) recall(p *pool, block uint32) {
+	for index, end := p.span(block); index < end; index++ {
+		id := p.id(index)
+		sh := m.shard(id)
+		if !sh.phase.kept() {
+			continue
+		}
+		if h := m.holdingOf(id); sh.phase == resting || h.session.ended {
+			m.setPhase(h, id, vacant)
+		} else {
+			m.setPhase(h, id, recalled)
+			m.record(h.session, change{kind: pb.Change_KIND_RECALLED, shard: id, token: sh.token})
+			m.setTimer(h.session, id, m.clock.now+h.session.lease)
+		}
+	}
+}
+
+// rest takes back a shard that was released unasked. It still counts toward the member's share, so a
+// failing handler attracts no other shards.
+func (m *Machine) rest(h *holding, id wire.ShardID) {
+	sh := m.setPhase(h, id, resting)
+	if m.seconds()-sh.granted >= forgiveSeconds {
+		sh.strikes = 0
+	}
+	m.setTimer(h.session, id, m.clock.now+firstRest<<sh.strikes)
+	sh.strikes = min(sh.strikes+1, maxStrikes)
+}
+
+// returnToPool frees a shard and keeps its block together: if others of the block are held, the shard
+// goes to the same member again, or else they are recalled.
+func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
+	if h.session.ended {
+		m.setPhase(h, id, vacant)
+		return
+	}
+	p, index := m.poolOf(id)
+	block := index / p.block
+	others := int(p.blocks.peek(block).held) - one(m.shard(id).phase == held)
+	if others > 0 && h.member && m.fit(h.session) {
+		m.grant(h, id)
+		p.grants++
+		return
+	}
+	m.setPhase(h, id, vacant)
+	if others > 0 {
+		m.recall(p, block)
+	}
+}

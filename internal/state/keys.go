@@ -1,0 +1,177 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// maxKeys counts revoked keys too.
+const maxKeys = 1 << 16
+
+// keyring holds every key that was ever created. A revoked key keeps its place with no role, so that a
+// late copy of the request that created it revives nothing.
+type keyring struct {
+	all    []*pb.Key // by id, from 1; the messages are immutable
+	byHash map[string]uint64
+}
+
+// anyone is the key of every caller in a cluster that has none.
+var anyone = &pb.Key{Role: pb.Role_ROLE_ADMIN}
+
+func (r *keyring) required() bool { return len(r.all) > 0 }
+
+// get returns nil if the key is unknown or revoked.
+func (r *keyring) get(id uint64) *pb.Key {
+	if !r.required() {
+		return anyone
+	}
+	if id == 0 || id > uint64(len(r.all)) || r.all[id-1].GetRole() == pb.Role_ROLE_UNSPECIFIED {
+		return nil
+	}
+	return r.all[id-1]
+}
+
+func (r *keyring) valid(id uint64) bool { return r.get(id) != nil }
+
+// use returns the key if it has at least that role.
+func (r *keyring) use(id uint64, role pb.Role) (*pb.Key, error) {
+	k := r.get(id)
+	if k == nil {
+		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "this cluster needs an API key, and the one given is missing, unknown or revoked")
+	}
+	if k.GetRole() < role {
+		return nil, pb.Errorf(pb.Code_CODE_DENIED, "this needs the %s role, and the key %q has the %s role", roleName(role), k.GetName(), roleName(k.GetRole()))
+	}
+	return k, nil
+}
+
+func (r *keyring) add(k *pb.Key) *pb.Key {
+	k = &pb.Key{Id: uint64(len(r.all) + 1), Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix(), Hash: bytes.Clone(k.GetHash())}
+	r.all, r.byHash[string(k.Hash)] = append(r.all, k), k.Id
+	return k
+}
+
+func roleName(r pb.Role) string { return strings.ToLower(strings.TrimPrefix(r.String(), "ROLE_")) }
+
+// isRoot says whether a key may do everything.
+func isRoot(k *pb.Key) bool { return k.GetRole() == pb.Role_ROLE_ADMIN && k.GetPrefix() == "" }
+
+func withoutHash(k *pb.Key) *pb.Key {
+	return &pb.Key{Id: k.GetId(), Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix()}
+}
+
+func keyResponse(k *pb.Key) *pb.Response {
+	return &pb.Response{Body: &pb.Response_Key{Key: withoutHash(k)}}
+}
+
+// Authorize says why a key may not act in a role on a name, or on all names with that prefix. The
+// empty name thus stands for the whole cluster. With ROLE_UNSPECIFIED any key that is not revoked
+// passes. In a cluster that never had a key, everyone does.
+func (m *Machine) Authorize(keyID uint64, role pb.Role, name string) error {
+	k, err := m.keys.use(keyID, role)
+	if err == nil && role != pb.Role_ROLE_UNSPECIFIED && !strings.HasPrefix(name, k.GetPrefix()) {
+		return pb.Errorf(pb.Code_CODE_DENIED, "the key %q reaches only names that start with %q", k.GetName(), k.GetPrefix())
+	}
+	return err
+}
+
+// checkAccess is Authorize for a name that must also be well formed.
+func (m *Machine) checkAccess(key uint64, role pb.Role, name string) error {
+	if err := m.Authorize(key, role, name); err != nil {
+		return err
+	}
+	return checkName(name)
+}
+
+func checkPrefix(prefix string) error {
+	if prefix == "" {
+		return nil
+	}
+	return checkName(prefix)
+}
+
+func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
+	for _, err := range []error{m.Authorize(by, pb.Role_ROLE_ADMIN, k.GetPrefix()), checkName(k.GetName()), checkPrefix(k.GetPrefix())} {
+		if err != nil {
+			return nil, err
+		}
+	}
+	if id, ok := m.keys.byHash[string(k.GetHash())]; ok {
+		if old := m.keys.all[id-1]; old.GetName() == k.GetName() && old.GetRole() == k.GetRole() && old.GetPrefix() == k.GetPrefix() && m.keys.valid(id) {
+			return keyResponse(old), nil
+		}
+		return nil, pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "this secret belongs to another key, or to a revoked one: make a new secret")
+	}
+	first := !m.keys.required()
+	switch {
+	case k.GetRole() < pb.Role_ROLE_READ || k.GetRole() > pb.Role_ROLE_ADMIN:
+		return nil, invalid("a key's role is read, write or admin")
+	case len(k.GetHash()) != sha256.Size:
+		return nil, invalid("a key's hash is the %d bytes of a SHA-256, and this one has %d", sha256.Size, len(k.GetHash()))
+	case first && !isRoot(k):
+		return nil, invalid("the first key locks the cluster, so it must be an admin key with no prefix")
+	case len(m.keys.all) >= maxKeys:
+		return nil, invalid("the cluster has created its limit of %d keys", maxKeys)
+	}
+	k = m.keys.add(k)
+	if first {
+		m.barSessions(0)
+	}
+	return keyResponse(k), nil
+}
+
+func (m *Machine) revokeKey(by, id uint64) error {
+	if _, err := m.keys.use(by, pb.Role_ROLE_ADMIN); err != nil {
+		return err
+	}
+	if id == 0 || id > uint64(len(m.keys.all)) {
+		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no key with the id %d", id)
+	}
+	k := m.keys.all[id-1]
+	if err := m.Authorize(by, pb.Role_ROLE_ADMIN, k.GetPrefix()); err != nil {
+		return err
+	}
+	roots := 0
+	for _, other := range m.keys.all {
+		roots += one(isRoot(other))
+	}
+	if isRoot(k) && roots == 1 {
+		return invalid("%q is the last admin key with no prefix: create another before revoking it", k.GetName())
+	}
+	m.keys.all[id-1] = &pb.Key{Id: id, Name: k.GetName(), Prefix: k.GetPrefix(), Hash: k.GetHash()}
+	m.barSessions(id)
+	return nil
+}
+
+// barSessions stops the writes of the sessions of a key that has just become invalid. They cannot
+// renew either, so they end at their deadlines, and only then do their shards go to others.
+func (m *Machine) barSessions(key uint64) {
+	for _, s := range m.sessions {
+		if s != nil && s.key == key {
+			m.editSession(s)
+			m.out.Owners = true
+		}
+	}
+}
+
+func (m *Machine) authenticate(hash []byte) (*pb.Response, error) {
+	k, err := m.keys.use(m.keys.byHash[string(hash)], pb.Role_ROLE_READ)
+	return keyResponse(k), err
+}
+
+func (m *Machine) listKeys(by uint64) (*pb.Response, error) {
+	caller, err := m.keys.use(by, pb.Role_ROLE_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	list := &pb.ListKeysResponse{}
+	for _, k := range m.keys.all {
+		if m.keys.valid(k.GetId()) && strings.HasPrefix(k.GetPrefix(), caller.GetPrefix()) {
+			list.Keys = append(list.Keys, withoutHash(k))
+		}
+	}
+	return &pb.Response{Body: &pb.Response_Keys{Keys: list}}, nil
+}

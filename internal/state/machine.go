@@ -1,0 +1,254 @@
+// Package state is the replicated state machine: log entries in, results out. It has no clock, disk
+// or goroutine, and no result depends on the order of a map.
+//
+// Its data is of two sorts. Records (shards, sessions and a few small tables) are what a snapshot
+// holds. Indexes (heaps, bitmaps, queues, counts) are rebuilt from the records by Load. Every index
+// has a total order, so its layout in memory never shows in a result, and two servers at one log
+// index write the same snapshot, byte for byte.
+//
+// A record is changed only after editShard or editSession, which let open snapshots save it first.
+package state
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, Restored and
+// the snapshot methods write, so the others may share a read lock.
+type Machine struct {
+	index uint64
+	drift int64 // the bound on each clock's rate error, in parts per million
+	clock serviceClock
+	// floor only grows. Every grant's token is above it.
+	floor   wire.Token
+	tickets uint64 // the last place given in any queue
+	totals  Totals
+
+	shardCount int
+	shards     table[shard]
+	cursors    cursorSlabs
+	names      names
+	leases     int // shards in a writable phase
+	queues     map[wire.ShardID][]waiter
+	waiters    int
+
+	pools    []*pool // in the order of their creation
+	poolsBy  map[string]*pool
+	extents  []extent // in the order of their ids
+	nextPool int      // whose turn it is to deal
+
+	sessions  []*session    // by slot; nil for a free one, and for slot 0
+	writers   []wire.Secret // by slot: the secret that may append, or 0
+	bySecret  map[wire.Secret]*session
+	freeSlots heap[slot]
+	agenda    heap[*session] // sessions that have not ended, by when each next needs attention
+	ended     heap[*session] // sessions that still have to be swept, oldest first
+	overdue   int
+	oddClocks int
+
+	keys    keyring
+	rules   []*pb.RetentionRule // sorted by compareRules; the messages are immutable
+	archive []*pb.ArchivedRun   // sorted by name; the messages are immutable
+
+	snapshots []*Snapshot
+	hasWork   bool
+
+	// These last for one entry.
+	out      *Outcome
+	pageRoom int        // changes that its responses may still carry
+	edited   []*session // to be indexed again
+	noticed  []*session // to be sent a notice
+}
+
+// Outcome is what one entry did. Apply reuses its buffers, except Responses.
+type Outcome struct {
+	// Quiet is an input: nobody waits for Responses or Notices, so they are not built.
+	Quiet bool
+	// Bundle and Statuses are a KindAppends entry's appends and their answers.
+	Bundle   wire.Bundle
+	Statuses []wire.Status
+	// Responses answer the requests of a KindRenewals or KindCommands entry.
+	Responses []*pb.Response
+	// Notices has one for each session whose version rose or that ended.
+	Notices []wire.Notice
+	// Ended has the previous token's range for each shard granted again, if it stored anything.
+	Ended []wire.Range
+	// Owners says that some shard's holder changed.
+	Owners bool
+}
+
+const (
+	million         = 1_000_000
+	defaultDriftPPM = 100_000
+	maxDriftPPM     = 500_000
+
+	// tokenLimit keeps tokens exact in JSON.
+	tokenLimit = 1 << 53
+	// tokenSpan is how many grants of one shard fit between two restores: 35 years of 1,000 a second.
+	tokenSpan = 1 << 40
+)
+
+// New returns the state of a cluster that was just founded. A drift bound above 50% is taken as 50%.
+func New(g *pb.Genesis) *Machine {
+	m := &Machine{
+		drift:     defaultDriftPPM,
+		clock:     serviceClock{grace: maxGrace},
+		names:     newNames(),
+		queues:    map[wire.ShardID][]waiter{},
+		poolsBy:   map[string]*pool{},
+		sessions:  []*session{nil},
+		writers:   []wire.Secret{0},
+		bySecret:  map[wire.Secret]*session{},
+		freeSlots: heap[slot]{less: func(a, b slot) bool { return a < b }},
+		agenda:    heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.agendaAt }},
+		ended:     heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
+		keys:      keyring{byHash: map[string]uint64{}},
+	}
+	if ppm := g.GetDriftPpm(); ppm != 0 {
+		m.drift = int64(min(ppm, maxDriftPPM))
+	}
+	for _, k := range g.GetKeys() {
+		m.keys.add(k)
+	}
+	return m
+}
+
+// Apply applies the log entry at index, which is nil for one of Raft's own. A malformed entry changes
+// nothing, alike on every server. The only error is an entry of an unknown version: a newer program
+// would act on it, so this one must stop.
+func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
+	*out = Outcome{Quiet: out.Quiet, Bundle: wire.Bundle{Appends: out.Bundle.Appends[:0]},
+		Statuses: out.Statuses[:0], Notices: out.Notices[:0], Ended: out.Ended[:0]}
+	e, err := wire.ParseEntry(entry)
+	if errors.Is(err, wire.ErrVersion) {
+		return fmt.Errorf("log entry %d: %w", index, err)
+	}
+	m.index, m.out = index, out
+	switch e.Kind {
+	case wire.KindAppends:
+		m.applyBundle(e.Body)
+		return nil
+	case wire.KindRenewals, wire.KindCommands:
+		m.applyCommands(e.Body)
+	case wire.KindTick:
+		if d, err := wire.ParseTick(e.Body); err == nil {
+			m.clock.tick(d, m.fleetIsSilent())
+			m.runAgenda(stepBudget)
+		}
+	case wire.KindDeal:
+		m.work()
+	default:
+		if entry == nil {
+			m.clock.gaps++ // perhaps a new leader, and time without one is not counted
+		}
+	}
+	m.finishEntry()
+	return nil
+}
+
+func (m *Machine) finishEntry() {
+	m.sendNotices()
+	m.hasWork = m.findWork()
+}
+
+func (m *Machine) applyCommands(body []byte) {
+	var commands pb.Commands
+	if wire.ParseMessage(body, &commands) != nil {
+		return
+	}
+	m.pageRoom = maxChangesPerEntry
+	for _, r := range commands.Requests {
+		response, err := m.command(r)
+		m.reindex()
+		if !m.out.Quiet {
+			m.out.Responses = append(m.out.Responses, respond(response, err))
+		}
+	}
+}
+
+func respond(r *pb.Response, err error) *pb.Response {
+	switch {
+	case err != nil:
+		return pb.Failure(err)
+	case r == nil:
+		return &pb.Response{}
+	}
+	return r
+}
+
+func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
+	key := r.GetKeyId()
+	switch b := r.GetBody().(type) {
+	case *pb.Request_OpenSession:
+		return m.openSession(key, b.OpenSession)
+	case *pb.Request_Renew:
+		return m.renew(key, b.Renew)
+	case *pb.Request_CloseSession:
+		return nil, m.closeSession(key, b.CloseSession)
+	case *pb.Request_Acquire:
+		return m.counted(key, b.Acquire, func(s *session) error { return m.acquire(s, b.Acquire) })
+	case *pb.Request_Release:
+		return m.counted(key, b.Release, func(s *session) error { return m.release(s, b.Release) })
+	case *pb.Request_JoinPool:
+		return m.counted(key, b.JoinPool, func(s *session) error { return m.joinPool(s, b.JoinPool) })
+	case *pb.Request_Revoke:
+		return nil, m.revokeByName(key, b.Revoke)
+	case *pb.Request_PutPool:
+		return m.putPool(key, b.PutPool)
+	case *pb.Request_Trim:
+		return m.trimByName(key, b.Trim)
+	case *pb.Request_PutRetention:
+		return nil, m.putRetention(key, b.PutRetention)
+	case *pb.Request_CreateKey:
+		return m.createKey(key, b.CreateKey)
+	case *pb.Request_RevokeKey:
+		return nil, m.revokeKey(key, b.RevokeKey.GetId())
+	// Doors refuse the last two from clients (see wire.Lane), so they need no key.
+	case *pb.Request_TrimMany:
+		return nil, m.trimMany(b.TrimMany)
+	case *pb.Request_Archive:
+		m.changeArchive(b.Archive)
+		return nil, nil
+	}
+	return nil, invalid("the request is not a command that this server knows")
+}
+
+// TokenCeiling is above every token that this cluster has issued or will issue.
+func (m *Machine) TokenCeiling() wire.Token { return m.floor + tokenSpan }
+
+// Restored makes the state of a backup that of a new cluster. It ends every session, and puts every
+// later token above both floor and TokenCeiling.
+func (m *Machine) Restored(floor wire.Token) error {
+	floor = max(floor, m.TokenCeiling())
+	if floor >= tokenLimit-tokenSpan {
+		return fmt.Errorf("a token floor of %d leaves no room for tokens below 2^53", floor)
+	}
+	m.floor, m.out = floor, &Outcome{Quiet: true}
+	for _, s := range m.sessions {
+		if s != nil && !s.ended {
+			m.endSession(s)
+		}
+	}
+	m.reindex()
+	m.finishEntry()
+	return nil
+}
+
+// ServiceTime returns the sum of the ticks that have counted.
+func (m *Machine) ServiceTime() time.Duration { return m.clock.now }
+
+func invalid(format string, args ...any) error {
+	return pb.Errorf(pb.Code_CODE_INVALID, format, args...)
+}
+
+func checkName(name string) error {
+	if err := wire.CheckName(name); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}

@@ -1,0 +1,266 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"sort"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxPools   = 1024
+	maxExtents = 16 * maxPools
+	maxBlock   = 4096
+	// maxPoolName leaves room for a slash and the largest index.
+	maxPoolName = wire.MaxNameBytes - len("/67108863")
+
+	defaultRebalanceDelay = 3 * time.Second
+)
+
+// pool is numbered shards that are dealt to its members, a block at a time.
+//
+// A block is dealt only while all of its shards are vacant, so they never have two holders. And while
+// any of them is held by a live session none is vacant, so none is forgotten.
+type pool struct {
+	name         string
+	size, block  uint32
+	maxPerWorker uint32 // 0 for no cap
+	delay        time.Duration
+	grants       uint64
+	// Nothing is dealt before gather ends, and nothing recalled for evenness before calm does.
+	gather, calm lull
+
+	// The rest are indexes.
+	number  int // in the order of creation
+	extents []extent
+	members int
+	inPhase [phases]int // the count of vacant shards is not kept
+	blocks  table[blockCount]
+	busy    bitmap // blocks with a shard that is not vacant
+	// givers are the members that are fit to work, most loaded first. takers are those of them that
+	// have room under the cap, least loaded first.
+	takers, givers heap[*holding]
+	atLoad         map[int]int // how many givers have each load
+	departed       int         // the load of live sessions that have left
+}
+
+// blockCount counts a block's shards that are not vacant, and those in the held phase.
+type blockCount struct{ busy, held int16 }
+
+// filing is how a holding stands in its pool's indexes.
+type filing struct {
+	load                    int // blocks that it keeps
+	fit, hasRoom, departing bool
+}
+
+// lull is a wait for things to stop happening, with a bound.
+type lull struct{ began, ends time.Duration }
+
+func (l *lull) begin(now time.Duration) { l.began = now }
+
+func (l *lull) extend(now, quiet, bound time.Duration) { l.ends = min(now+quiet, l.began+bound) }
+
+func (m *Machine) addPool(name string, block uint32) *pool {
+	lighter := func(a, b *holding) bool {
+		return a.filed.load < b.filed.load || (a.filed.load == b.filed.load && a.session.slot < b.session.slot)
+	}
+	p := &pool{name: name, number: len(m.pools), block: block, atLoad: map[int]int{},
+		takers: heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.takerAt }},
+		givers: heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.giverAt }},
+	}
+	m.pools, m.poolsBy[name] = append(m.pools, p), p
+	return p
+}
+
+// addExtent gives a pool more shards, from an id that is above those of every extent.
+func (m *Machine) addExtent(p *pool, id wire.ShardID, count uint32) {
+	e := extent{pool: p, id: id, index: p.size, count: count}
+	m.extents, p.extents = append(m.extents, e), append(p.extents, e)
+	p.size += count
+}
+
+func (p *pool) id(index uint32) wire.ShardID {
+	e := &p.extents[sort.Search(len(p.extents), func(i int) bool { return p.extents[i].index > index })-1]
+	return e.id + wire.ShardID(index-e.index)
+}
+
+// span returns the indexes of a block's shards. The last block may be short.
+func (p *pool) span(block uint32) (first, end uint32) {
+	return block * p.block, min((block+1)*p.block, p.size)
+}
+
+func (p *pool) blocksOf(shards int) int { return (shards + int(p.block) - 1) / int(p.block) }
+
+// maxLoad is the cap in blocks.
+func (p *pool) maxLoad() int {
+	if p.maxPerWorker == 0 {
+		return math.MaxInt
+	}
+	return int(p.maxPerWorker / p.block)
+}
+
+func (p *pool) countPhase(index uint32, from, to phase) {
+	p.inPhase[from]--
+	p.inPhase[to]++
+	block := index / p.block
+	c := p.blocks.at(block)
+	c.held += int16(one(to == held) - one(from == held))
+	switch {
+	case from == vacant:
+		if c.busy++; c.busy == 1 {
+			p.busy.add(block)
+		}
+	case to == vacant:
+		if c.busy--; c.busy == 0 {
+			p.busy.remove(block)
+		}
+	}
+}
+
+// file brings the indexes up to date with a holding, whose session may or may not be fit to work.
+func (p *pool) file(h *holding, fit bool) {
+	fit = fit && h.member
+	now := filing{load: p.blocksOf(h.kept), fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
+		departing: !h.member && !h.session.ended}
+	if now == h.filed {
+		return
+	}
+	p.tally(h.filed, -1)
+	p.tally(now, +1)
+	h.filed = now
+	p.givers.file(h, now.fit)
+	p.takers.file(h, now.hasRoom)
+}
+
+func (p *pool) tally(f filing, n int) {
+	if f.departing {
+		p.departed += n * f.load
+	}
+	if f.fit {
+		if p.atLoad[f.load] += n; p.atLoad[f.load] == 0 {
+			delete(p.atLoad, f.load)
+		}
+	}
+}
+
+// checkPoolAccess lets a key with the prefix "P/" use the pool P, since it reaches all of its shards.
+func (m *Machine) checkPoolAccess(key uint64, role pb.Role, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	return m.Authorize(key, role, name+"/")
+}
+
+func (m *Machine) findPool(key uint64, role pb.Role, name string) (*pool, error) {
+	if err := m.checkPoolAccess(key, role, name); err != nil {
+		return nil, err
+	}
+	if p := m.poolsBy[name]; p != nil {
+		return p, nil
+	}
+	return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no pool %q: create it first", name)
+}
+
+func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
+	if err := m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, spec.GetName()); err != nil {
+		return nil, err
+	}
+	p := m.poolsBy[spec.GetName()]
+	if err := m.checkSpec(p, spec); err != nil {
+		return nil, err
+	}
+	if p == nil {
+		p = m.addPool(spec.GetName(), max(spec.GetBlock(), 1))
+	}
+	p.delay = cmp.Or(time.Duration(spec.GetRebalanceDelayMs())*time.Millisecond, defaultRebalanceDelay)
+	if size := p.size; spec.GetShards() > size {
+		m.addExtent(p, wire.ShardID(m.shardCount), spec.GetShards()-size)
+		m.shardCount += int(p.size - size)
+		m.recall(p, size/p.block) // a short last block has gained vacant shards
+	}
+	if p.maxPerWorker != spec.GetMaxPerWorker() {
+		p.maxPerWorker = spec.GetMaxPerWorker()
+		for _, h := range p.givers.items {
+			m.editSession(h.session)
+		}
+	}
+	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
+}
+
+// checkSpec says why a spec cannot create a pool, or change p if it is not nil.
+func (m *Machine) checkSpec(p *pool, spec *pb.PoolSpec) error {
+	name, size, block := spec.GetName(), uint32(0), max(spec.GetBlock(), 1)
+	if p != nil {
+		size, block = p.size, p.block
+	} else if id, _, ok := m.names.findStem(name); ok {
+		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "the shard %q has a name that the pool %q would need: choose another name", m.name(id), name)
+	}
+	switch added := int(spec.GetShards()) - int(size); {
+	case len(name) > maxPoolName:
+		return invalid("a pool's name is at most %d bytes, and this one has %d", maxPoolName, len(name))
+	case spec.GetShards() == 0:
+		return invalid("a pool needs at least one shard")
+	case added < 0:
+		return invalid("the pool %q has %d shards and cannot shrink to %d", name, size, spec.GetShards())
+	case spec.GetBlock() != 0 && spec.GetBlock() != block:
+		return invalid("the pool %q has blocks of %d shards, and that cannot change", name, block)
+	case block > maxBlock:
+		return invalid("a block is at most %d shards, and this one has %d", maxBlock, block)
+	case spec.GetMaxPerWorker() != 0 && spec.GetMaxPerWorker() < block:
+		return invalid("a cap of %d shards for each worker leaves no room for a block of %d", spec.GetMaxPerWorker(), block)
+	case m.shardCount+added > maxShards:
+		return invalid("a cluster has at most %d shards, and this would make %d", maxShards, m.shardCount+added)
+	case p == nil && len(m.pools) == maxPools:
+		return invalid("the cluster has its limit of %d pools", maxPools)
+	case added > 0 && len(m.extents) == maxExtents:
+		return invalid("pools can be created or grown %d times in all, and this cluster has used them up", maxExtents)
+	}
+	return nil
+}
+
+func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
+	p, err := m.findPool(s.key, pb.Role_ROLE_WRITE, r.GetPool())
+	if err != nil {
+		if full := s.log.checkRoom(); full != nil {
+			return full
+		}
+		m.refuse(s, "", r.GetPool(), err)
+		return nil
+	}
+	h := s.holdingIn(p)
+	if h == nil {
+		h = &holding{session: s, pool: p}
+		s.holdings = append(s.holdings, h)
+	}
+	m.setMember(h, !r.GetLeave())
+	return nil
+}
+
+func (m *Machine) setMember(h *holding, member bool) {
+	if h.member != member {
+		h.pool.stir(m.clock.now, member)
+		h.pool.members += one(member) - one(h.member)
+		h.member = member
+	}
+}
+
+// info gives the least and most shards among the members that are fit to work.
+func (p *pool) info() *pb.PoolInfo {
+	info := &pb.PoolInfo{
+		Spec: &pb.PoolSpec{Name: p.name, Shards: p.size, Block: p.block, MaxPerWorker: p.maxPerWorker,
+			RebalanceDelayMs: uint32(p.delay.Milliseconds())},
+		Workers: uint32(p.members), Held: uint32(p.inPhase[held] + p.inPhase[recalled]),
+		Recalling: uint32(p.inPhase[recalled]), Grants: p.grants,
+	}
+	for i, h := range p.givers.items {
+		kept := uint32(h.kept)
+		if i == 0 || kept < info.LeastPerWorker {
+			info.LeastPerWorker = kept
+		}
+		info.MostPerWorker = max(info.MostPerWorker, kept)
+	}
+	return info
+}

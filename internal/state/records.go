@@ -1,0 +1,172 @@
+package state
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// This file is the layout of a snapshot's items, each writer beside its reader. Numbers are uvarints,
+// and strings have their length first. The readers check everything that later code relies on.
+
+// counts says how many items of each sort follow the head.
+type counts struct{ keys, rules, runs, slots uint64 }
+
+func (m *Machine) appendHead(b []byte) []byte {
+	c, t := &m.clock, &m.totals
+	b = appendNumbers(b, m.index, uint64(m.drift), uint64(m.floor), m.tickets,
+		uint64(c.now), uint64(c.grace), uint64(c.linger), c.gaps,
+		t.Grants, t.Revokes, t.Expired, t.Appends, t.Fenced, t.Events,
+		uint64(len(m.keys.all)), uint64(len(m.rules)), uint64(len(m.archive)), uint64(len(m.sessions)-1),
+		uint64(m.shardCount), uint64(len(m.pools)))
+	for _, p := range m.pools {
+		b = appendNumbers(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
+			uint64(p.gather.began), uint64(p.gather.ends), uint64(p.calm.began), uint64(p.calm.ends))
+	}
+	b = appendNumbers(b, uint64(m.nextPool), uint64(len(m.extents)))
+	for _, e := range m.extents {
+		b = appendNumbers(b, uint64(e.pool.number), uint64(e.id), uint64(e.count))
+	}
+	return b
+}
+
+func (m *Machine) readHead(d *decoder) counts {
+	m.index, m.drift, m.floor, m.tickets = d.any(), int64(d.upTo(maxDriftPPM)), d.token(), d.count()
+	m.clock = serviceClock{d.duration(), d.duration(), d.duration(), d.count()}
+	m.totals = Totals{d.count(), d.count(), d.count(), d.count(), d.count(), d.count()}
+	n := counts{d.count(), d.upTo(maxRules), d.count(), d.upTo(maxSessions)}
+	m.shardCount = int(d.upTo(maxShards))
+	for range d.upTo(maxPools) {
+		name, block := d.name(), uint32(d.upTo(maxBlock))
+		if !d.require(m.poolsBy[name] == nil && len(name) <= maxPoolName && block > 0, "a pool is not valid") {
+			break
+		}
+		p := m.addPool(name, block)
+		p.maxPerWorker, p.delay, p.grants = d.uint32(), time.Duration(d.uint32())*time.Millisecond, d.count()
+		p.gather, p.calm = lull{d.duration(), d.duration()}, lull{d.duration(), d.duration()}
+	}
+	m.nextPool = int(d.below(max(len(m.pools), 1)))
+	end := uint64(0)
+	for range d.upTo(maxExtents) {
+		pool, id, count := d.below(len(m.pools)), d.upTo(maxShards), d.upTo(maxShards)
+		if !d.require(id >= end && count > 0 && id+count <= uint64(m.shardCount), "a pool's shards are out of range") {
+			break
+		}
+		m.addExtent(m.pools[pool], wire.ShardID(id), uint32(count))
+		end = id + count
+	}
+	return n
+}
+
+// appendShard writes one byte for a shard that was never granted.
+func (m *Machine) appendShard(b []byte, sh *shard) []byte {
+	if sh.token == 0 {
+		return append(b, 0)
+	}
+	b = appendNumbers(b, uint64(sh.token), uint64(sh.last), uint64(sh.before), uint64(sh.trimmed),
+		uint64(sh.holder), uint64(sh.pos), uint64(sh.granted))
+	return appendBytes(append(b, byte(sh.phase), sh.strikes), m.cursors.get(sh))
+}
+
+func (m *Machine) readShard(d *decoder, id wire.ShardID) {
+	token := d.token()
+	if token == 0 {
+		return
+	}
+	sh, last := m.editShard(id), d.count()
+	sh.token, sh.last, sh.before, sh.trimmed = token, wire.Seq(last), wire.Seq(d.upTo(last)), wire.Seq(d.upTo(last))
+	sh.holder, sh.pos, sh.granted = slot(d.uint32()), d.uint32(), d.uint32()
+	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(maxStrikes))
+	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
+	d.require((sh.phase == vacant) == (sh.holder == 0), "a shard's phase does not match its holder")
+}
+
+// appendSession writes one byte for a free slot.
+func appendSession(b []byte, s *session) []byte {
+	if s == nil {
+		return append(b, 0)
+	}
+	b = appendNumbers(b, uint64(s.secret), s.opened, s.key, uint64(s.lease.Milliseconds()), uint64(s.renewed), s.number,
+		s.heard, uint64(s.deaf), s.rate.millis, uint64(s.rate.at), s.rate.gaps, s.rate.ppm,
+		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
+	b = appendNumbers(appendBytes(b, s.worker), uint64(len(s.holdings)-1))
+	for _, h := range s.holdings[1:] {
+		b = appendNumbers(b, uint64(h.pool.number), uint64(one(h.member)))
+	}
+	b = appendNumbers(b, uint64(len(s.waiting)))
+	if len(s.waiting) > 0 {
+		for _, id := range slices.Sorted(maps.Keys(s.waiting)) {
+			b = appendNumbers(b, uint64(id), s.waiting[id])
+		}
+	}
+	// Adding a heap's items in their order builds the same heap.
+	b = appendNumbers(b, uint64(s.timers.Len()))
+	for _, t := range s.timers.items {
+		b = appendNumbers(b, uint64(t.at), uint64(t.token), uint64(t.shard), uint64(t.phase))
+	}
+	b = appendNumbers(b, s.log.forgotten, uint64(len(s.log.changes)))
+	for i := range s.log.changes {
+		b = appendChange(b, &s.log.changes[i])
+	}
+	return b
+}
+
+func (m *Machine) readSession(d *decoder, at slot) *session {
+	secret := wire.Secret(d.any())
+	if secret == 0 {
+		return nil
+	}
+	s, now := newSession(at), uint64(m.clock.now)
+	s.secret, s.opened, s.key = secret, d.any(), d.upTo(uint64(len(m.keys.all)))
+	s.lease, s.renewed, s.number = time.Duration(d.uint32())*time.Millisecond, time.Duration(d.upTo(now)), d.any()
+	s.heard, s.deaf, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count(), d.count()}
+	overdue := d.bool()
+	s.ended, s.counter, s.worker = d.bool(), d.count(), d.text(wire.MaxNameBytes)
+	m.setOverdue(s, overdue)
+	d.require(s.lease >= wire.MinLease && s.lease <= wire.MaxLease && (!s.ended || !overdue), "a session's lease is not valid")
+
+	for range d.upTo(maxPools) {
+		pool, member := d.below(len(m.pools)), d.bool()
+		if !d.ok() || !d.require(s.holdingIn(m.pools[pool]) == nil && (!s.ended || !member), "a session's pools are not valid") {
+			break
+		}
+		s.holdings = append(s.holdings, &holding{session: s, pool: m.pools[pool], member: member})
+		m.pools[pool].members += one(member)
+	}
+	for range d.upTo(maxWaitsPerSession) {
+		id, ticket := wire.ShardID(d.below(m.shardCount)), d.upTo(m.tickets)
+		if !d.require(ticket != 0 && s.waiting[id] == 0 && m.extentOf(id) == nil && m.shard(id).phase != vacant, "a queue is not valid") {
+			break
+		}
+		m.addWaiter(s, id, ticket)
+	}
+	for n := d.count(); n > 0 && d.ok(); n-- {
+		t := timer{d.duration(), d.token(), wire.ShardID(d.below(m.shardCount)), phase(d.below(int(phases)))}
+		d.require(t.phase > held && !s.ended && (!m.pending(t) || m.shard(t.shard).holder == at), "a timer is not valid")
+		s.timers.add(t)
+	}
+	s.log.forgotten = d.count()
+	for n := d.count(); n > 0 && d.ok(); n-- {
+		s.log.changes = append(s.log.changes, m.readChange(d))
+	}
+	return s
+}
+
+func appendChange(b []byte, c *change) []byte {
+	if r := c.refusal; r != nil {
+		return appendBytes(appendBytes(appendBytes(appendNumbers(b, uint64(c.kind), uint64(r.code)), r.shard), r.pool), r.message)
+	}
+	return appendBytes(appendNumbers(b, uint64(c.kind), uint64(c.shard), uint64(c.token), uint64(c.next)), c.cursor)
+}
+
+func (m *Machine) readChange(d *decoder) change {
+	kind := pb.Change_Kind(d.upTo(uint64(pb.Change_KIND_WITHDRAWN)))
+	if kind == pb.Change_KIND_REFUSED {
+		return change{kind: kind, refusal: &refusal{code: pb.Code(d.below(1 << 16)), shard: d.text(large), pool: d.text(large), message: d.text(large)}}
+	}
+	return change{kind: kind, shard: wire.ShardID(d.below(m.shardCount)), token: d.token(), next: wire.Seq(d.count()),
+		cursor: string(d.bytes(wire.MaxCursorBytes))}
+}

@@ -1,0 +1,138 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const maxRules = 10_000
+
+func (m *Machine) trimByName(key uint64, r *pb.TrimRequest) (*pb.Response, error) {
+	id, err := m.findShard(key, pb.Role_ROLE_ADMIN, r.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	// Cutting the request down to the stream's end would let a late copy delete newer events.
+	if _, next := m.Bounds(id); wire.Seq(r.GetBefore()) > next {
+		return nil, invalid("%q cannot be trimmed before %d, since its next number is %d", r.GetShard(), r.GetBefore(), next)
+	}
+	m.trim(id, wire.Seq(r.GetBefore()))
+	return shardResponse(m.info(id)), nil
+}
+
+func (m *Machine) trimMany(r *pb.TrimMany) error {
+	if len(r.GetShardIds()) != len(r.GetBefore()) {
+		return invalid("a trim names %d shards and %d numbers", len(r.GetShardIds()), len(r.GetBefore()))
+	}
+	for i, id := range r.GetShardIds() {
+		m.trim(wire.ShardID(id), wire.Seq(r.GetBefore()[i]))
+	}
+	return nil
+}
+
+func (m *Machine) trim(id wire.ShardID, before wire.Seq) {
+	if first, next := m.Bounds(id); first < before && before <= next {
+		m.editShard(id).trimmed = before - 1
+	}
+}
+
+// compareRules puts exact names before prefixes.
+func compareRules(a, b *pb.RetentionRule) int {
+	return cmp.Or(one(a.GetIsPrefix())-one(b.GetIsPrefix()), strings.Compare(a.GetName(), b.GetName()))
+}
+
+func (m *Machine) putRetention(key uint64, r *pb.RetentionRule) error {
+	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, r.GetName()); err != nil {
+		return err
+	}
+	check := checkName
+	if r.GetIsPrefix() {
+		check = checkPrefix
+	}
+	if err := check(r.GetName()); err != nil {
+		return err
+	}
+	rule := &pb.RetentionRule{Name: r.GetName(), IsPrefix: r.GetIsPrefix(), MaxAgeMs: r.GetMaxAgeMs(), MaxBytes: r.GetMaxBytes()}
+	i, found := slices.BinarySearchFunc(m.rules, rule, compareRules)
+	switch {
+	case rule.MaxAgeMs == 0 && rule.MaxBytes == 0:
+		m.rules = slices.Delete(m.rules, i, i+one(found))
+	case !found && len(m.rules) >= maxRules:
+		return invalid("the cluster has its limit of %d retention rules: use prefixes", maxRules)
+	default:
+		m.rules = slices.Replace(m.rules, i, i+one(found), rule)
+	}
+	return nil
+}
+
+// Retention returns the rule for a stream, or nil if it keeps everything. The caller must not change it.
+func (m *Machine) Retention(id wire.ShardID) *pb.RetentionRule {
+	if len(m.rules) == 0 {
+		return nil
+	}
+	var buf [wire.MaxNameBytes]byte
+	name := m.AppendName(buf[:0], id)
+	split := sort.Search(len(m.rules), func(i int) bool { return m.rules[i].IsPrefix })
+	if r := lastRuleUpTo(m.rules[:split], name); r != nil && r.Name == string(name) {
+		return r
+	}
+	// If the last rule up to the name is not its prefix, any that is lies within what the two share.
+	for {
+		r := lastRuleUpTo(m.rules[split:], name)
+		if r == nil {
+			return nil
+		}
+		shared := 0
+		for shared < min(len(name), len(r.Name)) && name[shared] == r.Name[shared] {
+			shared++
+		}
+		if shared == len(r.Name) {
+			return r
+		}
+		name = name[:shared]
+	}
+}
+
+func lastRuleUpTo(rules []*pb.RetentionRule, name []byte) *pb.RetentionRule {
+	if i := sort.Search(len(rules), func(i int) bool { return rules[i].Name > string(name) }); i > 0 {
+		return rules[i-1]
+	}
+	return nil
+}
+
+// listRetention returns the rules that can apply to a stream within the key's reach.
+func (m *Machine) listRetention(key uint64) (*pb.Response, error) {
+	k, err := m.keys.use(key, pb.Role_ROLE_READ)
+	if err != nil {
+		return nil, err
+	}
+	list := &pb.ListRetentionResponse{}
+	for _, r := range m.rules {
+		if strings.HasPrefix(r.Name, k.GetPrefix()) || (r.IsPrefix && strings.HasPrefix(k.GetPrefix(), r.Name)) {
+			list.Rules = append(list.Rules, r)
+		}
+	}
+	return &pb.Response{Body: &pb.Response_Retention{Retention: list}}, nil
+}
+
+func compareRuns(a, b *pb.ArchivedRun) int { return strings.Compare(a.GetName(), b.GetName()) }
+
+// changeArchive removes and then adds. Adding a name again replaces its run.
+func (m *Machine) changeArchive(c *pb.ArchiveChange) {
+	for _, name := range c.GetRemove() {
+		i, found := slices.BinarySearchFunc(m.archive, &pb.ArchivedRun{Name: name}, compareRuns)
+		m.archive = slices.Delete(m.archive, i, i+one(found))
+	}
+	for _, run := range c.GetAdd() {
+		i, found := slices.BinarySearchFunc(m.archive, run, compareRuns)
+		m.archive = slices.Replace(m.archive, i, i+one(found), run)
+	}
+}
+
+// Archived returns the runs in object storage, sorted by name. The caller must not change them.
+func (m *Machine) Archived() []*pb.ArchivedRun { return slices.Clone(m.archive) }

@@ -1,0 +1,142 @@
+package state
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxShards bounds a cluster's shards, at 4 GiB of records.
+const maxShards = 1 << 26
+
+// shard is one cache line without pointers. The zero value is a shard that was never granted.
+type shard struct {
+	// token is that of the latest grant. It only grows, and only grant changes it.
+	token wire.Token
+	// last is the number of the last event. It only grows, and only an append changes it.
+	last wire.Seq
+	// before is what last was when token was granted, so the token's numbers are (before, last].
+	before wire.Seq
+	// trimmed is the number of the last deleted event. It only grows, and never passes last.
+	trimmed wire.Seq
+
+	holder  slot   // 0 exactly if the phase is vacant
+	pos     uint32 // in the holder's holding
+	granted uint32 // when, in seconds of service time
+
+	cursor    [inlineCursor]byte // the cursor, or the number of its cell if it is longer
+	cursorLen uint8
+	phase     phase
+	strikes   uint8 // how often in a row a pool's shard has come back soon and unasked
+}
+
+// phase is where a grant is in its life. Under one token it only moves forward:
+//
+//	held -> recalled -> revoked -> vacant      (steps may be skipped)
+//	held -> resting -> vacant
+type phase uint8
+
+const (
+	vacant   phase = iota
+	held           // the holder may append
+	recalled       // it still may, and has been asked to release
+	revoked        // it may not, but it may still believe that it holds the lease
+	resting        // it gave back a pool's shard unasked, and the shard waits out its back-off
+	phases
+)
+
+func (p phase) writable() bool { return p == held || p == recalled }
+
+// kept says whether the shard counts toward its holder's share of a pool.
+func (p phase) kept() bool { return p == held || p == resting }
+
+// shard returns a record for reading. An unknown id gives one that was never granted.
+func (m *Machine) shard(id wire.ShardID) *shard { return m.shards.peek(uint32(id)) }
+
+// editShard returns a record that may be changed.
+func (m *Machine) editShard(id wire.ShardID) *shard {
+	for _, snap := range m.snapshots {
+		snap.saveShard(id)
+	}
+	return m.shards.at(uint32(id))
+}
+
+// live says whether the shard's token can still store events. Once false, it is false for that token for good.
+func (m *Machine) live(sh *shard) bool { return sh.phase.writable() && m.writers[sh.holder] != 0 }
+
+// Shards returns the number of shards. Their ids are the numbers below it.
+func (m *Machine) Shards() int { return m.shardCount }
+
+// Bounds returns the numbers that a stream holds: from first up to, not including, next.
+func (m *Machine) Bounds(id wire.ShardID) (first, next wire.Seq) {
+	sh := m.shard(id)
+	return sh.trimmed + 1, sh.last + 1
+}
+
+// Settle says whether a token has ended, and one past the last number that it stored, or 0 if it
+// stored nothing. If older is set, the shard has been granted since, and end is in the history store.
+func (m *Machine) Settle(id wire.ShardID, token wire.Token) (ended bool, end wire.Seq, older bool) {
+	switch sh := m.shard(id); {
+	case token < sh.token:
+		return true, 0, true
+	case token > sh.token:
+		return token <= m.floor, 0, false
+	case sh.last == sh.before:
+		return !m.live(sh), 0, false
+	default:
+		return !m.live(sh), sh.last + 1, false
+	}
+}
+
+// inlineCursor is the longest cursor that fits in a shard's record.
+const inlineCursor = 16
+
+// cursorSlabs hold the longer cursors, in cells of 32, 64 and 128 bytes.
+type cursorSlabs [3]struct {
+	chunks [][]byte
+	cells  uint32
+	free   []uint32
+}
+
+// cursorClass returns which slab holds a cursor of n bytes, or -1 if it is inline.
+func cursorClass(n int) int { return bits.Len(uint(max(n, 1)-1)/inlineCursor) - 1 }
+
+// get returns the shard's cursor in place.
+func (c *cursorSlabs) get(sh *shard) []byte {
+	class := cursorClass(int(sh.cursorLen))
+	if class < 0 {
+		return sh.cursor[:sh.cursorLen]
+	}
+	cell := int(binary.LittleEndian.Uint32(sh.cursor[:]))
+	return c[class].chunks[cell/chunkSize][cell%chunkSize*cellSize(class):][:sh.cursorLen]
+}
+
+func (c *cursorSlabs) set(sh *shard, cursor []byte) {
+	if from, to := cursorClass(int(sh.cursorLen)), cursorClass(len(cursor)); from != to {
+		if from >= 0 {
+			c[from].free = append(c[from].free, binary.LittleEndian.Uint32(sh.cursor[:]))
+		}
+		if to >= 0 {
+			binary.LittleEndian.PutUint32(sh.cursor[:], c.takeCell(to))
+		}
+	}
+	sh.cursorLen = uint8(len(cursor))
+	copy(c.get(sh), cursor)
+}
+
+func (c *cursorSlabs) takeCell(class int) uint32 {
+	slab := &c[class]
+	if n := len(slab.free); n > 0 {
+		cell := slab.free[n-1]
+		slab.free = slab.free[:n-1]
+		return cell
+	}
+	if slab.cells%chunkSize == 0 {
+		slab.chunks = append(slab.chunks, make([]byte, chunkSize*cellSize(class)))
+	}
+	slab.cells++
+	return slab.cells - 1
+}
+
+func cellSize(class int) int { return 2 * inlineCursor << class }

@@ -1,0 +1,176 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A snapshot is its magic and version, then blocks: length u32, CRC-32C u32, whole items. The items
+// are the head; the keys, retention rules and archived runs; the shards by id, a chunk to an item; and
+// the sessions by slot. records.go has their layouts.
+const (
+	snapshotMagic   = "DPSTATE"
+	snapshotVersion = 1
+	blockHeader     = 8
+	// blockTarget is about 100 µs of work.
+	blockTarget = 24 << 10
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Snapshot writes out the state as it was at BeginSnapshot, a little at a time, while entries go on
+// being applied. Before a record that it has yet to write changes for the first time, it saves the old
+// one. It writes records in a fixed order, so its bytes do not depend on what happens meanwhile.
+type Snapshot struct {
+	m        *Machine // nil once it is finished
+	head     []byte
+	messages []proto.Message
+
+	shards, nextShard int
+	savedShards       []*savedChunk // by chunk
+
+	slots, nextSlot slot
+	savedSessions   map[slot][]byte
+}
+
+// savedChunk holds the old records of some of a chunk's shards, each as index u16, length u8, record.
+type savedChunk struct {
+	has     [chunkSize / 64]uint64
+	records []byte
+}
+
+// BeginSnapshot opens a snapshot. Call Next until it is done, or else Abort. Several may be open.
+func (m *Machine) BeginSnapshot() *Snapshot {
+	s := &Snapshot{m: m, head: m.appendHead(nil),
+		shards: m.shardCount, savedShards: make([]*savedChunk, m.shardCount/chunkSize+1),
+		slots: slot(len(m.sessions)), nextSlot: 1, savedSessions: map[slot][]byte{}}
+	s.messages = appendMessages(appendMessages(appendMessages(nil, m.keys.all), m.rules), m.archive)
+	m.snapshots = append(m.snapshots, s)
+	return s
+}
+
+func appendMessages[M proto.Message](dst []proto.Message, messages []M) []proto.Message {
+	for _, msg := range messages {
+		dst = append(dst, msg)
+	}
+	return dst
+}
+
+// Next returns the next bytes of the snapshot, in buf's memory if they fit, and whether they are the last.
+func (s *Snapshot) Next(buf []byte) (chunk []byte, done bool) {
+	b := buf[:0]
+	if s.m == nil {
+		return b, true
+	}
+	if s.head != nil {
+		b = append(append(b, snapshotMagic...), snapshotVersion)
+	}
+	start := len(b)
+	b = append(b, make([]byte, blockHeader)...)
+	for len(b) < blockTarget && !s.written() {
+		b = s.appendItem(b)
+	}
+	body := b[start+blockHeader:]
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(body)))
+	binary.LittleEndian.PutUint32(b[start+4:], crc32.Checksum(body, castagnoli))
+	if done = s.written(); done {
+		s.Abort()
+	}
+	return b, done
+}
+
+// Abort closes the snapshot, so that the machine stops saving records for it. It may be called twice.
+func (s *Snapshot) Abort() {
+	if s.m != nil {
+		s.m.snapshots = slices.DeleteFunc(s.m.snapshots, func(open *Snapshot) bool { return open == s })
+		*s = Snapshot{}
+	}
+}
+
+func (s *Snapshot) written() bool {
+	return s.head == nil && len(s.messages) == 0 && s.nextShard == s.shards && s.nextSlot == s.slots
+}
+
+func (s *Snapshot) appendItem(b []byte) []byte {
+	switch {
+	case s.head != nil:
+		b, s.head = append(b, s.head...), nil
+	case len(s.messages) > 0:
+		b, s.messages = appendBytes(b, wire.AppendMessage(nil, s.messages[0])), s.messages[1:]
+	case s.nextShard < s.shards:
+		b = s.appendChunk(b)
+	default:
+		if saved, ok := s.savedSessions[s.nextSlot]; ok {
+			b = append(b, saved...)
+			delete(s.savedSessions, s.nextSlot)
+		} else {
+			b = appendSession(b, s.m.sessions[s.nextSlot])
+		}
+		s.nextSlot++
+	}
+	return b
+}
+
+func (s *Snapshot) appendChunk(b []byte) []byte {
+	m, c := s.m, s.nextShard/chunkSize
+	var records []byte
+	var savedAt [chunkSize]uint32 // where each saved record's length is
+	if saved := s.savedShards[c]; saved != nil {
+		records, s.savedShards[c] = saved.records, nil
+		for at := 0; at < len(records); at += 3 + int(records[at+2]) {
+			savedAt[binary.LittleEndian.Uint16(records[at:])] = uint32(at + 2)
+		}
+	}
+	for end := min(s.nextShard+chunkSize, s.shards); s.nextShard < end; s.nextShard++ {
+		id := wire.ShardID(s.nextShard)
+		if m.extentOf(id) == nil {
+			b = appendBytes(b, m.names.of(id))
+		}
+		if at := savedAt[id%chunkSize]; at != 0 {
+			b = append(b, records[at+1:][:records[at]]...)
+		} else {
+			b = m.appendShard(b, m.shard(id))
+		}
+	}
+	return b
+}
+
+func (s *Snapshot) saveShard(id wire.ShardID) {
+	if int(id) < s.nextShard || int(id) >= s.shards {
+		return
+	}
+	saved, i := s.savedShards[id/chunkSize], id%chunkSize
+	if saved == nil {
+		saved = &savedChunk{}
+		s.savedShards[id/chunkSize] = saved
+	}
+	if saved.has[i/64]&(1<<(i%64)) == 0 {
+		saved.has[i/64] |= 1 << (i % 64)
+		b := append(binary.LittleEndian.AppendUint16(saved.records, uint16(i)), 0)
+		saved.records = s.m.appendShard(b, s.m.shard(id))
+		saved.records[len(b)-1] = byte(len(saved.records) - len(b)) // at most 190
+	}
+}
+
+func (s *Snapshot) saveSession(at slot) {
+	if at < s.nextSlot || at >= s.slots {
+		return
+	}
+	if _, ok := s.savedSessions[at]; !ok {
+		s.savedSessions[at] = appendSession(nil, s.m.sessions[at])
+	}
+}
+
+// Digest returns a digest of the state in a snapshot. It is equal on all servers at one log index.
+func Digest(snapshot io.Reader) ([sha256.Size]byte, error) {
+	h := sha256.New()
+	_, err := io.Copy(h, snapshot)
+	return [sha256.Size]byte(h.Sum(nil)), err
+}

@@ -1,0 +1,56 @@
+package state
+
+import "time"
+
+// Totals count what has happened since the cluster was founded.
+type Totals struct {
+	Grants  uint64
+	Revokes uint64 // by an operator, or after an unanswered recall
+	Expired uint64 // sessions that ended for want of a renewal
+	Appends uint64 // stored
+	Fenced  uint64 // appends refused for their token or secret
+	Events  uint64
+}
+
+// Stats describe the state for status and metrics.
+type Stats struct {
+	Index       uint64 // of the last entry applied
+	ServiceTime time.Duration
+	InGrace     bool    // service time stands still because the fleet is silent
+	Drift       float64 // the bound, such as 0.1
+
+	Sessions  int
+	Overdue   int // sessions not renewed for half a lease
+	OddClocks int // sessions whose clock is near the drift bound or past it
+	Shards    int
+	Held      int // shards; those of an ended session count until they are swept, a moment later
+	Waiters   int
+	Pools     int
+
+	Totals
+}
+
+// Stats takes constant time.
+func (m *Machine) Stats() Stats {
+	return Stats{Index: m.index, ServiceTime: m.clock.now, InGrace: m.clock.inGrace(), Drift: float64(m.drift) / million,
+		Sessions: len(m.bySecret), Overdue: m.overdue, OddClocks: m.oddClocks,
+		Shards: m.shardCount, Held: m.leases, Waiters: m.waiters, Pools: len(m.pools), Totals: m.totals}
+}
+
+// ClockRate is a worker's clock as measured against service time, over about the last ten seconds.
+type ClockRate struct {
+	Worker string
+	Rate   float64 // 1 is in step
+	Odd    bool    // near the drift bound or past it
+}
+
+// ClockRates returns the rate of every session that has been measured.
+func (m *Machine) ClockRates() []ClockRate {
+	var rates []ClockRate
+	for _, s := range m.sessions {
+		if s != nil && !s.ended && s.rate.ppm != 0 {
+			rates = append(rates, ClockRate{s.worker, float64(s.rate.ppm) / million, s.odd})
+		}
+	}
+	return rates
+}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// When nearly all of a large fleet falls silent at once, the network is the likelier culprit, and
+// ending every session would only add a stampede to the outage. So service time stands still for a
+// while. Not counting time is always safe: it can only make a takeover later.
+const (
+	graceFleet   = 100 // sessions, at least
+	gracePercent = 90  // of which this many are overdue
+	maxGrace     = 30 * time.Second
+	// graceRefill is how many times slower grace comes back than it is spent.
+	graceRefill = 10
+	// graceLinger keeps time still after the first workers return, while the rest reconnect.
+	graceLinger = 3 * time.Second
+)
+
+// serviceClock is service time: the sum of the leaders' ticks, less those that fell in a grace.
+type serviceClock struct {
+	now    time.Duration // only grows
+	grace  time.Duration // what is left of it
+	linger time.Duration // above zero while the fleet is silent, and shortly after
+	// gaps counts the moments at which service time may have fallen behind the leader's clock.
+	gaps uint64
+}
+
+func (c *serviceClock) tick(d time.Duration, silent bool) {
+	c.linger = max(c.linger-d, 0)
+	if silent {
+		c.linger = graceLinger
+	}
+	var spent time.Duration
+	if c.linger > 0 {
+		spent = min(d, c.grace)
+		c.grace -= spent
+	} else {
+		c.grace = min(c.grace+d/graceRefill, maxGrace)
+	}
+	if spent > 0 || d == wire.TickCap {
+		c.gaps++
+	}
+	c.now += d - spent
+}
+
+func (c *serviceClock) inGrace() bool { return c.linger > 0 && c.grace > 0 }
+
+func (m *Machine) fleetIsSilent() bool {
+	fleet := len(m.bySecret)
+	return fleet >= graceFleet && m.overdue*100 >= fleet*gracePercent
+}
+
+// deadline returns the service time at which the session ends unless it is renewed.
+//
+// Every clock runs at between 1-ρ and 1+ρ times real time. The holder gives up T(1-ρ) on its own
+// clock after it sent a renewal, which is at most T of real time. The service waits T(1+ρ) on its
+// leaders' clocks after the renewal entered the log, which is at least T of real time and starts later.
+//
+// Waiting only that long would fail: the first tick after the renewal also reports time that passed
+// before it, since the previous tick. That is at most one cap, and every later tick lies wholly after
+// the renewal, hence the last term.
+func (m *Machine) deadline(s *session) time.Duration {
+	return s.renewed + time.Duration(s.lease.Milliseconds()*(million+m.drift)) + wire.TickCap
+}
+
+// holdMillis returns how long the holder may count, from any moment before this entry, and still stop
+// before the deadline. That is T(1-ρ) just after a renewal, and less for a late or repeated one.
+func (m *Machine) holdMillis(s *session) uint32 {
+	realMillis := int64(max(m.deadline(s)-wire.TickCap-m.clock.now, 0)) / (million + m.drift)
+	return uint32(realMillis * (million - m.drift) / million)
+}
+
+// rateWindow is the least service time over which a worker's clock is measured.
+const rateWindow = 10 * time.Second
+
+// rateMeter compares a worker's clock with service time. It feeds a metric and decides nothing.
+type rateMeter struct {
+	// The start of the current window. millis is 0 if there is none.
+	millis uint64
+	at     time.Duration
+	gaps   uint64
+	// ppm is the rate over the last whole window, where a million is in step. It is 0 until there was one.
+	ppm uint64
+}
+
+func (r *rateMeter) observe(millis uint64, c *serviceClock) {
+	if r.millis != 0 && millis != 0 && r.gaps == c.gaps {
+		elapsed := c.now - r.at
+		if elapsed < rateWindow {
+			return
+		}
+		const fastest = 100 // times service time; keeps the product below in range
+		window := uint64(elapsed.Milliseconds())
+		moved := min(millis-min(r.millis, millis), fastest*window)
+		r.ppm = max(moved*million/window, 1)
+	}
+	r.millis, r.at, r.gaps = millis, c.now, c.gaps
+}
+
+// odd says whether the clock is near the drift bound or past it.
+func (r *rateMeter) odd(drift int64) bool {
+	const noise = 20_000 // from the size of ticks and the network's delay
+	off := int64(r.ppm) - million
+	return r.ppm != 0 && max(off, -off) >= max(drift*8/10, noise)
+}
