@@ -1,0 +1,254 @@
+package check
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/lab/fleet"
+	"github.com/driftproof/driftproof/internal/lab/record"
+	"github.com/driftproof/driftproof/internal/lab/scenario"
+	"github.com/driftproof/driftproof/internal/lab/source"
+)
+
+const (
+	// serverPatience is how long a server may answer nothing. One that was just wiped has to catch up.
+	serverPatience = time.Minute
+	// quietGap is how long the count of events must stand still. Appends may outlive the fleet.
+	quietGap = 200 * time.Millisecond
+
+	// Streams are also read one by one, which takes another path through the store than the feed.
+	sampledStreams, sampledEvents = 300, 500
+)
+
+// readBack is what the servers hold. Making it takes no records.
+type readBack struct {
+	Streams    streams
+	Events     int64          // in them
+	Grants     int64          // that the pool has made
+	Probes     []record.Probe // a read of each of the probes' shards from each server
+	Violations []string
+}
+
+func (b *readBack) stream(shard uint32) stream { return b.Streams.stream(shard) }
+
+// ReadBack does the part of Run that needs the servers, and writes the outcome for Input.ReadBack.
+// It uses the input's Scenario, Servers, TLS and Key.
+func ReadBack(ctx context.Context, in Input, w io.Writer) error {
+	back, err := readServers(ctx, in)
+	if err != nil {
+		return err
+	}
+	return back.write(w)
+}
+
+func (b *readBack) write(w io.Writer) error {
+	z, err := zstd.NewWriter(w)
+	if err != nil {
+		return err
+	}
+	return errors.Join(gob.NewEncoder(z).Encode(b), z.Close())
+}
+
+func loadReadBack(path string) (*readBack, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	z, err := zstd.NewReader(f)
+	if err != nil {
+		return nil, err
+	}
+	defer z.Close()
+	back := new(readBack)
+	if err := gob.NewDecoder(z).Decode(back); err != nil {
+		return nil, fmt.Errorf("%s is not a read-back of this version of driftlab: %w", path, err)
+	}
+	return back, nil
+}
+
+// readServers reads everything from each server. One that cannot be read is a violation: it is
+// running, and the faults are over.
+func readServers(ctx context.Context, in Input) (*readBack, error) {
+	if len(in.Servers) == 0 {
+		return nil, errors.New("no server is running, so nothing can be read back")
+	}
+	var (
+		v         violations
+		mu        sync.Mutex
+		back      readBack
+		summaries []summary
+		running   sync.WaitGroup
+	)
+	src := source.New(in.Scenario)
+	shares := max(1, min(runtime.GOMAXPROCS(0)/2/len(in.Servers), 8))
+	for _, addr := range in.Servers {
+		running.Go(func() {
+			s := &server{in: in, copyOf: newCopy("the server at "+addr, src, &v, shares), addr: addr}
+			if err := s.read(ctx); err != nil {
+				v.add("promises 1 and 7: %s could not be read back: %v", s.server, err)
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			summaries = append(summaries, s.sum)
+			back.Probes = append(back.Probes, s.probes...)
+			back.Grants = max(back.Grants, s.grants)
+		})
+	}
+	running.Wait()
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	if len(summaries) == 0 {
+		return nil, errors.New(v.list()[0])
+	}
+	for _, other := range summaries[1:] {
+		summaries[0].compare(other, &v)
+	}
+	back.Streams, back.Events, back.Violations = summaries[0].streams, summaries[0].events, v.list()
+	return &back, nil
+}
+
+// server is the reading of one server.
+type server struct {
+	*copyOf
+	in       Input
+	addr     string
+	watchdog *time.Timer // is put off by each answer
+
+	sum    summary
+	probes []record.Probe
+	grants int64
+}
+
+func (s *server) progress() { s.watchdog.Reset(serverPatience) }
+
+func (s *server) dial(ctx context.Context) (*driftproof.Client, error) {
+	for {
+		c, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{s.addr}, NoDiscovery: true, LocalReads: true, TLS: s.in.TLS, Key: s.in.Key})
+		if !errors.Is(err, driftproof.ErrUnavailable) || ctx.Err() != nil {
+			return c, err
+		}
+		time.Sleep(quietGap)
+	}
+}
+
+func (s *server) read(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.watchdog = time.AfterFunc(serverPatience, func() { cancel(fmt.Errorf("no answer for %v", serverPatience)) })
+	defer s.watchdog.Stop()
+	c, err := s.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	pool, err := c.Admin().Pool(ctx, source.Pool)
+	if err != nil {
+		return err
+	}
+	s.grants = int64(pool.Grants)
+	if err := awaitQuiet(ctx, c); err != nil {
+		return err
+	}
+	group, feedCtx := errgroup.WithContext(ctx)
+	for i := range s.shares {
+		group.Go(func() error { return s.feed(feedCtx, i) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	s.sum = s.summary()
+	for _, shard := range fleet.ProbeShards(s.in.Scenario) {
+		p, err := fleet.ReadProbe(ctx, c, shard)
+		if err != nil {
+			return err
+		}
+		s.progress()
+		s.probes = append(s.probes, p)
+	}
+	return s.sample(ctx, c)
+}
+
+func awaitQuiet(ctx context.Context, c *driftproof.Client) error {
+	for before := (driftproof.Status{Events: ^uint64(0)}); ; time.Sleep(quietGap) {
+		status, err := c.Admin().Status(ctx)
+		if err != nil || status.Events == before.Events {
+			return err
+		}
+		before = status
+	}
+}
+
+func (s *server) feed(ctx context.Context, i int) error {
+	c, err := s.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: i, Shares: len(s.shares)}) {
+		if err != nil {
+			return err
+		}
+		s.progress()
+		for j := range page.Events {
+			s.shares[i].add(&page.Events[j])
+		}
+	}
+	return nil
+}
+
+// sample reads stretches of some streams, and looks up their cursors.
+func (s *server) sample(ctx context.Context, c *driftproof.Client) error {
+	picks := slices.Repeat([]scenario.Pick{scenario.PickTraffic, scenario.PickEven}, sampledStreams/2)
+	if len(s.in.Scenario.Traffic.Hot) > 0 {
+		picks = append(picks, slices.Repeat([]scenario.Pick{scenario.PickHot}, 10)...)
+	}
+	random := rand.New(rand.NewPCG(s.in.Scenario.Seed, 0))
+	for _, pick := range picks {
+		shard := s.source.Pick(pick, random.Float64(), 0)
+		stream := s.sum.streams.stream(shard)
+		info, err := c.Describe(ctx, source.Name(shard))
+		if err != nil {
+			return err
+		}
+		if at, ok := s.source.Resume(shard, info.Cursor); !ok || at.N+1 != stream.end() || uint64(info.Next) != stream.end() {
+			s.violations.add("cursor: %s holds %d events of %v, but gives the next number %d and the cursor %x",
+				s.server, stream.end()-1, name(shard), info.Next, info.Cursor)
+		}
+		next := 1 + random.Uint64N(max(stream.end()-1, 1))
+		until := min(next+sampledEvents, stream.end())
+		for e, err := range c.Read(ctx, source.Name(shard), driftproof.ReadOptions{From: driftproof.Seq(next)}) {
+			if err != nil {
+				return err
+			}
+			if uint64(e.Seq) != next || uint64(e.Token) != stream.tokenAt(next) {
+				s.violations.add("promise 2: a read of %v from %s gave number %d with token %d, where its feed gave number %d with token %d",
+					name(shard), s.server, e.Seq, e.Token, next, stream.tokenAt(next))
+			}
+			s.shares[0].checkBytes(shard, &e)
+			if next++; next >= until {
+				break
+			}
+		}
+		if next < until {
+			s.violations.add("promise 1: a read of %v from %s ended before number %d, which its feed gave", name(shard), s.server, next)
+		}
+		s.progress()
+	}
+	return nil
+}

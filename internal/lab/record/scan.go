@@ -1,0 +1,112 @@
+package record
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// Visitor gets a record's entries, in order. Any of its functions may be nil. A Lease that they get
+// is always one that Grant has been called for.
+type Visitor struct {
+	Grant  func(Time, Grant) // the cursor is valid during the call
+	Answer func(Time, Answer)
+	Held   func(at Time, l Lease, since Time)
+	End    func(Time, Lease, End)
+	Note   func(Time, Note)
+}
+
+// Scan reads a record, in constant memory.
+func Scan(path string, v Visitor) error {
+	f, header, err := open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	rest := &io.LimitedReader{R: f, N: header[wordLength] - headerBytes}
+	s := scanner{in: bufio.NewReaderSize(rest, 64<<10), at: Time(header[wordStarted])}
+	for s.err == nil {
+		kind, err := s.in.ReadByte()
+		if errors.Is(err, io.EOF) && rest.N == 0 {
+			return nil
+		}
+		if s.err = err; err == nil {
+			s.entry(kind, &v)
+		}
+	}
+	return fmt.Errorf("the record %s is damaged or cut short: %w", path, s.err)
+}
+
+type scanner struct {
+	in     *bufio.Reader
+	at     Time
+	leases uint64
+	buf    []byte
+	err    error // the first
+}
+
+const maxTail = 1 << 20
+
+func (s *scanner) number() (n uint64) {
+	if s.err == nil {
+		n, s.err = binary.ReadUvarint(s.in)
+	}
+	return n
+}
+
+// numberBelow reads a number that must be below a limit.
+func (s *scanner) numberBelow(limit uint64) uint64 {
+	n := s.number()
+	if s.err == nil && n >= limit {
+		s.err = fmt.Errorf("%d is not below %d", n, limit)
+	}
+	return n
+}
+
+func (s *scanner) lease() Lease { return Lease(s.numberBelow(s.leases)) }
+
+func (s *scanner) tail() []byte {
+	if n := s.numberBelow(maxTail); s.err == nil {
+		s.buf = append(s.buf[:0], make([]byte, n)...)
+		_, s.err = io.ReadFull(s.in, s.buf)
+	}
+	return s.buf
+}
+
+func (s *scanner) entry(kind byte, v *Visitor) {
+	s.at = s.at.Add(time.Duration(s.number()) * time.Microsecond)
+	switch {
+	case kind >= kindAnswer && kind < kindAnswer+byte(outcomes):
+		a := Answer{Lease: s.lease(), Outcome: Outcome(kind - kindAnswer), First: s.number(), Events: s.number()}
+		if s.err == nil && v.Answer != nil {
+			v.Answer(s.at, a)
+		}
+	case kind == kindGrant:
+		s.leases++
+		g := Grant{Shard: uint32(s.number()), Token: s.number(), Next: s.number(), Held: s.number() == 1, Cursor: s.tail()}
+		if s.err == nil && v.Grant != nil {
+			v.Grant(s.at, g)
+		}
+	case kind == kindHeld:
+		if l, ago := s.lease(), s.number(); s.err == nil && v.Held != nil {
+			v.Held(s.at, l, s.at-Time(ago))
+		}
+	case kind == kindEnd:
+		if l, how := s.lease(), s.number(); s.err == nil && v.End != nil {
+			v.End(s.at, l, End(how))
+		}
+	case kind == kindNote:
+		if text := s.tail(); s.err == nil && v.Note != nil {
+			var n Note
+			if s.err = json.Unmarshal(text, &n); s.err == nil {
+				v.Note(s.at, n)
+			}
+		}
+	default:
+		s.err = fmt.Errorf("unknown kind of entry %d", kind)
+	}
+}
