@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/driftproof/driftproof/internal/holder"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -19,26 +20,26 @@ var (
 // Lease.TrySend returns these where Lease.Send would wait. Both match ErrNotStored: no number was
 // bound, so offer the same events again after Hooks.Writable.
 var (
-	ErrWindowFull = fmt.Errorf("%w: too many appends await their answers", ErrNotStored)
-	ErrSuspended  = fmt.Errorf("%w: the lease is suspended until a renewal is confirmed", ErrNotStored)
+	ErrWindowFull = fmt.Errorf("%w: %w", ErrNotStored, holder.ErrWindowFull)
+	ErrSuspended  = fmt.Errorf("%w: %w", ErrNotStored, holder.ErrSuspended)
 )
 
 // Causes, to be matched with errors.Is.
 var (
 	// ErrLost means that the service has ended the lease: it was revoked, or its session ended.
-	ErrLost = errors.New("the lease is lost")
+	ErrLost = holder.ErrLost
 	// ErrReleased means that the holder has begun to release the lease.
-	ErrReleased = errors.New("the lease was released")
+	ErrReleased = holder.ErrReleased
 	// ErrRecalled is the cause of Lease.Draining when the pool wants the shard back.
 	ErrRecalled = errors.New("the pool has recalled the shard")
 	// ErrSessionEnded means that the service has ended the session, as it does when renewals stop.
 	ErrSessionEnded = errors.New("the session has ended")
 	// ErrConflict means that an append's numbers hold other bytes. The client gives up the lease.
-	ErrConflict = errors.New("the numbers hold other events")
+	ErrConflict = holder.ErrConflict
 	// ErrBusy means that TryAcquire found the shard held.
-	ErrBusy = errors.New("the shard is held")
+	ErrBusy = holder.ErrBusy
 	// ErrClosed means that the client or the session was closed.
-	ErrClosed = errors.New("the client or session is closed")
+	ErrClosed = holder.ErrClosed
 	// ErrInvalid means that an argument is malformed or past a limit.
 	ErrInvalid = errors.New("invalid argument")
 	// ErrNotFound means that there is no such pool, key or member.
@@ -74,6 +75,7 @@ func (e *AppendError) Error() string {
 	return fmt.Sprintf("append to %q under token %d: %v: %v", e.Shard, e.Token, e.outcome(), e.Err)
 }
 
+// Unwrap returns the outcome and the cause.
 func (e *AppendError) Unwrap() []error { return []error{e.outcome(), e.Err} }
 
 func (e *AppendError) outcome() error {
@@ -124,5 +126,5 @@ func public(err error) error {
 	case e.Code == pb.Code_CODE_TRIMMED:
 		return &TrimmedError{First: Seq(e.First), message: err.Error()}
 	}
-	return &refusal{causeOfCode[e.Code], err.Error()}
+	return &refusal{errors.Join(causeOfCode[e.Code], err), err.Error()}
 }

@@ -40,7 +40,7 @@ func (s *Session) Join(pool string, done func(error)) { s.changePool(pool, false
 func (s *Session) Leave(pool string, done func(error)) { s.changePool(pool, true, done) }
 
 func (s *Session) changePool(pool string, leaving bool, done func(error)) {
-	if err := s.refusal(); err != nil {
+	if err := s.Refusal(); err != nil {
 		done(err)
 		return
 	}

@@ -96,6 +96,7 @@ func New(host Host, random *rand.Rand) *Core {
 	c := &Core{host: host, rand: random, bySecret: map[wire.Secret]*Session{}}
 	c.calls.byID = map[uint64]*Call{}
 	c.window.slots = make([]batch, 1) // slot 0 stands for none
+	c.window.allowed = windowBytes
 	c.window.retry.fire = c.resendStalled
 	c.settling.timer.fire = c.settle
 	c.watch.timer.fire = c.checkDoor
@@ -131,6 +132,9 @@ func (c *Core) Wake() (clock.Instant, bool) {
 	return c.timers[0].at.Add(-c.lostTime), true
 }
 
+// Until returns the time from the last Advance to a reading that Wake gave.
+func (c *Core) Until(boot clock.Instant) time.Duration { return boot.Add(c.lostTime).Sub(c.now) }
+
 // Connected says that a new connection has replaced the last. Whatever is unanswered is sent again.
 func (c *Core) Connected() {
 	c.Disconnected()
@@ -138,7 +142,7 @@ func (c *Core) Connected() {
 		return
 	}
 	c.connected = true
-	c.watch.progressAt = c.now
+	c.watch.progressAt, c.window.allowed = c.now, windowBytes
 	for _, s := range c.sessions {
 		s.dropRenewals()
 	}

@@ -38,12 +38,11 @@ type Lease struct {
 	// sent in this round, and inFlight of them are unanswered.
 	head, tail, unsent slot
 	inFlight           int32
-	// allowed caps inFlight while the lease recovers from a refusal. 0 means no cap.
-	allowed int32
 	// stalled says that a copy was refused. Later ones will be too, so none is sent until all are
 	// answered and a pause has passed. Then a new round starts from head.
 	stalled bool
 	listed  bool // it is in window.waiting
+	queued  bool // it is in window.ready
 
 	hasCursor bool
 	phase     Phase
@@ -140,6 +139,7 @@ func (l *Lease) lose(cause error) {
 	s.tell(Event{Kind: Lost, Lease: l})
 	if l.Pending() {
 		s.core.rewind(l)
+		s.core.sendReady()
 		s.core.settleSoon(l)
 	}
 }

@@ -8,10 +8,8 @@ import (
 
 const (
 	// After a refusal the pause doubles for as long as refusals keep coming.
-	firstPause, longestPause = 4 * time.Millisecond, 128 * time.Millisecond
+	firstPause, longestPause = 8 * time.Millisecond, 64 * time.Millisecond
 	diskFullPause            = 500 * time.Millisecond
-	// A lease that was refused starts again with this many batches, and adds one for each that is stored.
-	restartWith = 16
 
 	// A copy is taken for lost if the service answers other things this long after it was sent.
 	forgottenAfter = 3 * time.Second
@@ -56,10 +54,8 @@ func (c *Core) Ack(ack wire.Ack) {
 	switch ack.Status {
 	case wire.Stored:
 		for end := b.end(); l.Pending() && l.stored < end && !w.slots[l.head].rejected; {
+			w.allowed = min(w.allowed+len(w.slots[l.head].item)/4, windowBytes)
 			c.answer(l, Stored, nil)
-			if l.allowed > 0 {
-				l.allowed++
-			}
 		}
 	case wire.Fenced:
 		if l.phase != PhaseLost {
@@ -72,10 +68,13 @@ func (c *Core) Ack(ack wire.Ack) {
 	case wire.CursorRequired:
 		l.giveUp(ErrCursorRequired)
 	case wire.DiskFull:
-		c.refused(b, diskFullPause)
+		c.pushedBack(b, diskFullPause)
+	case wire.Busy:
+		c.pushedBack(b, firstPause)
 	default:
-		c.refused(b, 0)
+		c.refused(b, firstPause)
 	}
+	c.sendReady()
 	c.send(l)
 	c.unwatchIfIdle()
 }
@@ -95,7 +94,7 @@ func (c *Core) send(l *Lease) {
 		}
 		return
 	}
-	for l.unsent != none && (l.allowed == 0 || l.inFlight < l.allowed) {
+	for l.unsent != none && w.inFlight < w.allowed {
 		if w.inFlight == 0 {
 			w.movedAt = c.now
 			c.watchBy(c.now.Add(overdueAfter))
@@ -104,21 +103,40 @@ func (c *Core) send(l *Lease) {
 		b.everSent, b.inFlight, b.sentAt = true, true, c.now
 		l.unsent = b.next
 		l.inFlight++
-		w.inFlight++
+		w.inFlight += len(b.item)
 		c.host.SendAppend(b.item)
 	}
-	if l.unsent == none {
-		l.allowed = 0
+	if l.unsent != none && !l.queued {
+		l.queued, w.ready = true, append(w.ready, l)
+	}
+}
+
+func (c *Core) sendReady() {
+	w := &c.window
+	for len(w.ready) > 0 && w.inFlight < w.allowed {
+		l := w.ready[0]
+		w.ready[0], w.ready = nil, w.ready[1:]
+		l.queued = false
+		c.send(l)
 	}
 }
 
 func (c *Core) sendWaiting() {
+	c.sendReady()
 	waiting := c.window.waiting
 	c.window.waiting = nil
 	for _, l := range waiting {
 		l.listed = false
 		c.send(l)
 	}
+}
+
+func (c *Core) pushedBack(b *batch, pause time.Duration) {
+	// One overload refuses many copies together, and counts once.
+	if w := &c.window; b.inFlight && b.sentAt >= w.halvedAt {
+		w.allowed, w.halvedAt = max(min(w.allowed, w.inFlight)/2, 1), c.now+1
+	}
+	c.refused(b, pause)
 }
 
 func (c *Core) refused(b *batch, atLeast time.Duration) {
@@ -131,7 +149,7 @@ func (c *Core) refused(b *batch, atLeast time.Duration) {
 	if c.now.Sub(w.refusedAt) > 2*max(w.pause, longestPause) {
 		w.pause = 0
 	}
-	w.pause, w.refusedAt = max(w.pause, firstPause, atLeast), c.now
+	w.pause, w.refusedAt = max(w.pause, atLeast), c.now
 }
 
 func (c *Core) resendStalled() {
@@ -139,7 +157,7 @@ func (c *Core) resendStalled() {
 	w.pause = min(2*w.pause, longestPause)
 	for _, l := range w.waiting {
 		if l.stalled && l.inFlight == 0 {
-			l.stalled, l.unsent, l.allowed = false, l.head, restartWith
+			l.stalled, l.unsent = false, l.head
 		}
 	}
 	c.sendWaiting()
@@ -150,7 +168,7 @@ func (c *Core) land(b *batch) {
 	if b.inFlight {
 		b.inFlight = false
 		b.lease.inFlight--
-		c.window.inFlight--
+		c.window.inFlight -= len(b.item)
 	}
 }
 
@@ -180,8 +198,9 @@ func (c *Core) sweepForgotten() {
 	}
 	for at := range c.window.slots {
 		if b := &c.window.slots[at]; b.inFlight && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
-			c.refused(b, 0)
+			c.refused(b, firstPause)
 			c.send(b.lease)
 		}
 	}
+	c.sendReady()
 }

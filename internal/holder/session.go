@@ -184,8 +184,8 @@ func (s *Session) end(cause error) {
 	s.tell(Event{Kind: Ended, Err: cause})
 }
 
-// refusal says why the session takes no new wants or joins.
-func (s *Session) refusal() error {
+// Refusal says why the session takes no new wants or joins, or is nil.
+func (s *Session) Refusal() error {
 	switch s.phase {
 	case flushing, closing:
 		return ErrClosed

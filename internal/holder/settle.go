@@ -19,6 +19,9 @@ type settling struct {
 	timer  timer
 }
 
+// Settling returns the lost leases that may still have appends pending.
+func (c *Core) Settling() []*Lease { return slices.Clone(c.settling.leases) }
+
 func (c *Core) settleSoon(l *Lease) {
 	st := &c.settling
 	st.leases = append(st.leases, l)

@@ -29,8 +29,8 @@ func (s *Session) Acquire(shard string, wait bool, owner any) *Want {
 	w := &Want{Owner: owner, Shard: shard, session: s, wait: wait}
 	cl := s.claims[shard]
 	switch {
-	case s.refusal() != nil:
-		s.refuse(w, s.refusal())
+	case s.Refusal() != nil:
+		s.refuse(w, s.Refusal())
 	case cl == nil:
 		s.claims[shard] = &claim{behind: []*Want{w}}
 		s.vacate(shard)

@@ -14,6 +14,7 @@ const (
 	// A door is silent if a probe goes unanswered for this long, or for some times as long as
 	// recent probes took, so that a saturated machine does not look like a dead one.
 	silentAfter, silentAtMost = 200 * time.Millisecond, 2 * time.Second
+	forgetSlownessAfter       = 10 * time.Second
 	// A door is cut off if it still has no leader this long after a request became overdue.
 	cutOffAfter = 450 * time.Millisecond
 	// It is also if it claims a leader and yet answers nothing for this long.
@@ -107,6 +108,9 @@ func (c *Core) checkDoor() {
 		return
 	}
 	if !w.overdue {
+		if c.now.Sub(w.probedAt) > forgetSlownessAfter {
+			w.slowness = 0
+		}
 		w.overdue, w.overdueSince = true, c.now
 		c.probe()
 	}

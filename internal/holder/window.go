@@ -10,7 +10,7 @@ import (
 
 const (
 	// An append of any size is taken while fewer bytes than this are pending, so a large one cannot
-	// starve. The largest then still leaves the total under the 8 MiB at which a door stops reading.
+	// starve. The largest then still leaves the total under the 8 MiB that a door allows.
 	windowBytes = 3584 << 10
 	// Blocked writers are woken at this level, so that each wake-up finds room for many appends.
 	writableBytes = windowBytes * 3 / 4
@@ -54,10 +54,14 @@ type window struct {
 	events     []byte // scratch
 
 	blocked []*Session // those owed a Writable
-	waiting []*Lease   // those with batches that could not be sent yet
+	waiting []*Lease   // those that wait for a connection, a resumption or the end of a pause
+	ready   []*Lease   // those that wait for inFlight to fall below allowed, in turn
 
-	inFlight int
-	movedAt  clock.Instant // when an append was last answered, or the first was sent
+	// inFlight is the bytes of the copies that await an answer. Push-back halves allowed, and
+	// each batch that is stored raises it.
+	inFlight, allowed int
+	halvedAt          clock.Instant
+	movedAt           clock.Instant // when an append was last answered, or the first was sent
 
 	retry     timer
 	pause     time.Duration

@@ -86,7 +86,9 @@ func (s *Store) Read(ctx context.Context, id wire.ShardID, from, end wire.Seq, y
 }
 
 // WaitEvent waits until an event is visible.
-func (s *Store) WaitEvent(context.Context, wire.ShardID, wire.Seq) error { return errors.ErrUnsupported }
+func (s *Store) WaitEvent(context.Context, wire.ShardID, wire.Seq) error {
+	return errors.ErrUnsupported
+}
 
 // Seek finds the first event labelled unixMilli or later.
 func (s *Store) Seek(ctx context.Context, id wire.ShardID, first, end wire.Seq, unixMilli int64) (wire.Seq, error) {
@@ -104,7 +106,9 @@ func (s *Store) Feed(context.Context, FeedQuery, func(wire.ShardID, Event)) (Fee
 }
 
 // Fetch copies history through an index from a peer.
-func (s *Store) Fetch(ctx context.Context, from *pb.Member, through uint64) error { return errors.ErrUnsupported }
+func (s *Store) Fetch(ctx context.Context, from *pb.Member, through uint64) error {
+	return errors.ErrUnsupported
+}
 
 // Stats describes the store.
 func (s *Store) Stats() Stats { return Stats{} }

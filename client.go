@@ -1,0 +1,263 @@
+package driftproof
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/dial"
+	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	closePatience = 5 * time.Second
+	// maxCalls is how many reads and operator's calls are sent at a time. It leaves half of a
+	// door's allowance to the sessions.
+	maxCalls = 16384
+)
+
+// Client is one connection to a cluster. It moves to another door by itself when that one fails,
+// and its sessions, leases, appends and reads go on.
+type Client struct {
+	config Config
+	clock  clock.Clock
+	finder *dial.Finder
+	calls  chan struct{} // holds a value for each call that is under way
+
+	// closing ends when Shutdown begins.
+	closing      context.Context
+	beginClosing context.CancelFunc
+	workers      sync.WaitGroup // the calls of Work
+
+	// mu guards the core, and the changing fields of this client and its sessions and leases.
+	// Take it with lock.
+	mu   sync.Mutex
+	core *holder.Core
+	link link
+	// timer calls Advance at wakeAt, if armed.
+	timer  clock.Timer
+	wakeAt clock.Instant
+	armed  bool
+	hooks  hookQueue
+	// session is the default one, or nil.
+	session *Session
+}
+
+// Dial connects to a cluster. It tries each address once, so it fails at once if nothing listens
+// there (ErrUnavailable), the key is wrong (ErrUnauthenticated), or Config.Cluster names another
+// cluster (ErrWrongCluster). The context bounds only the call.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	clk, err := clock.FromEnv()
+	if err != nil {
+		return nil, err
+	}
+	return dialWithClock(ctx, config, clk)
+}
+
+func dialWithClock(ctx context.Context, config Config, clk clock.Clock) (*Client, error) {
+	config, err := config.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), finder: dial.NewFinder(dial.Config{
+		Addrs: config.Addrs, Key: config.Key, Cluster: config.Cluster, TLS: config.TLS,
+		NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Dialer: config.Dialer, Clock: clk,
+	})}
+	conn, err := c.finder.First(ctx)
+	if err != nil {
+		return nil, public(err)
+	}
+	c.closing, c.beginClosing = context.WithCancel(context.Background())
+	c.core = holder.New(host{c}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	c.lock()
+	defer c.unlock()
+	c.adopt(conn)
+	return c, nil
+}
+
+// Cluster returns the cluster's id.
+func (c *Client) Cluster() string { return c.finder.Cluster() }
+
+// Door returns the address that the client is connected to, or "" while it has no connection.
+func (c *Client) Door() string {
+	c.lock()
+	defer c.unlock()
+	if c.link.conn == nil {
+		return ""
+	}
+	return c.link.conn.Addr
+}
+
+// Shutdown hands every shard on and disconnects. It drains each call of Work and waits for its
+// handlers, and then flushes and closes every session. If ctx ends first it disconnects at once,
+// and appends that were unanswered fail with ErrOutcomeUnknown. Do not call it from a handler.
+func (c *Client) Shutdown(ctx context.Context) error {
+	c.lock()
+	c.beginClosing()
+	c.unlock()
+	drained := make(chan struct{})
+	go func() {
+		c.workers.Wait()
+		close(drained)
+	}()
+	err := await(ctx, drained)
+
+	c.lock()
+	sessions := c.core.Sessions()
+	for _, s := range sessions {
+		s.Close()
+	}
+	c.unlock()
+	for _, s := range sessions {
+		if closeErr := s.Owner.(*Session).Close(ctx); err == nil {
+			err = closeErr
+		}
+	}
+	if err == nil {
+		err = c.awaitSettled(ctx)
+	}
+
+	c.lock()
+	defer c.unlock()
+	c.abort(ErrClosed)
+	if err != nil {
+		return fmt.Errorf("closed before every shard was handed on: %w", err)
+	}
+	return nil
+}
+
+// awaitSettled waits for the outcomes of appends under leases that were lost.
+func (c *Client) awaitSettled(ctx context.Context) error {
+	c.lock()
+	settling := c.core.Settling()
+	c.unlock()
+	for _, l := range settling {
+		if _, err := l.Owner.(*Lease).Flush(ctx); err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// Close is Shutdown with 5 s to do it in.
+func (c *Client) Close() error {
+	ctx, cancel := clock.WithTimeout(context.Background(), c.clock, closePatience)
+	defer cancel()
+	return c.Shutdown(ctx)
+}
+
+// Session returns the default session. It opens one if there is none yet, or the last has ended.
+func (c *Client) Session(ctx context.Context) (*Session, error) {
+	c.lock()
+	s, err := c.session, c.refusal()
+	if err == nil && (s == nil || s.core.Refusal() != nil) {
+		s = c.open(SessionConfig{Lease: c.config.Lease, Worker: c.config.Worker})
+		c.session = s
+	}
+	c.unlock()
+	if err == nil {
+		err = s.awaitOpen(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Acquire is Session.Acquire in the default session. It keeps queueing if that has to be replaced.
+func (c *Client) Acquire(ctx context.Context, shard string) (*Lease, error) {
+	return c.acquire(ctx, shard, (*Session).Acquire)
+}
+
+// TryAcquire is Session.TryAcquire in the default session.
+func (c *Client) TryAcquire(ctx context.Context, shard string) (*Lease, error) {
+	return c.acquire(ctx, shard, (*Session).TryAcquire)
+}
+
+func (c *Client) acquire(ctx context.Context, shard string, in func(*Session, context.Context, string) (*Lease, error)) (*Lease, error) {
+	if err := checkNames(shard); err != nil {
+		return nil, err
+	}
+	for {
+		var l *Lease
+		s, err := c.Session(ctx)
+		if err == nil {
+			l, err = in(s, ctx, shard)
+		}
+		if !errors.Is(err, ErrSessionEnded) {
+			return l, err
+		}
+	}
+}
+
+// refusal says why the client starts nothing new. The lock is held.
+func (c *Client) refusal() error {
+	if err := c.core.Err(); err != nil {
+		return public(err)
+	}
+	if c.closing.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+// call sends a request, which the server may hold for waitMs, until it has a reply or ctx ends.
+func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply *pb.Response, err error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	select {
+	case c.calls <- struct{}{}:
+		defer func() { <-c.calls }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	r.Local = c.config.LocalReads && (r.GetRead() != nil || r.GetFeed() != nil || r.GetDescribe() != nil || r.GetListShards() != nil)
+	done := make(chan struct{})
+	c.lock()
+	call := c.core.Call(r, millis(waitMs), func(r *pb.Response, e error) {
+		reply, err = r, e
+		close(done)
+	})
+	c.unlock()
+	if await(ctx, done) == nil {
+		return reply, public(err)
+	}
+
+	c.lock()
+	defer c.unlock()
+	c.core.Cancel(call)
+	switch {
+	case call.Setback() != nil:
+		return nil, fmt.Errorf("%w: %w", context.Cause(ctx), public(call.Setback()))
+	case c.link.search != "":
+		return nil, fmt.Errorf("%w: %w: %s", context.Cause(ctx), ErrUnavailable, c.link.search)
+	}
+	return nil, context.Cause(ctx)
+}
+
+// await waits for done, which wins if the context has ended too.
+func await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+	case <-ctx.Done():
+		if !isClosed(done) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func isClosed(ch <-chan struct{}) bool {
+	select {
+	case <-ch:
+		return true
+	default:
+		return false
+	}
+}

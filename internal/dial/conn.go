@@ -1,0 +1,104 @@
+package dial
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// outboxLimit is far above what a client keeps in flight. Only copies for a door that has stopped
+// reading can reach it, and then closing the connection is right.
+const outboxLimit = 64 << 20
+
+// Conn is a connection that a door has welcomed.
+type Conn struct {
+	Addr string
+	Out  *wire.Outbox
+
+	socket  net.Conn // beneath TLS, so that closing never blocks
+	in      *wire.Reader
+	welcome *pb.Welcome // the latest that the handshake saw
+}
+
+// Next returns the door's next frame. The door's parting error comes as a *pb.Error.
+func (c *Conn) Next() (wire.Type, []byte, error) {
+	t, body, err := c.in.Next()
+	if err == nil && t == wire.TypeError {
+		refusal := &pb.Error{}
+		if err = wire.ParseMessage(body, refusal); err == nil {
+			err = refusal
+		}
+	}
+	return t, body, err
+}
+
+// Close closes the connection at once.
+func (c *Conn) Close() { _ = c.socket.Close() }
+
+var errNoLeader = errors.New("the door has no leader")
+
+// open connects to one door and greets it. With needLeader, the door must be in touch with one.
+func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn, error) {
+	socket, err := f.config.Dialer(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	stream := socket
+	if config := f.config.TLS; config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(addr) // it was dialled, so it splits
+		}
+		stream = tls.Client(socket, config)
+	}
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), socket: socket, in: wire.NewReader(stream)}
+
+	stop := context.AfterFunc(ctx, c.Close)
+	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err == nil {
+		return c, nil
+	}
+	c.Close()
+	if f.config.TLS == nil && (errors.Is(err, wire.ErrVersion) || errors.Is(err, wire.ErrGarbled) || errors.Is(err, io.EOF)) {
+		err = fmt.Errorf("it is not a Driftproof door, or it wants TLS (%w)", err)
+	}
+	return nil, err
+}
+
+func (c *Conn) greet(hello *pb.Hello, needLeader bool) error {
+	c.Out.SendMessage(wire.TypeHello, hello)
+	for {
+		t, body, err := c.Next()
+		switch {
+		case err != nil:
+			return err
+		case t == wire.TypeWelcome:
+			first := c.welcome == nil
+			c.welcome = &pb.Welcome{}
+			if err := wire.ParseMessage(body, c.welcome); err != nil || !needLeader {
+				return err
+			}
+			if first {
+				c.Probe()
+			}
+		case t != wire.TypeProbed || c.welcome == nil:
+			return fmt.Errorf("%w: the greeting was answered by a frame of type %d", wire.ErrGarbled, t)
+		case len(body) == 1 && body[0] == 1:
+			return nil
+		default:
+			return errNoLeader
+		}
+	}
+}
+
+// Probe asks the door whether it is in touch with a leader.
+func (c *Conn) Probe() { c.Out.Send(wire.TypeProbe, func(b []byte) []byte { return b }) }

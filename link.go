@@ -1,0 +1,185 @@
+package driftproof
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/dial"
+	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// This file joins the core to the clock and the network. Whoever has an input for the core takes
+// the lock, which reads the clock, and on unlocking starts whatever the core now needs: a timer, a
+// search for another door, or hooks. So an idle client has one goroutine, which reads.
+
+type link struct {
+	conn   *dial.Conn // nil while there is none
+	addr   string     // of the latest connection
+	listed bool
+
+	search     dial.Reason // of the search that is under way, or ""
+	stopSearch context.CancelFunc
+}
+
+func (c *Client) lock() {
+	c.mu.Lock()
+	c.core.Advance(c.clock.Boot())
+}
+
+// unlock leaves hooks to another goroutine, since the caller may hold a lock that they take.
+func (c *Client) unlock() {
+	if c.release() {
+		go c.runHooks()
+	}
+}
+
+// unlockAndRunHooks is for the client's own goroutines.
+func (c *Client) unlockAndRunHooks() {
+	if c.release() {
+		c.runHooks()
+	}
+}
+
+// release gives up the lock, and says whether the caller must have the hooks run.
+func (c *Client) release() bool {
+	c.setTimer()
+	if why := c.reasonToMove(); why != c.link.search {
+		c.search(why)
+	}
+	run := c.hooks.claim()
+	c.mu.Unlock()
+	return run
+}
+
+func (c *Client) setTimer() {
+	at, due := c.core.Wake()
+	switch {
+	case !due && c.armed:
+		c.timer.Stop()
+	case !due || c.armed && at == c.wakeAt:
+	case c.timer == nil:
+		c.timer = c.clock.AfterFunc(c.core.Until(at), c.wake)
+	default:
+		c.timer.Reset(c.core.Until(at))
+	}
+	c.wakeAt, c.armed = at, due
+}
+
+func (c *Client) wake() {
+	c.lock()
+	c.armed = false
+	c.unlockAndRunHooks()
+}
+
+func (c *Client) reasonToMove() dial.Reason {
+	switch {
+	case c.core.Err() != nil:
+		return ""
+	case c.link.conn == nil:
+		return dial.Dead
+	case c.core.Door() == holder.DoorSilent:
+		return dial.Silent
+	case c.core.Door() == holder.DoorCutOff:
+		return dial.CutOff
+	case !c.link.listed:
+		return dial.Unlisted
+	}
+	return ""
+}
+
+// search replaces the search that is under way with one for this reason, or with none.
+func (c *Client) search(why dial.Reason) {
+	if c.link.search != "" {
+		c.link.stopSearch()
+	}
+	if c.link.search = why; why == "" {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.link.stopSearch = cancel
+	from := c.link.addr
+	go func() {
+		conn, err := c.finder.Another(ctx, from, why)
+		c.lock()
+		stillWanted := ctx.Err() == nil && c.reasonToMove() == why
+		switch {
+		case stillWanted && err != nil:
+			c.abort(err)
+		case stillWanted:
+			c.search("")
+			c.adopt(conn)
+		case conn != nil:
+			conn.Close()
+		}
+		c.unlockAndRunHooks()
+		if stillWanted && err == nil {
+			c.config.Logger.Debug("driftproof: moved to another door", "from", from, "to", conn.Addr, "why", why)
+		}
+	}()
+}
+
+func (c *Client) adopt(conn *dial.Conn) {
+	c.disconnect()
+	c.link.conn, c.link.addr, c.link.listed = conn, conn.Addr, c.finder.Adopt(conn)
+	c.core.Connected()
+	go c.receive(conn)
+}
+
+func (c *Client) disconnect() {
+	if c.link.conn != nil {
+		c.link.conn.Close()
+		c.link.conn = nil
+		c.core.Disconnected()
+	}
+}
+
+// abort stops the client for good.
+func (c *Client) abort(cause error) {
+	c.beginClosing()
+	c.core.Abort(cause)
+	if conn := c.link.conn; conn != nil {
+		c.link.conn = nil
+		conn.Out.Close() // a session's close may still be queued
+		c.clock.AfterFunc(closePatience, conn.Close)
+	}
+}
+
+func (c *Client) receive(conn *dial.Conn) {
+	for current := true; current; {
+		t, body, err := conn.Next()
+		var id uint64
+		var reply *pb.Response
+		if err == nil && t == wire.TypeReply {
+			id, reply, err = parseReply(body) // a page of events takes a while, so not under the lock
+		}
+
+		c.lock()
+		switch current = c.link.conn == conn; {
+		case !current || err != nil:
+		case reply != nil:
+			c.core.Reply(id, reply)
+		case t == wire.TypeWelcome:
+			welcome := &pb.Welcome{}
+			if err = wire.ParseMessage(body, welcome); err == nil {
+				c.link.listed = c.finder.Learn(welcome)
+			}
+		default:
+			err = c.core.Frame(t, body)
+		}
+		if current && err != nil {
+			current = false
+			c.disconnect()
+		}
+		c.unlockAndRunHooks()
+	}
+}
+
+func parseReply(body []byte) (uint64, *pb.Response, error) {
+	id, body, err := wire.SplitID(body)
+	if err != nil {
+		return 0, nil, err
+	}
+	reply := &pb.Response{}
+	return id, reply, wire.ParseMessage(body, reply)
+}

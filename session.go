@@ -1,0 +1,275 @@
+package driftproof
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// SessionConfig sets up a session.
+type SessionConfig struct {
+	// Lease and Worker are as in Config, and default to the client's.
+	Lease  time.Duration
+	Worker string
+	Hooks  Hooks
+}
+
+// Session is one worker in the service's eyes. The client renews it, and one renewal extends all
+// of its leases. If renewals stop for long enough the service ends it, for good: open another.
+type Session struct {
+	client       *Client
+	core         *holder.Session
+	hooks        Hooks
+	opened, done chan struct{}
+
+	writable signal
+	watched  map[*Lease]struct{} // the leases whose State someone waits on
+}
+
+// NewSession opens a session on the client's connection, waiting out an outage until ctx ends.
+func (c *Client) NewSession(ctx context.Context, config SessionConfig) (*Session, error) {
+	config.Lease, config.Worker = cmp.Or(config.Lease, c.config.Lease), cmp.Or(config.Worker, c.config.Worker)
+	if err := checkSession(config.Lease, config.Worker); err != nil {
+		return nil, err
+	}
+	c.lock()
+	if err := c.refusal(); err != nil {
+		c.unlock()
+		return nil, err
+	}
+	s := c.open(config)
+	c.unlock()
+	if err := s.awaitOpen(ctx); err != nil {
+		s.abandon()
+		return nil, err
+	}
+	return s, nil
+}
+
+// open starts a session. The lock is held.
+func (c *Client) open(config SessionConfig) *Session {
+	var secret wire.Secret
+	for secret == 0 {
+		var b [8]byte
+		_, _ = rand.Read(b[:]) // it never fails
+		secret = wire.Secret(binary.LittleEndian.Uint64(b[:]))
+	}
+	s := &Session{client: c, hooks: config.Hooks, opened: make(chan struct{}), done: make(chan struct{})}
+	s.core = c.core.Open(secret, config.Lease, config.Worker, s)
+	return s
+}
+
+func (s *Session) awaitOpen(ctx context.Context) error {
+	select {
+	case <-s.opened:
+		return nil
+	case <-s.done:
+		return s.Err()
+	case <-ctx.Done():
+		return fmt.Errorf("the cluster has not yet opened a session: %w", context.Cause(ctx))
+	}
+}
+
+// Acquire queues for a shard, first come first served, and returns once it is granted. If this
+// session holds the shard already, that is after it is released. The context bounds only the wait.
+func (s *Session) Acquire(ctx context.Context, shard string) (*Lease, error) {
+	leases, err := s.AcquireAll(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	return leases[0], nil
+}
+
+// TryAcquire takes a shard that is free, or returns ErrBusy.
+func (s *Session) TryAcquire(ctx context.Context, shard string) (*Lease, error) {
+	leases, err := s.TryAcquireAll(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	if leases[0] == nil {
+		return nil, fmt.Errorf("cannot acquire %q: %w", shard, ErrBusy)
+	}
+	return leases[0], nil
+}
+
+// AcquireAll queues for many shards in one request, and returns their leases, in the same order,
+// once it has them all. On an error it keeps none. Each is granted by itself, so two workers that
+// want the same shards can each end up waiting for the other: give ctx a deadline, or use a pool.
+func (s *Session) AcquireAll(ctx context.Context, shards ...string) ([]*Lease, error) {
+	return s.acquireAll(ctx, shards, true)
+}
+
+// TryAcquireAll takes those of the shards that are free. It returns their leases in the same
+// order, with nil for each that is held. On an error it keeps none.
+func (s *Session) TryAcquireAll(ctx context.Context, shards ...string) ([]*Lease, error) {
+	return s.acquireAll(ctx, shards, false)
+}
+
+// acquisition gathers the answers to one call of acquireAll.
+type acquisition struct {
+	leases  []*Lease
+	missing int
+	err     error
+	done    chan struct{} // closed at the last answer or the first error
+}
+
+// wanted is one shard of an acquisition.
+type wanted struct {
+	*acquisition
+	index int
+}
+
+func (w wanted) answer(l *Lease, err error) {
+	w.leases[w.index] = l
+	if w.missing--; w.err != nil {
+		return
+	}
+	if !errors.Is(err, ErrBusy) {
+		w.err = err
+	}
+	if w.missing == 0 || w.err != nil {
+		close(w.done)
+	}
+}
+
+func (s *Session) acquireAll(ctx context.Context, shards []string, wait bool) ([]*Lease, error) {
+	if err := checkShards(shards); err != nil || len(shards) == 0 {
+		return nil, err
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	a := &acquisition{leases: make([]*Lease, len(shards)), missing: len(shards), done: make(chan struct{})}
+	wants := make([]*holder.Want, len(shards))
+	s.client.lock()
+	for i, shard := range shards {
+		wants[i] = s.core.Acquire(shard, wait, wanted{a, i})
+	}
+	s.client.unlock()
+
+	err := await(ctx, a.done)
+	s.client.lock()
+	defer s.client.unlock()
+	if err = cmp.Or(public(a.err), err); err == nil {
+		return a.leases, nil
+	}
+	for i, l := range a.leases {
+		if l != nil {
+			l.core.Release()
+		} else {
+			wants[i].Cancel()
+		}
+	}
+	return nil, err
+}
+
+func checkShards(shards []string) error {
+	seen := make(map[string]bool, len(shards))
+	for _, shard := range shards {
+		if seen[shard] {
+			return invalid(fmt.Errorf("the shard %q is named twice", shard))
+		}
+		seen[shard] = true
+	}
+	return checkNames(shards...)
+}
+
+// Queue queues for shards and returns at once. Each ends in Hooks.Granted or Hooks.Refused.
+func (s *Session) Queue(shards ...string) error {
+	if err := checkShards(shards); err != nil {
+		return err
+	}
+	s.client.lock()
+	defer s.client.unlock()
+	if err := s.core.Refusal(); err != nil {
+		return public(err)
+	}
+	for _, shard := range shards {
+		s.core.Acquire(shard, true, nil)
+	}
+	return nil
+}
+
+// Join asks a pool for a share of its shards. They arrive through Hooks.Granted, perhaps before
+// Join returns. If ctx ends first, the session may still join.
+func (s *Session) Join(ctx context.Context, pool string) error {
+	if s.hooks.Granted == nil {
+		return invalid(errors.New("a session needs Hooks.Granted to join a pool; Client.Work needs no hooks"))
+	}
+	return s.changePool(ctx, pool, s.core.Join)
+}
+
+// Leave stops a pool from dealing to the session. The shards that it holds stay until they are released.
+func (s *Session) Leave(ctx context.Context, pool string) error {
+	return s.changePool(ctx, pool, s.core.Leave)
+}
+
+func (s *Session) changePool(ctx context.Context, pool string, change func(string, func(error))) error {
+	if err := checkNames(pool); err != nil {
+		return err
+	}
+	var refusal error
+	done := make(chan struct{})
+	s.client.lock()
+	change(pool, func(err error) {
+		refusal = err
+		s.client.hooks.add(func() { close(done) }) // after the hooks of the grants that came before
+	})
+	s.client.unlock()
+	if err := await(ctx, done); err != nil {
+		return err
+	}
+	return public(refusal)
+}
+
+// Close flushes and releases every lease, and ends the session, so that its shards are handed on
+// at once. If ctx ends first, the session is ended without waiting for the flush. The outcomes of
+// those appends are still reported.
+func (s *Session) Close(ctx context.Context) error {
+	s.client.lock()
+	s.core.Close()
+	s.client.unlock()
+	err := await(ctx, s.done)
+	if err != nil {
+		s.abandon()
+	}
+	return err
+}
+
+func (s *Session) abandon() {
+	s.client.lock()
+	defer s.client.unlock()
+	s.core.Abandon()
+}
+
+// Remaining returns how much longer, on this process's clock, the session's leases are held
+// without another renewal. It is 0 while the session is suspended.
+func (s *Session) Remaining() time.Duration {
+	s.client.lock()
+	defer s.client.unlock()
+	return s.core.Remaining()
+}
+
+// Done is closed once the session has ended.
+func (s *Session) Done() <-chan struct{} { return s.done }
+
+// Err returns why the session ended, such as ErrClosed or ErrSessionEnded, or nil if it has not.
+func (s *Session) Err() error {
+	s.client.lock()
+	defer s.client.unlock()
+	return public(s.core.Err())
+}
+
+func (s *Session) leasesChanged() {
+	for l := range s.watched {
+		l.waits.changed.fire()
+	}
+	s.watched = nil
+}

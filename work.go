@@ -1,0 +1,162 @@
+package driftproof
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+const (
+	firstBackOff, longestBackOff = 100 * time.Millisecond, 30 * time.Second
+	// A handler that ran this long was not failing, however it ended.
+	healthyRun = time.Minute
+)
+
+// Work joins a pool and calls handler, in a goroutine of its own, once for each shard that the
+// pool grants. The handler should return soon after Lease.Draining ends. Returning flushes and
+// releases the lease. If it returns before then, that is logged, and the pool deals the shard
+// again; should it come back here, the next call is delayed, longer each time, up to 30 s.
+//
+// Work has a session of its own, and opens another if that one ends. When ctx ends or the client
+// shuts down, it leaves the pool, drains every lease, waits for the handlers, hands the shards on
+// and returns nil. It returns an error if there is no such pool or the cluster refuses the client.
+func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) error) error {
+	if err := checkNames(pool); err != nil {
+		return err
+	}
+	if handler == nil {
+		return invalid(errors.New("a handler is needed"))
+	}
+	c.lock()
+	err := c.refusal()
+	if err == nil {
+		c.workers.Add(1)
+		defer c.workers.Done()
+	}
+	c.unlock()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.closing, cancel)()
+
+	w := &worker{client: c, pool: pool, handler: handler, backOff: map[string]time.Duration{}}
+	defer w.handlers.Wait()
+	for {
+		switch err := w.serve(ctx); {
+		case errors.Is(err, ErrSessionEnded):
+			c.config.Logger.Warn("driftproof: the session has ended and its leases are lost; opening another", "pool", pool)
+		case errors.Is(err, ErrClosed), errors.Is(err, context.Cause(ctx)):
+			return nil
+		default:
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+type worker struct {
+	client   *Client
+	pool     string
+	handler  func(*Lease) error
+	handlers sync.WaitGroup
+
+	mu       sync.Mutex
+	stopping bool                     // no handler starts any more
+	backOff  map[string]time.Duration // for the shards whose last handler here returned early
+}
+
+// serve works through one session.
+func (w *worker) serve(ctx context.Context) error {
+	s, err := w.client.NewSession(ctx, SessionConfig{Hooks: Hooks{Granted: w.start}})
+	if err != nil {
+		return err
+	}
+	if err = s.Join(ctx, w.pool); err == nil {
+		select {
+		case <-s.Done():
+			return s.Err()
+		case <-ctx.Done():
+		}
+	}
+	if errors.Is(err, ErrSessionEnded) {
+		return err
+	}
+	if stopErr := w.stop(s); stopErr != nil && err == nil {
+		return fmt.Errorf("stopped before every shard was handed on: %w", stopErr)
+	}
+	if err == nil {
+		return ErrClosed
+	}
+	return err
+}
+
+func (w *worker) stop(s *Session) error {
+	w.mu.Lock()
+	w.stopping = true
+	w.mu.Unlock()
+
+	// The leave is queued before any release, so no shard that is handed on comes back.
+	c := w.client
+	c.lock()
+	s.core.Leave(w.pool, func(error) {})
+	for _, l := range s.core.Leases() {
+		l.Owner.(*Lease).drain(ErrClosed)
+	}
+	c.unlock()
+	w.handlers.Wait()
+
+	// After one lease without an answer, the session is about to end by itself.
+	ctx, cancel := clock.WithTimeout(context.Background(), c.clock, c.config.Lease)
+	defer cancel()
+	return s.Close(ctx)
+}
+
+func (w *worker) start(l *Lease) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.stopping {
+		l.StartRelease()
+		return
+	}
+	delay := w.backOff[l.Shard()]
+	w.handlers.Go(func() { w.run(l, delay) })
+}
+
+func (w *worker) run(l *Lease, delay time.Duration) {
+	defer l.StartRelease()
+	clk, draining := w.client.clock, l.Draining()
+	if delay > 0 && clock.Sleep(draining, clk, delay-rand.N(delay/4)) != nil {
+		return
+	}
+	began := clk.Now()
+	err := w.handler(l)
+	early := draining.Err() == nil
+
+	w.mu.Lock()
+	switch {
+	case !early:
+		delete(w.backOff, l.Shard())
+	case clk.Now().Sub(began) >= healthyRun:
+		w.backOff[l.Shard()] = firstBackOff
+	default:
+		w.backOff[l.Shard()] = min(max(2*delay, firstBackOff), longestBackOff)
+	}
+	w.mu.Unlock()
+
+	log := w.client.config.Logger
+	switch expected := errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(draining)) || errors.Is(err, ErrLost); {
+	case err != nil && (early || !expected):
+		log.Warn("driftproof: a handler failed", "shard", l.Shard(), "token", l.Token(), "error", err)
+	case early:
+		log.Debug("driftproof: a handler returned before its lease was draining", "shard", l.Shard(), "token", l.Token())
+	}
+}
