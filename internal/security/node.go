@@ -111,7 +111,7 @@ func (n *Node) Expires() time.Time { return n.current.Load().cert.Leaf.NotAfter 
 
 func (n *Node) warnOfExpiry(log *slog.Logger) {
 	if now := n.clock.Wall(); n.Expires().Sub(now) < warnWithin {
-		log.Warn("by this machine's clock, the node's certificate has expired or soon will; renew it with `driftproof cert`",
+		log.Warn("by this machine's clock, the node's certificate has expired or soon will; renew it with `driftproof cert renew`",
 			"file", n.files.Cert, "expires", n.Expires(), "now", now)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -70,6 +71,11 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 	}
 	h, err := readHello(conn)
 	if err == nil {
+		far := fault.Servers
+		if h.from.Server == 0 {
+			far = fault.Clients
+		}
+		fault.Identify(raw, far)
 		err = n.admit(h, certified)
 	}
 	if err == nil {

@@ -119,7 +119,7 @@ func (n *Network) acceptAll(l net.Listener) {
 			continue
 		}
 		go func() {
-			raw := n.config.Faults.Conn(raw, fault.Servers)
+			raw := n.config.Faults.Conn(raw, fault.Anyone)
 			var h hello
 			conn, err := n.establish(n.ctx, raw, func() (conn net.Conn, err error) {
 				conn, h, err = n.answer(raw)
@@ -144,11 +144,10 @@ func (n *Network) Dial(ctx context.Context, addr string, svc Service) (net.Conn,
 	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	raw, err := n.config.Faults.Dial(ctx, new(net.Dialer), addr, fault.Servers)
 	if err != nil {
 		return nil, err
 	}
-	raw = n.config.Faults.Conn(raw, fault.Servers)
 	conn, err := n.establish(ctx, raw, func() (net.Conn, error) { return n.greet(raw, svc) })
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s: %w", addr, err)
