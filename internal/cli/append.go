@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+type appendCmd struct{ leaseFlags }
+
+func (appendCmd) Help() string {
+	return `Takes the lease at once, prints each event's number as it is confirmed, and releases the lease at the end of the input. It waits out failovers and outages. If the lease is lost, it says which lines were stored and exits with code 76.
+
+A line feed ends an event, and every other byte is kept, a carriage return too. A blank line is an empty event. A last line needs no line feed. A line over 1 MiB is an error, and nothing after it is appended.
+
+Examples:
+
+    echo '{"parcel": 17}' | driftproof append dock-4
+    tail -F scans.log | driftproof append dock-4 --lease 30s`
+}
+
+func (c appendCmd) Run(a *app) error {
+	// A closed pipe must not kill the process, which would leave the shard held.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	var confirmed atomic.Uint64 // one past the last confirmed number; results come in order
+	progress := make(chan struct{}, 1)
+	hooks := driftproof.Hooks{
+		Appended: func(r driftproof.Result) {
+			if r.Err == nil {
+				confirmed.Store(uint64(r.Seq) + uint64(r.Count))
+			}
+			select {
+			case progress <- struct{}{}:
+			default:
+			}
+		},
+		Suspended: func() { go notef("the cluster has not renewed the lease in time; waiting for it") },
+	}
+	return c.hold(a, hooks, func(lease *driftproof.Lease) error {
+		ctx, stop := context.WithCancelCause(a.ctx)
+		defer stop(nil)
+		first := lease.Next()
+		numbers := numberPrinter{out: a.out, next: first}
+		type outcome struct {
+			end driftproof.Seq
+			err error
+		}
+		done := make(chan outcome)
+		go func() {
+			end, err := appendLines(ctx, a, lease, os.Stdin)
+			done <- outcome{end, err}
+		}()
+		for {
+			select {
+			case <-progress:
+				if err := numbers.printUpTo(driftproof.Seq(confirmed.Load())); err != nil {
+					stop(fmt.Errorf("printing the numbers: %w", err))
+				}
+			case o := <-done:
+				end := max(o.end, first, driftproof.Seq(confirmed.Load()))
+				_ = numbers.printUpTo(end) // the last flush reports a failure
+				return summarize(o.err, uint64(end-first))
+			}
+		}
+	})
+}
+
+// appendLines appends until the input or the lease ends, and waits for the outcome of all that it sent.
+func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, input io.Reader) (end driftproof.Seq, err error) {
+	// Nothing can interrupt a read of standard input, so it has a goroutine that may be left behind.
+	batches, sent := make(chan [][]byte), make(chan struct{})
+	var readErr error
+	go func() {
+		defer close(batches)
+		readErr = splitLines(input, func(lines [][]byte) { batches <- lines; <-sent })
+	}()
+	for more := true; more && err == nil; {
+		var lines [][]byte
+		select {
+		case lines, more = <-batches:
+			if !more {
+				err = readErr
+			} else if err = lease.Send(ctx, nil, lines...); err == nil {
+				sent <- struct{}{}
+			}
+		case <-lease.Done():
+			err = lease.Err()
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	end, flushErr := lease.Flush(ctx)
+	if ctx.Err() != nil {
+		if err = context.Cause(ctx); a.ctx.Err() != nil {
+			err = errInterrupted
+		}
+		patience, cancel := clock.WithTimeout(context.Background(), a.clock, a.connection.Timeout)
+		defer cancel()
+		end, flushErr = lease.Flush(patience)
+	}
+	if flushErr != nil { // it is about earlier lines than err
+		return end, flushErr
+	}
+	return end, err
+}
+
+func summarize(err error, stored uint64) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, driftproof.ErrOutcomeUnknown):
+		return fmt.Errorf("%w\nLines stored: the first %d, and maybe some more. Check with `driftproof read --last` before you send the rest again", err, stored)
+	}
+	return fmt.Errorf("%w\nLines stored: the first %d, and no others", err, stored)
+}
+
+// splitLines calls yield with the whole lines that each read brings, so batches grow with the
+// load and a lone line never waits. The lines are valid only during the call.
+func splitLines(r io.Reader, yield func(lines [][]byte)) error {
+	buf := make([]byte, driftproof.MaxEventBytes+1)
+	var lines [][]byte
+	held, count := 0, 0 // buf[:held] is the start of a line; count is the lines before it
+	flush := func() {
+		if len(lines) > 0 {
+			yield(lines)
+			count, lines = count+len(lines), lines[:0]
+		}
+	}
+	for {
+		n, err := r.Read(buf[held:])
+		start, end := 0, held+n
+		for searched := held; ; searched = start {
+			i := bytes.IndexByte(buf[searched:end], '\n')
+			if i < 0 {
+				break
+			}
+			lines, start = append(lines, buf[start:searched+i]), searched+i+1
+			if len(lines) == driftproof.MaxAppendEvents {
+				flush()
+			}
+		}
+		flush()
+		held = copy(buf, buf[start:end])
+		switch {
+		case held == len(buf):
+			return fmt.Errorf("line %d is too long: an event is at most %d bytes (1 MiB)", count+1, driftproof.MaxEventBytes)
+		case errors.Is(err, io.EOF):
+			if held > 0 {
+				yield([][]byte{buf[:held]})
+			}
+			return nil
+		case err != nil:
+			return fmt.Errorf("reading line %d: %w", count+1, err)
+		}
+	}
+}
+
+type numberPrinter struct {
+	out  io.Writer
+	next driftproof.Seq
+	buf  []byte
+}
+
+func (p *numberPrinter) printUpTo(end driftproof.Seq) error {
+	for p.next < end {
+		for p.buf = p.buf[:0]; p.next < end && len(p.buf) < 32<<10; p.next++ {
+			p.buf = append(strconv.AppendUint(p.buf, uint64(p.next), 10), '\n')
+		}
+		if _, err := p.out.Write(p.buf); err != nil {
+			return err
+		}
+	}
+	return nil
+}

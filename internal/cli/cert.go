@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/security"
+)
+
+// setupDir is a folder that `init` made.
+type setupDir struct {
+	Dir string `arg:"" help:"The folder that 'driftproof init' made."`
+}
+
+func (s setupDir) authority() (*security.Authority, error) {
+	ca, err := security.LoadAuthority(s.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w; name the folder that `driftproof init` made", err)
+	}
+	return ca, nil
+}
+
+// nodes returns the names of the nodes' folders.
+func (s setupDir) nodes() (names []string) {
+	entries, _ := os.ReadDir(s.Dir) // authority has reported a folder that cannot be read
+	for _, e := range entries {
+		if _, err := os.Stat(security.FilesIn(filepath.Join(s.Dir, e.Name())).Cert); err == nil {
+			names = append(names, e.Name())
+		}
+	}
+	return names
+}
+
+// highest returns the number of the last server or gateway, or 0.
+func (s setupDir) highest(kind string) (highest uint64) {
+	for _, name := range s.nodes() {
+		n, _ := strconv.ParseUint(strings.TrimPrefix(name, kind+"-"), 10, 32)
+		highest = max(highest, n)
+	}
+	return highest
+}
+
+// update changes every node's folder, and says what to do next.
+func (s setupDir) update(a *app, change func(dir string) error, next string) error {
+	for _, name := range s.nodes() {
+		if err := change(filepath.Join(s.Dir, name)); err != nil {
+			return err
+		}
+	}
+	a.out.printf("Updated %s.\n%s\n", strings.Join(s.nodes(), ", "), next)
+	return nil
+}
+
+type lifetimeFlag struct {
+	Lifetime age `default:"730d" help:"How long the certificates last."`
+}
+
+func (f lifetimeFlag) check() error {
+	if f.Lifetime == 0 {
+		return errors.New("--lifetime must be positive")
+	}
+	return nil
+}
+
+type certCmd struct {
+	Renew     certRenewCmd     `cmd:"" help:"Give every node a new key and certificate."`
+	NewCA     certNewCACmd     `cmd:"" name:"new-ca" help:"Make a new CA, which overlaps with the old."`
+	DropOldCA certDropOldCACmd `cmd:"" name:"drop-old-ca" help:"Trust only the newest CA."`
+}
+
+func (certCmd) Help() string {
+	return `These change the files in the folder that 'driftproof init' made. Copy them to the nodes afterward: a node reads them within seconds, with no restart.
+
+To replace the CA, copy the files to all nodes after each of these, and ca.pem to all clients after the first:
+
+    driftproof cert new-ca harborline
+    driftproof cert renew harborline
+    driftproof cert drop-old-ca harborline`
+}
+
+type certRenewCmd struct {
+	setupDir
+	lifetimeFlag
+}
+
+func (c certRenewCmd) Run(a *app) error {
+	ca, err := c.authority()
+	if err = errors.Join(err, c.check()); err != nil {
+		return err
+	}
+	return c.update(a, func(dir string) error { return ca.Renew(dir, a.clock.Wall(), time.Duration(c.Lifetime)) },
+		"Copy each folder to its node.")
+}
+
+type certNewCACmd struct{ setupDir }
+
+func (c certNewCACmd) Run(a *app) error {
+	old, err := c.authority()
+	if err != nil {
+		return err
+	}
+	ca, err := old.Replace(a.clock.Wall())
+	if err != nil {
+		return err
+	}
+	return c.update(a, ca.Trust, "Copy ca.pem to every node and every client. Only then run `driftproof cert renew`.")
+}
+
+type certDropOldCACmd struct{ setupDir }
+
+func (c certDropOldCACmd) Run(a *app) error {
+	ca, err := c.authority()
+	if err != nil {
+		return err
+	}
+	for _, name := range c.nodes() {
+		if err := ca.Signed(filepath.Join(c.Dir, name)); err != nil {
+			return fmt.Errorf("%w; run `driftproof cert renew` and copy its files to the nodes first", err)
+		}
+	}
+	if err := ca.DropOlder(); err != nil {
+		return err
+	}
+	return c.update(a, ca.Trust, "Copy ca.pem to every node and every client.")
+}

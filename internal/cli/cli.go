@@ -1,0 +1,202 @@
+// Package cli is the driftproof command. It is a package so that other programs can run nodes by
+// executing themselves.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// commands is the grammar. Each command's Help method holds its details and examples.
+type commands struct {
+	Connection connection       `embed:"" group:"connection"`
+	Version    kong.VersionFlag `help:"Print the version."`
+
+	Append   appendCmd   `cmd:"" group:"use" help:"Append each line of standard input to a shard's stream."`
+	Read     readCmd     `cmd:"" group:"use" help:"Print a stream's events."`
+	Feed     feedCmd     `cmd:"" group:"use" help:"Print the events of all streams."`
+	Run      runCmd      `cmd:"" group:"use" help:"Run a command while holding a shard."`
+	Describe describeCmd `cmd:"" group:"use" help:"Show a shard's holder, token, cursor and tail."`
+	Watch    watchCmd    `cmd:"" group:"use" help:"Print a shard's holder whenever it changes."`
+	Shards   shardsCmd   `cmd:"" group:"use" help:"List shards."`
+
+	Status    statusCmd    `cmd:"" group:"operate" help:"Show whether the cluster is healthy, and why not."`
+	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`
+	Revoke    revokeCmd    `cmd:"" group:"operate" help:"End a shard's lease."`
+	Trim      trimCmd      `cmd:"" group:"operate" help:"Delete a stream's oldest events."`
+	Retention retentionCmd `cmd:"" group:"operate" help:"Manage the rules that delete old events."`
+	Member    memberCmd    `cmd:"" group:"operate" help:"Manage the cluster's servers."`
+	Key       keyCmd       `cmd:"" group:"operate" help:"Manage API keys."`
+
+	Dev     devCmd     `cmd:"" group:"deploy" help:"Run a whole cluster on this machine."`
+	Init    initCmd    `cmd:"" group:"deploy" help:"Make a new cluster's id, certificates, admin key and config files."`
+	Enroll  enrollCmd  `cmd:"" group:"deploy" help:"Make the certificate and config file of one more node."`
+	Cert    certCmd    `cmd:"" group:"deploy" help:"Renew certificates and replace the CA."`
+	Found   foundCmd   `cmd:"" group:"deploy" help:"Create a first server's data folder, once."`
+	Server  serverCmd  `cmd:"" group:"deploy" help:"Run a server."`
+	Gateway gatewayCmd `cmd:"" group:"deploy" help:"Run a gateway."`
+
+	Clock      clockCmd      `cmd:"" group:"tools" help:"Give processes a false clock, for tests."`
+	Completion completionCmd `cmd:"" group:"tools" help:"Print a shell's completion script."`
+	Complete   completeCmd   `cmd:"" hidden:""`
+	Guard      guardCmd      `cmd:"" hidden:""`
+}
+
+const description = `Replicated fenced leases and numbered appends.
+
+To try it:
+
+    driftproof dev &
+    driftproof status --wait
+    echo hello | driftproof append greetings
+    driftproof read greetings`
+
+var groups = []kong.Group{
+	{Key: "use", Title: "Leases and streams:"},
+	{Key: "operate", Title: "Operating a cluster:"},
+	{Key: "deploy", Title: "Running nodes:"},
+	{Key: "tools", Title: "Tools:"},
+	{Key: "connection", Title: "Reaching the cluster:"},
+}
+
+// Exit codes. Those about leases lie where commands under `run` rarely put their own.
+const (
+	exitFailure       = 1
+	exitUsage         = 2
+	exitBusy          = 75
+	exitLost          = 76
+	exitCannotExecute = 126
+	exitNoSuchCommand = 127
+	exitSignalled     = 128 // plus the signal's number
+)
+
+// exitError ends the program with a code of its choice, and silently if err is nil.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e *exitError) Error() string { return fmt.Sprint(e.err) }
+func (e *exitError) Unwrap() error { return e.err }
+
+// app is what every command is given.
+type app struct {
+	// ctx ends at the first SIGINT or SIGTERM.
+	ctx context.Context
+	// keepSignals takes away the default, which is that a second such signal kills the program.
+	keepSignals func() bool
+	clock       clock.Clock
+	out         *output
+	connection  connection
+}
+
+// RunIfChild runs a node and exits, if internal/local started this process. Otherwise it returns.
+func RunIfChild() {
+	if local.IsChild() {
+		os.Exit(Main(os.Args[1:]))
+	}
+}
+
+// Main runs the command line, without the program's name, and returns the exit code.
+func Main(args []string) int {
+	local.ExitWithParent()
+	var c commands
+	parser := kong.Must(&c, kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups),
+		kong.Vars{"version": fmt.Sprintf("driftproof %s %s %s/%s", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)}, kong.Help(printHelp),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}))
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	parsed, err := parser.Parse(args)
+	if err == nil {
+		err = checkConnectionFlags(parsed)
+	} else if e, ok := errors.AsType[*kong.ParseError](err); ok {
+		parsed = e.Context
+	}
+	if err != nil {
+		name := parser.Model.Node
+		if parsed != nil && parsed.Selected() != nil {
+			name = parsed.Selected()
+		}
+		notef("%v\nSee `%s --help`.", err, name.FullPath())
+		return exitUsage
+	}
+	return report(run(parsed, c.Connection))
+}
+
+func run(parsed *kong.Context, conn connection) error {
+	c, err := clock.FromEnv()
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	a := &app{ctx: ctx, keepSignals: context.AfterFunc(ctx, stop), clock: c, out: newOutput(os.Stdout), connection: conn}
+	err = parsed.Run(a)
+	if flushed := a.out.Flush(); err == nil {
+		return flushed
+	}
+	return err
+}
+
+func report(err error) int {
+	if err == nil {
+		return 0
+	}
+	exit, chosen := errors.AsType[*exitError](err)
+	if !chosen || exit.err != nil {
+		notef("%v%s", err, advice(err))
+	}
+	switch {
+	case chosen:
+		return exit.code
+	case errors.Is(err, driftproof.ErrBusy):
+		return exitBusy
+	case errors.Is(err, driftproof.ErrLost):
+		return exitLost
+	}
+	return exitFailure
+}
+
+// isClient reports whether a command talks to a running cluster.
+func isClient(command *kong.Node) bool {
+	for ; command != nil; command = command.Parent {
+		if command.Group != nil {
+			return command.Group.Key == "use" || command.Group.Key == "operate"
+		}
+	}
+	return false
+}
+
+// misplaced reports whether a flag means nothing to a command. The connection's flags belong to
+// the root, so that they may come before the command's name as well as after it.
+func misplaced(flag *kong.Flag, command *kong.Node) bool {
+	return flag.Group != nil && flag.Group.Key == "connection" && command != nil && command.Parent != nil && !isClient(command)
+}
+
+func checkConnectionFlags(parsed *kong.Context) error {
+	for _, step := range parsed.Path {
+		if step.Flag != nil && misplaced(step.Flag, parsed.Selected()) {
+			return fmt.Errorf("--%s is for the commands that talk to a running cluster", step.Flag.Name)
+		}
+	}
+	return nil
+}
+
+func printHelp(options kong.HelpOptions, parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		flag.Hidden = flag.Hidden || misplaced(flag, parsed.Selected())
+	}
+	return kong.DefaultHelpPrinter(options, parsed)
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/agnivade/levenshtein"
+	"github.com/alecthomas/kong"
+	"github.com/pelletier/go-toml/v2"
+)
+
+// configFile is the path of a node's TOML file. Its keys are the flags of the commands that have
+// such a flag, so the two cannot drift apart, and one file serves both `found` and `server`.
+type configFile string
+
+// BeforeResolve is kong's hook for filling in the flags that the command line left out.
+func (clusterFlags) BeforeResolve(parsed *kong.Context) error {
+	path, _ := parsed.FlagValue(configFlag(parsed.Selected())).(configFile)
+	if path == "" {
+		return nil
+	}
+	values, err := path.load(parsed.Model.Node)
+	if err != nil {
+		return err
+	}
+	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+			return nil, nil
+		}
+		return values[configKey(flag)], nil
+	}))
+	return nil
+}
+
+func configFlag(command *kong.Node) *kong.Flag {
+	for _, flag := range command.Flags {
+		if flag.Target.Type() == reflect.TypeFor[configFile]() {
+			return flag
+		}
+	}
+	return nil
+}
+
+func configKey(flag *kong.Flag) string { return strings.ReplaceAll(flag.Name, "-", "_") }
+
+// load returns the file's values as they would stand on the command line.
+func (path configFile) load(root *kong.Node) (map[string]any, error) {
+	var values map[string]any
+	if err := path.decode(&values); err != nil {
+		return nil, err
+	}
+	flags := map[string]*kong.Flag{}
+	for _, command := range root.Children {
+		if own := configFlag(command); own != nil {
+			for _, flag := range command.Flags {
+				if flag != own && !flag.Hidden {
+					flags[configKey(flag)] = flag
+				}
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		flag := flags[key]
+		if flag == nil {
+			return nil, fmt.Errorf("%s: unknown key %q; the nearest is %q", path, key, nearest(key, slices.Sorted(maps.Keys(flags))))
+		}
+		text, err := path.flagText(flag, values[key])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %s: %s", path, key, strings.TrimPrefix(err.Error(), flag.ShortSummary()+": "))
+		}
+		values[key] = text
+	}
+	return values, nil
+}
+
+func (path configFile) decode(into any) error {
+	text, err := readText(string(path))
+	if err != nil {
+		return fmt.Errorf("reading the config file: %w", err)
+	}
+	err = toml.Unmarshal(text, into)
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := syntax.Position()
+		return fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// flagText turns a TOML value into a flag's, and checks it. Paths are relative to the file.
+func (path configFile) flagText(flag *kong.Flag, value any) (string, error) {
+	items, isList := value.([]any)
+	if !isList {
+		items = []any{value}
+	} else if !flag.IsSlice() {
+		return "", errors.New("takes one value, not a list")
+	}
+	words := make([]string, len(items))
+	for i, item := range items {
+		if _, isTable := item.(map[string]any); isTable {
+			return "", errors.New("takes a value, not a table")
+		}
+		words[i] = fmt.Sprint(item)
+	}
+	text := strings.Join(words, " ")
+	if flag.Tag.Has("file") && text != "" && !filepath.IsAbs(text) {
+		text = filepath.Join(filepath.Dir(string(path)), text)
+	}
+	trial := *flag.Value // parsing marks a value as set
+	return text, trial.Parse(kong.Scan().PushTyped(text, kong.FlagValueToken), reflect.New(flag.Target.Type()).Elem())
+}
+
+func nearest(word string, known []string) string {
+	return slices.MinFunc(known, func(a, b string) int {
+		return levenshtein.ComputeDistance(word, a) - levenshtein.ComputeDistance(word, b)
+	})
+}

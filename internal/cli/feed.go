@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/security"
+)
+
+type feedCmd struct {
+	Prefix       string `arg:"" optional:"" help:"Only the streams whose names start with this."`
+	Follow       bool   `short:"f" help:"Wait for new events, instead of stopping once caught up."`
+	FromNow      bool   `help:"Without a saved position, start at the newest event instead of the oldest."`
+	PositionFile string `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
+	Share        int    `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
+	Shares       int    `placeholder:"N" help:"How many shares there are."`
+	Progress     bool   `help:"Report the lag on standard error each second."`
+	format
+}
+
+func (feedCmd) Help() string {
+	return `Prints shard, number and payload with tabs between them. Each stream comes in order, with no gap or repeat.
+
+The position is saved each second and at the end, and only after the events before it were written. After a crash up to a second's events come again, which their numbers show.
+
+Examples:
+
+    driftproof feed scans/ --follow --json --position-file analytics.pos
+    driftproof feed scans/ --share 0 --shares 4`
+}
+
+const checkpointEvery = time.Second
+
+func (c feedCmd) Run(a *app) error {
+	position, err := c.loadPosition()
+	if err != nil {
+		return err
+	}
+	options := driftproof.FeedOptions{Prefix: c.Prefix, Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow}
+	printer := eventPrinter{out: a.out, format: c.format, labelled: true}
+	checkpoint := a.clock.Now().Add(-checkpointEvery)
+	err = a.withClient(func(client *driftproof.Client) error {
+		return each(a, c.Follow, func(ctx context.Context) iter.Seq2[driftproof.FeedPage, error] {
+			return client.Feed(ctx, options)
+		}, func(page driftproof.FeedPage) error {
+			for _, e := range page.Events {
+				if err := printer.print(e); err != nil {
+					return err
+				}
+			}
+			position = page.Position
+			if a.clock.Now().Sub(checkpoint).Abs() < checkpointEvery {
+				return nil
+			}
+			checkpoint = a.clock.Now()
+			if c.Progress {
+				notef("the feed is %v behind", page.Lag)
+			}
+			return c.savePosition(a.out, position)
+		})
+	})
+	if saveErr := c.savePosition(a.out, position); err == nil {
+		return saveErr
+	}
+	return err
+}
+
+func (c feedCmd) loadPosition() ([]byte, error) {
+	if c.PositionFile == "" {
+		return nil, nil
+	}
+	text, err := readText(c.PositionFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	position, err := base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s does not hold a feed position; name a file that `driftproof feed` wrote, or a new one", c.PositionFile)
+	}
+	return position, nil
+}
+
+func (c feedCmd) savePosition(out *output, position []byte) error {
+	if err := out.Flush(); err != nil || c.PositionFile == "" || position == nil {
+		return err
+	}
+	return security.WriteFile(c.PositionFile, append(base64.StdEncoding.AppendEncode(nil, position), '\n'))
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/driftproof/driftproof"
+)
+
+type keyCmd struct {
+	Create keyCreateCmd `cmd:"" help:"Make a key and print its secret."`
+	List   keyListCmd   `cmd:"" help:"List the keys."`
+	Revoke keyRevokeCmd `cmd:"" help:"End a key at once."`
+}
+
+func (keyCmd) Help() string {
+	return `A read key can read and describe, a write key can also hold leases and append, and an admin key can do everything. The cluster keeps only a hash of each secret. From its first key on, a cluster lets in no client without one.
+
+Examples:
+
+    (umask 077; driftproof key create scanners --role write --prefix scans > scanners.key)
+    driftproof key revoke 2`
+}
+
+type keyCreateCmd struct {
+	Name   string `arg:"" help:"A name for people."`
+	Role   string `required:"" enum:"read,write,admin" placeholder:"ROLE" help:"One of ${enum}."`
+	Prefix string `help:"Reach only the shards and pools whose names start with this."`
+}
+
+func (c keyCreateCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		keys, err := client.Admin().Keys(ctx)
+		if err != nil {
+			return err
+		}
+		role := driftproof.Role(c.Role)
+		if len(keys) == 0 && (role != driftproof.RoleAdmin || c.Prefix != "") {
+			return errors.New("a cluster's first key must have --role admin and no --prefix, or nobody could make another")
+		}
+		key, secret, err := client.Admin().CreateKey(ctx, driftproof.Key{Name: c.Name, Role: role, Prefix: c.Prefix})
+		if err == nil {
+			notef("made key %d; keep its secret, which cannot be shown again", key.ID)
+			a.out.printf("%s\n", secret)
+		}
+		return err
+	})
+}
+
+type keyListCmd struct{ format }
+
+type keyView struct {
+	ID     uint64          `json:"id"`
+	Name   string          `json:"name"`
+	Role   driftproof.Role `json:"role"`
+	Prefix string          `json:"prefix"`
+}
+
+func (k keyView) cells() []any { return []any{k.ID, k.Name, k.Role, orDash(k.Prefix)} }
+
+func (c keyListCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		keys, err := client.Admin().Keys(ctx)
+		if err != nil {
+			return err
+		}
+		return list(a.out, c.format, "ID NAME ROLE PREFIX", keys, func(k driftproof.Key) keyView { return keyView(k) })
+	})
+}
+
+type keyRevokeCmd struct {
+	ID uint64 `arg:"" help:"The key's id, as 'key list' shows it."`
+}
+
+func (c keyRevokeCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error { return client.Admin().RevokeKey(ctx, c.ID) })
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+type memberCmd struct {
+	List     memberListCmd     `cmd:"" help:"List the servers."`
+	Add      memberAddCmd      `cmd:"" help:"Add a server. It votes once it has caught up."`
+	Remove   memberRemoveCmd   `cmd:"" help:"Remove a server."`
+	Replace  memberReplaceCmd  `cmd:"" help:"Add a server, wait until it votes, then remove another."`
+	Transfer memberTransferCmd `cmd:"" help:"Make a server the leader."`
+	Vouch    memberVouchCmd    `cmd:"" help:"Tell an unsure server to trust its disk. This can lose confirmed events."`
+}
+
+func (memberCmd) Help() string {
+	return `A new server starts with 'driftproof server' on an empty folder, never with 'driftproof found'. A server that lost its disk needs none of this: start it again, and it catches up.
+
+Examples:
+
+    driftproof member add 4=db4:7450,db4:7400
+    driftproof member replace 2 4=db4:7450,db4:7400
+    driftproof member transfer 3`
+}
+
+type memberListCmd struct{ format }
+
+func (c memberListCmd) Run(a *app) error {
+	status, err := a.status(false)
+	if err != nil {
+		return err
+	}
+	return list(a.out, c.format, memberHeader, status.Members, viewMember)
+}
+
+type memberAddCmd struct {
+	Member memberSpec `arg:"" help:"The new server, as ID=PEER_ADDR,DOOR_ADDR."`
+}
+
+func (c memberAddCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		err := client.Admin().AddMember(ctx, driftproof.Member{ID: c.Member.id, PeerAddr: c.Member.peer, DoorAddr: c.Member.door})
+		if err == nil {
+			a.out.printf("Added server %d. It votes once it runs and has caught up.\n", c.Member.id)
+		}
+		return err
+	})
+}
+
+type memberID struct {
+	ID uint64 `arg:"" help:"The server's id."`
+}
+
+// act does something to the server, and then says so.
+func (m memberID) act(a *app, action func(driftproof.Admin, context.Context, uint64) error, done string) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		if _, err := findMember(ctx, client, m.ID); err != nil {
+			return err
+		}
+		err := action(client.Admin(), ctx, m.ID)
+		if err == nil {
+			a.out.printf("Server %d %s.\n", m.ID, done)
+		}
+		return err
+	})
+}
+
+func findMember(ctx context.Context, client *driftproof.Client, id uint64) (driftproof.MemberStatus, error) {
+	status, err := client.Admin().Status(ctx)
+	if err != nil {
+		return driftproof.MemberStatus{}, err
+	}
+	i := slices.IndexFunc(status.Members, func(m driftproof.MemberStatus) bool { return m.ID == id })
+	if i < 0 {
+		return driftproof.MemberStatus{}, fmt.Errorf("server %d: %w among the members; see `driftproof member list`", id, driftproof.ErrNotFound)
+	}
+	return status.Members[i], nil
+}
+
+type memberRemoveCmd struct{ memberID }
+
+func (c memberRemoveCmd) Run(a *app) error {
+	return c.act(a, driftproof.Admin.RemoveMember, "is no longer a member, and can be stopped")
+}
+
+type memberTransferCmd struct{ memberID }
+
+func (c memberTransferCmd) Run(a *app) error {
+	return c.act(a, driftproof.Admin.TransferLeadership, "is the leader")
+}
+
+type memberReplaceCmd struct {
+	Old uint64     `arg:"" help:"The id of the server that goes."`
+	New memberSpec `arg:"" help:"The new server, as ID=PEER_ADDR,DOOR_ADDR."`
+}
+
+func (memberReplaceCmd) Help() string {
+	return "It waits for as long as catching up takes. If it is interrupted, run it again."
+}
+
+func (c memberReplaceCmd) Run(a *app) error {
+	if c.Old == c.New.id {
+		return &exitError{exitUsage, fmt.Errorf("the new server needs an id of its own, not %d", c.Old)}
+	}
+	if err := a.call(func(ctx context.Context, client *driftproof.Client) error {
+		_, err := findMember(ctx, client, c.Old)
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := (memberAddCmd{c.New}).Run(a); err != nil {
+		return err
+	}
+	if err := a.withClient(func(client *driftproof.Client) error {
+		for clock.Sleep(a.ctx, a.clock, 4*statusEvery) == nil {
+			// An error may be a failover, or a door that has yet to hear of the new server.
+			if m, err := findMember(a.ctx, client, c.New.id); err == nil && !m.Learner && (m.Role == "follower" || m.Role == "leader") {
+				return nil
+			}
+		}
+		return fmt.Errorf("%w before server %d had caught up; server %d is still a member", errInterrupted, c.New.id, c.Old)
+	}); err != nil {
+		return err
+	}
+	return memberRemoveCmd{memberID{c.Old}}.Run(a)
+}
+
+type memberVouchCmd struct {
+	memberID
+	AcceptRisk bool `help:"Go ahead."`
+}
+
+const vouchRisk = `A server is unsure after its machine restarts, since its disk may be older than what it once acknowledged. It becomes sure by itself when enough of the others are back, so bring them back if you can.
+
+By vouching you say that the disk was not restored from a snapshot or copy, and lost no synced write. If that is wrong, confirmed events may be lost, their numbers used again, and a token given to two workers. Nothing will report it.`
+
+func (memberVouchCmd) Help() string {
+	return vouchRisk + "\n\nExample:\n\n    driftproof member vouch 2 --accept-risk"
+}
+
+func (c memberVouchCmd) Run(a *app) error {
+	if !c.AcceptRisk {
+		return fmt.Errorf("nothing was done.\n\n%s\n\nTo vouch for server %d, add --accept-risk", vouchRisk, c.ID)
+	}
+	return c.act(a, driftproof.Admin.Vouch, "now trusts its disk")
+}

@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+
+	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/server"
+)
+
+// clusterFlags say which cluster a node belongs to.
+type clusterFlags struct {
+	Config  configFile   `env:"DRIFTPROOF_CONFIG" placeholder:"FILE" help:"A TOML file whose keys are these flags, with _ for -. Flags and the environment override it."`
+	Cluster string       `required:"" env:"DRIFTPROOF_CLUSTER" placeholder:"ID" help:"The cluster's id."`
+	Member  []memberSpec `required:"" env:"DRIFTPROOF_MEMBER" sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"A server. Give one for each."`
+}
+
+// folderFlags say which server a process is.
+type folderFlags struct {
+	ID  uint64 `name:"id" required:"" env:"DRIFTPROOF_ID" placeholder:"N" help:"This server's id among the members."`
+	Dir string `required:"" file:"" env:"DRIFTPROOF_DIR" placeholder:"DIR" help:"The data folder."`
+}
+
+// nodeFlags are what servers and gateways share.
+type nodeFlags struct {
+	clusterFlags
+	TLSCert   string     `name:"tls-cert" file:"" env:"DRIFTPROOF_TLS_CERT" placeholder:"FILE" help:"This node's certificate. The three TLS files are read again when they change."`
+	TLSKey    string     `name:"tls-key" file:"" env:"DRIFTPROOF_TLS_KEY" placeholder:"FILE" help:"The certificate's private key."`
+	TLSCA     string     `name:"tls-ca" file:"" env:"DRIFTPROOF_TLS_CA" placeholder:"FILE" help:"The CAs that sign the nodes' certificates."`
+	Insecure  bool       `env:"DRIFTPROOF_INSECURE" help:"Listen beyond loopback without TLS and keys. Whoever can connect can then do anything."`
+	LogLevel  slog.Level `env:"DRIFTPROOF_LOG_LEVEL" default:"info" help:"One of debug, info, warn and error."`
+	LogFormat string     `env:"DRIFTPROOF_LOG_FORMAT" default:"text" enum:"text,json" help:"One of text and json."`
+}
+
+// node prepares the server with this id, or with 0 a gateway.
+func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if f.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	n = server.Node{Cluster: f.Cluster, Insecure: f.Insecure, Clock: a.clock, Logger: slog.New(handler)}
+	if n.Members, err = membership(f.Member); err != nil {
+		return n, err
+	}
+	if n.Faults, err = fault.FromEnv(); err != nil {
+		return n, err
+	}
+	files := security.Files{Cert: f.TLSCert, Key: f.TLSKey, CA: f.TLSCA}
+	if files == (security.Files{}) {
+		return n, nil
+	}
+	if files.Cert == "" || files.Key == "" || files.CA == "" {
+		return n, errors.New("TLS needs all of --tls-cert, --tls-key and --tls-ca")
+	}
+	if n.TLS, err = security.Load(files, security.Identity{Cluster: f.Cluster, Server: id}, a.clock); err == nil {
+		go n.TLS.Watch(a.ctx, n.Logger)
+	}
+	return n, err
+}
+
+type serverCmd struct {
+	nodeFlags
+	folderFlags
+	Listen     string `env:"DRIFTPROOF_LISTEN" placeholder:"ADDR" help:"Where to listen for clients, if not on this member's door address."`
+	PeerListen string `env:"DRIFTPROOF_PEER_LISTEN" placeholder:"ADDR" help:"Where to listen for nodes, if not on this member's peer address."`
+	WitnessDir string `file:"" env:"DRIFTPROOF_WITNESS_DIR" placeholder:"DIR" help:"A folder in memory (tmpfs) that outlives the process. The default is under /dev/shm."`
+}
+
+func (serverCmd) Help() string {
+	return `A first server's folder comes from 'driftproof found'. On an empty folder, the server waits for the others to catch it up. SIGTERM hands over leadership and stops it.
+
+Examples:
+
+    driftproof server --config /etc/driftproof/driftproof.toml
+    driftproof server --dir data --cluster test --id 1 --member 1=127.0.0.1:7450,127.0.0.1:7400`
+}
+
+func (c serverCmd) Run(a *app) error {
+	node, err := c.node(a, c.ID)
+	if err != nil {
+		return err
+	}
+	node.Listen, node.PeerListen = c.Listen, c.PeerListen
+	s, err := server.Start(server.Config{Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-a.ctx.Done():
+		node.Logger.Info("stopping")
+		return s.Stop()
+	case <-s.Done():
+		return cmp.Or(s.Err(), s.Stop())
+	}
+}
+
+type gatewayCmd struct {
+	nodeFlags
+	Listen    string `required:"" env:"DRIFTPROOF_LISTEN" placeholder:"ADDR" help:"Where to listen for clients."`
+	Advertise string `env:"DRIFTPROOF_ADVERTISE" placeholder:"ADDR" help:"Where clients reach this gateway, if not at the address it listens on."`
+}
+
+func (gatewayCmd) Help() string {
+	return `A gateway takes clients' connections off the servers. It stores nothing, so add and stop gateways freely: clients find them by themselves.
+
+Example:
+
+    driftproof gateway --config /etc/driftproof/driftproof.toml`
+}
+
+func (c gatewayCmd) Run(a *app) error {
+	node, err := c.node(a, 0)
+	if err != nil {
+		return err
+	}
+	node.Listen = c.Listen
+	g, err := server.StartGateway(server.GatewayConfig{Advertise: c.Advertise, Node: node})
+	if err != nil {
+		return err
+	}
+	<-a.ctx.Done()
+	node.Logger.Info("stopping")
+	return g.Stop()
+}
+
+// driftFlag is a setting that a cluster is founded with.
+type driftFlag struct {
+	Drift float64 `default:"0.1" help:"The drift bound: how far any clock's rate may be off. It cannot change later."`
+}
+
+const maxDrift = 0.5
+
+func (d driftFlag) ppm() (uint32, error) {
+	if d.Drift >= 1e-6 && d.Drift <= maxDrift {
+		return uint32(math.Round(d.Drift * 1e6)), nil
+	}
+	return 0, fmt.Errorf("the drift bound is from 0.000001 to %v, not %v", maxDrift, d.Drift)
+}
+
+type foundCmd struct {
+	clusterFlags
+	folderFlags
+	driftFlag
+	AdminKeyHash string `placeholder:"HEX" help:"The SHA-256 of the first admin key. Without one, the cluster lets every client in."`
+	// TLSCert only shows that a config file is for a secured cluster.
+	TLSCert string `name:"tls-cert" hidden:""`
+}
+
+func (foundCmd) Help() string {
+	return `Run it once on each of a new cluster's servers, with the same members and settings. Never run it again: a server that is added later, or that lost its disk, just starts on an empty folder.
+
+Examples:
+
+    driftproof found --config /etc/driftproof/driftproof.toml
+    driftproof found --dir data --cluster test --id 1 --member 1=127.0.0.1:7450,127.0.0.1:7400`
+}
+
+func (c foundCmd) Run(a *app) error {
+	members, err := membership(c.Member)
+	if err != nil {
+		return err
+	}
+	genesis, err := c.genesis()
+	if err != nil {
+		return err
+	}
+	if err = server.Found(c.Dir, server.Founding{Cluster: c.Cluster, ID: c.ID, Members: members, Genesis: genesis}); err == nil {
+		a.out.printf("Founded server %d of cluster %s in %s.\n", c.ID, c.Cluster, c.Dir)
+	}
+	return err
+}
+
+func (c foundCmd) genesis() (*pb.Genesis, error) {
+	ppm, err := c.ppm()
+	switch hash, hexErr := hex.DecodeString(c.AdminKeyHash); {
+	case err != nil:
+		return nil, err
+	case c.AdminKeyHash == "" && c.TLSCert != "":
+		return nil, errors.New("this config has TLS but no admin_key_hash, so it is not that of a founding server; a server that joins later only runs `driftproof server`")
+	case c.AdminKeyHash == "":
+		return &pb.Genesis{DriftPpm: ppm}, nil
+	case hexErr != nil || len(hash) != sha256.Size:
+		return nil, errors.New("--admin-key-hash takes the SHA-256 of the key as 64 hex digits, not the key itself")
+	default:
+		return &pb.Genesis{DriftPpm: ppm, Keys: []*pb.Key{security.FirstKey(hash)}}, nil
+	}
+}

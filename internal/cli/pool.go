@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+type poolCmd struct {
+	Create   poolCreateCmd   `cmd:"" help:"Create a pool."`
+	Grow     poolGrowCmd     `cmd:"" help:"Add shards to a pool."`
+	List     poolListCmd     `cmd:"" help:"List the pools."`
+	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is dealt."`
+}
+
+func (poolCmd) Help() string {
+	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster deals them evenly to the workers that join it. A pool never shrinks.
+
+Examples:
+
+    driftproof pool create scans --shards 1024 --block 8
+    driftproof pool grow scans --shards 2048`
+}
+
+type poolCreateCmd struct {
+	Name           string        `arg:"" help:"The pool's name."`
+	Shards         int           `required:"" placeholder:"N" help:"How many shards it has."`
+	Block          int           `default:"1" help:"How many adjacent shards go to one worker together. It cannot change."`
+	MaxPerWorker   int           `placeholder:"N" help:"The most shards that one worker gets."`
+	RebalanceDelay time.Duration `placeholder:"DURATION" help:"How long the set of workers must be calm before shards move."`
+}
+
+func (c poolCreateCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		old, err := client.Admin().Pool(ctx, c.Name)
+		if err == nil && old.Shards != c.Shards {
+			return fmt.Errorf("the pool %q exists, with %d shards; `driftproof pool grow` adds more", c.Name, old.Shards)
+		} else if err != nil && !errors.Is(err, driftproof.ErrNotFound) {
+			return err
+		}
+		return putPool(ctx, a, client, driftproof.Pool{Name: c.Name, Shards: c.Shards, Block: c.Block, MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay})
+	})
+}
+
+type poolGrowCmd struct {
+	Name   string `arg:"" help:"The pool's name."`
+	Shards int    `required:"" placeholder:"N" help:"How many shards it has afterward."`
+}
+
+func (c poolGrowCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		info, err := client.Admin().Pool(ctx, c.Name)
+		if err != nil {
+			return err
+		}
+		if c.Shards < info.Shards {
+			return fmt.Errorf("the pool %q has %d shards and cannot shrink; --shards is the new total", c.Name, info.Shards)
+		}
+		info.Shards = c.Shards
+		return putPool(ctx, a, client, info.Pool)
+	})
+}
+
+func putPool(ctx context.Context, a *app, client *driftproof.Client, p driftproof.Pool) error {
+	err := client.Admin().PutPool(ctx, p)
+	if err == nil {
+		a.out.printf("The pool %[1]s has the shards %[1]s/0 to %[1]s/%[2]d.\n", p.Name, p.Shards-1)
+	}
+	return err
+}
+
+type poolView struct {
+	Name             string `json:"name"`
+	Shards           int    `json:"shards"`
+	Block            int    `json:"block"`
+	MaxPerWorker     int    `json:"max_per_worker"`
+	RebalanceDelayMs int64  `json:"rebalance_delay_ms"`
+	Workers          int    `json:"workers"`
+	Held             int    `json:"held"`
+	Recalling        int    `json:"recalling"`
+	LeastPerWorker   int    `json:"least_per_worker"`
+	MostPerWorker    int    `json:"most_per_worker"`
+	Grants           uint64 `json:"grants"`
+}
+
+func viewPool(p driftproof.PoolInfo) poolView {
+	return poolView{p.Name, p.Shards, p.Block, p.MaxPerWorker, p.RebalanceDelay.Milliseconds(), p.Workers, p.Held, p.Recalling, p.LeastPerWorker, p.MostPerWorker, p.Grants}
+}
+
+func (p poolView) cells() []any { return []any{p.Name, p.Shards, p.Held, p.Workers} }
+
+type poolListCmd struct{ format }
+
+func (c poolListCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		pools, err := client.Admin().Pools(ctx)
+		if err != nil {
+			return err
+		}
+		return list(a.out, c.format, "POOL SHARDS HELD WORKERS", pools, viewPool)
+	})
+}
+
+type poolDescribeCmd struct {
+	Name string `arg:"" help:"The pool's name."`
+	format
+}
+
+func (c poolDescribeCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		p, err := client.Admin().Pool(ctx, c.Name)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return a.out.json(viewPool(p))
+		}
+		a.out.table([][]any{
+			{"pool", p.Name}, {"shards", p.Shards}, {"block", p.Block}, {"max per worker", orDash(p.MaxPerWorker)}, {"rebalance delay", p.RebalanceDelay},
+			{"workers", p.Workers}, {"held", p.Held}, {"recalling", p.Recalling},
+			{"per worker", fmt.Sprintf("%d to %d", p.LeastPerWorker, p.MostPerWorker)}, {"grants so far", p.Grants},
+		})
+		return nil
+	})
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+type readCmd struct {
+	Shard  string  `arg:"" help:"The shard's name."`
+	From   *uint64 `xor:"start" placeholder:"N" help:"Start at this number, instead of at the first event that is kept."`
+	Last   *uint32 `xor:"start" placeholder:"N" help:"Start this many events before the end."`
+	Since  string  `xor:"start" placeholder:"TIME" help:"Start at this time label: RFC 3339, or a duration ago such as 15m."`
+	Follow bool    `short:"f" help:"Wait for new events."`
+	Stale  bool    `help:"Read what one server has, even with no quorum. Recent events may be missing."`
+	format
+}
+
+func (readCmd) Help() string {
+	return `Prints each payload and a line feed, including every event confirmed before the read began. A pipe or file gets the bytes unchanged; on a terminal, control characters are escaped.
+
+With --json each line has seq, token, time and data. If the payload is not UTF-8, data_base64 has its exact bytes.
+
+Examples:
+
+    driftproof read dock-4 --from 1000
+    driftproof read dock-4 --last 10 --follow --json`
+}
+
+func (c readCmd) Run(a *app) error {
+	options := driftproof.ReadOptions{Follow: c.Follow, Stale: c.Stale}
+	if c.From != nil {
+		options.From = driftproof.Seq(*c.From)
+	}
+	if c.Last != nil {
+		options.Last = int(*c.Last)
+	}
+	if c.Since != "" {
+		var err error
+		if options.Since, err = parseSince(c.Since, a.clock.Wall()); err != nil {
+			return &exitError{exitUsage, err}
+		}
+	}
+	err := a.withClient(func(client *driftproof.Client) error {
+		if c.Last != nil && *c.Last == 0 { // the client's options have no way to say "from the end"
+			if err := a.within(func(ctx context.Context) error {
+				info, err := client.Describe(ctx, c.Shard)
+				options.From = info.Next
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+		printer := eventPrinter{out: a.out, format: c.format}
+		return each(a, c.Follow, func(ctx context.Context) iter.Seq2[driftproof.Event, error] {
+			return client.Read(ctx, c.Shard, options)
+		}, printer.print)
+	})
+	if trimmed, ok := errors.AsType[*driftproof.TrimmedError](err); ok {
+		return fmt.Errorf("%w; read on with --from %d", err, trimmed.First)
+	}
+	return err
+}
+
+func parseSince(text string, now time.Time) (time.Time, error) {
+	if ago, err := parseAge(text); err == nil {
+		return now.Add(-ago), nil
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return t, fmt.Errorf("--since takes a time such as 2030-01-31T08:00:00Z or a duration such as 15m, not %q", text)
+	}
+	return t, nil
+}
+
+type eventView struct {
+	Shard      string           `json:"shard,omitempty"`
+	Seq        driftproof.Seq   `json:"seq"`
+	Token      driftproof.Token `json:"token"`
+	Time       string           `json:"time"`
+	Data       string           `json:"data"`
+	DataBase64 []byte           `json:"data_base64,omitempty"`
+}
+
+const timeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+type eventPrinter struct {
+	out *output
+	format
+	// labelled says that events of many streams are mixed, so each needs its shard and number.
+	labelled bool
+	line     []byte
+}
+
+func (p *eventPrinter) print(e driftproof.Event) error {
+	if p.JSON {
+		view := eventView{Seq: e.Seq, Token: e.Token, Time: e.Time.UTC().Format(timeLayout), Data: string(e.Data), DataBase64: binaryOnly(e.Data)}
+		if p.labelled {
+			view.Shard = e.Shard
+		}
+		return p.out.json(view)
+	}
+	p.line = p.line[:0]
+	if p.labelled {
+		p.line = fmt.Appendf(p.line, "%s\t%d\t", e.Shard, e.Seq)
+	}
+	p.line = append(append(p.line, e.Data...), '\n')
+	_, err := p.out.Write(p.line)
+	return err
+}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+type trimCmd struct {
+	Shard  string `arg:"" help:"The shard's name."`
+	Before uint64 `required:"" xor:"end" placeholder:"N" help:"Delete the events with lower numbers."`
+	All    bool   `required:"" xor:"end" help:"Delete every event so far."`
+}
+
+func (trimCmd) Help() string {
+	return `This cannot be undone. Numbers, tokens and the cursor go on from where they were.
+
+Example:
+
+    driftproof trim dock-4 --before 1000`
+}
+
+func (c trimCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		s, err := client.Describe(ctx, c.Shard)
+		before := driftproof.Seq(c.Before)
+		switch {
+		case err != nil:
+			return err
+		case c.All:
+			before = s.Next
+		case before > s.Next:
+			return fmt.Errorf("--before %d is past the end of %q, which keeps %s; to delete all of it, use --all", before, c.Shard, kept(s))
+		}
+		if s, err = client.Admin().Trim(ctx, c.Shard, before); err == nil {
+			a.out.printf("%s now keeps %s.\n", c.Shard, kept(s))
+		}
+		return err
+	})
+}
+
+type retentionCmd struct {
+	List   retentionListCmd   `cmd:"" help:"List the rules."`
+	Set    retentionSetCmd    `cmd:"" help:"Set a rule."`
+	Remove retentionRemoveCmd `cmd:"" help:"Remove a rule."`
+}
+
+func (retentionCmd) Help() string {
+	return `With no rule, everything is kept. A rule limits each stream that it matches, not their sum. An exact name wins, then the longest prefix. Age is counted in service time, so no jump of a clock deletes anything.
+
+Examples:
+
+    driftproof retention set scans/ --prefix --max-age 7d
+    driftproof retention set debug-log --max-bytes 100MiB
+    driftproof retention remove scans/ --prefix`
+}
+
+type ruleName struct {
+	Name   string `arg:"" help:"A stream's name, or with --prefix the start of names."`
+	Prefix bool   `help:"The name is a prefix. The empty one matches every stream."`
+}
+
+type retentionSetCmd struct {
+	ruleName
+	MaxAge   age      `placeholder:"AGE" help:"Delete events older than this, such as 36h or 7d."`
+	MaxBytes byteSize `placeholder:"SIZE" help:"Delete the oldest events past this size, such as 10GiB."`
+}
+
+func (c retentionSetCmd) Run(a *app) error {
+	if c.MaxAge == 0 && c.MaxBytes == 0 {
+		return &exitError{exitUsage, errors.New("give --max-age, --max-bytes or both")}
+	}
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		return client.Admin().PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix, MaxAge: time.Duration(c.MaxAge), MaxBytes: uint64(c.MaxBytes)})
+	})
+}
+
+type retentionRemoveCmd struct{ ruleName }
+
+func (c retentionRemoveCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		rules, err := client.Admin().Retention(ctx)
+		if err != nil {
+			return err
+		}
+		// A slip here would leave in force a rule that goes on deleting.
+		if !slices.ContainsFunc(rules, func(r driftproof.Retention) bool { return r.Name == c.Name && r.IsPrefix == c.Prefix }) {
+			return fmt.Errorf("there is no such rule for %q; `driftproof retention list` shows the rules, and which need --prefix", c.Name)
+		}
+		return client.Admin().PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix})
+	})
+}
+
+type retentionListCmd struct{ format }
+
+type ruleView struct {
+	Name     string `json:"name"`
+	Prefix   bool   `json:"prefix"`
+	MaxAgeMs int64  `json:"max_age_ms,omitempty"`
+	MaxBytes uint64 `json:"max_bytes,omitempty"`
+}
+
+func (r ruleView) cells() []any {
+	match := "exact"
+	if r.Prefix {
+		match = "prefix"
+	}
+	return []any{fmt.Sprintf("%q", r.Name), match, orDash(age(r.MaxAgeMs) * age(time.Millisecond)), orDash(byteSize(r.MaxBytes))}
+}
+
+func (c retentionListCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		rules, err := client.Admin().Retention(ctx)
+		if err != nil {
+			return err
+		}
+		return list(a.out, c.format, "NAME MATCH MAX_AGE MAX_BYTES", rules, func(r driftproof.Retention) ruleView {
+			return ruleView{r.Name, r.IsPrefix, r.MaxAge.Milliseconds(), r.MaxBytes}
+		})
+	})
+}

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+type statusCmd struct {
+	Wait bool `help:"Keep asking, for up to --timeout, until the cluster is healthy."`
+	format
+}
+
+func (statusCmd) Help() string {
+	return `The cluster is healthy, degraded or down. The exit code is 0 only if it can take appends, which a degraded one can. Lag is in log entries.
+
+Examples:
+
+    driftproof status --json
+    driftproof status --wait --timeout 1m`
+}
+
+const statusEvery = 50 * time.Millisecond
+
+func (c statusCmd) Run(a *app) error {
+	status, err := a.status(c.Wait)
+	if unreachable(err) && c.JSON { // a monitor gets its object either way
+		_ = a.out.json(viewStatus(driftproof.Status{Health: driftproof.Down, Reasons: []string{err.Error()}}))
+	}
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		err = a.out.json(viewStatus(status))
+	default:
+		err = printStatus(a.out, status)
+	}
+	if err == nil && status.Health != driftproof.Healthy && status.Health != driftproof.Degraded {
+		return &exitError{code: exitFailure}
+	}
+	return err
+}
+
+// status asks once, or with wait until the cluster is healthy or the timeout has passed.
+func (a *app) status(wait bool) (status driftproof.Status, err error) {
+	patience, cancel := clock.WithTimeout(a.ctx, a.clock, a.connection.Timeout)
+	defer cancel()
+	for {
+		err = a.call(func(ctx context.Context, client *driftproof.Client) (err error) {
+			status, err = client.Admin().Status(ctx)
+			return err
+		})
+		hopeful := unreachable(err) || (err == nil && status.Health != driftproof.Healthy)
+		if !wait || !hopeful || clock.Sleep(patience, a.clock, statusEvery) != nil {
+			return status, err
+		}
+	}
+}
+
+func unreachable(err error) bool {
+	return errors.Is(err, driftproof.ErrUnavailable) || errors.Is(err, errTimeout)
+}
+
+func printStatus(out *output, s driftproof.Status) error {
+	out.printf("Cluster %s is %s.\n", s.Cluster, s.Health)
+	for _, reason := range s.Reasons {
+		out.printf("  - %s\n", reason)
+	}
+	out.printf("Term %d. Sessions: %d. Shards: %d. Events: %d.\n", s.Term, s.Sessions, s.Shards, s.Events)
+	if len(s.Gateways) > 0 {
+		out.printf("Gateways: %s\n", strings.Join(s.Gateways, ", "))
+	}
+	out.printf("\n")
+	return list(out, format{}, memberHeader, s.Members, viewMember)
+}
+
+type statusView struct {
+	Cluster       string            `json:"cluster"`
+	Health        driftproof.Health `json:"health"`
+	Reasons       []string          `json:"reasons"`
+	Leader        uint64            `json:"leader"`
+	Term          uint64            `json:"term"`
+	Members       []memberView      `json:"members"`
+	Gateways      []string          `json:"gateways"`
+	Sessions      uint64            `json:"sessions"`
+	Shards        uint64            `json:"shards"`
+	Events        uint64            `json:"events"`
+	ServiceTimeMs int64             `json:"service_time_ms"`
+}
+
+// viewStatus gives lists that are empty, not null.
+func viewStatus(s driftproof.Status) statusView {
+	v := statusView{
+		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
+		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...),
+		Sessions: s.Sessions, Shards: s.Shards, Events: s.Events, ServiceTimeMs: s.ServiceTime.Milliseconds(),
+	}
+	for _, m := range s.Members {
+		v.Members = append(v.Members, viewMember(m))
+	}
+	return v
+}
+
+const memberHeader = "ID ROLE DOOR PEER LAG DISK_FREE PROBLEM"
+
+type memberView struct {
+	ID            uint64 `json:"id"`
+	Role          string `json:"role"`
+	DoorAddr      string `json:"door_addr"`
+	PeerAddr      string `json:"peer_addr"`
+	Learner       bool   `json:"learner"`
+	Term          uint64 `json:"term"`
+	LastIndex     uint64 `json:"last_index"`
+	AppliedIndex  uint64 `json:"applied_index"`
+	Lag           uint64 `json:"lag"`
+	Problem       string `json:"problem,omitempty"`
+	DiskFreeBytes uint64 `json:"disk_free_bytes"`
+	SealedBytes   uint64 `json:"sealed_bytes"`
+	SealedEvents  uint64 `json:"sealed_events"`
+	Version       string `json:"version"`
+}
+
+func viewMember(m driftproof.MemberStatus) memberView {
+	return memberView{
+		ID: m.ID, Role: m.Role, DoorAddr: m.DoorAddr, PeerAddr: m.PeerAddr, Learner: m.Learner, Term: m.Term, LastIndex: m.LastIndex,
+		AppliedIndex: m.AppliedIndex, Lag: m.Lag, Problem: m.Problem,
+		DiskFreeBytes: m.DiskFreeBytes, SealedBytes: m.SealedBytes, SealedEvents: m.SealedEvents, Version: m.Version,
+	}
+}
+
+func (m memberView) cells() []any {
+	var lag any = m.Lag
+	if m.Role == "unreachable" {
+		lag = "-"
+	}
+	return []any{m.ID, m.Role, m.DoorAddr, m.PeerAddr, lag, orDash(byteSize(m.DiskFreeBytes)), orDash(m.Problem)}
+}
