@@ -24,7 +24,8 @@ const (
 //
 // Work has a session of its own, and opens another if that one ends. When ctx ends or the client
 // shuts down, it leaves the pool, drains every lease, waits for the handlers, hands the shards on
-// and returns nil. It returns an error if there is no such pool or the cluster refuses the client.
+// and returns nil. If the cluster is out of reach for a whole lease then, it gives up with
+// ErrUnavailable. It also returns an error if there is no such pool or the key is refused.
 func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) error) error {
 	if err := checkNames(pool); err != nil {
 		return err
@@ -48,19 +49,18 @@ func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) err
 
 	w := &worker{client: c, pool: pool, handler: handler, backOff: map[string]time.Duration{}}
 	defer w.handlers.Wait()
-	for {
-		switch err := w.serve(ctx); {
-		case errors.Is(err, ErrSessionEnded):
-			c.config.Logger.Warn("driftproof: the session has ended and its leases are lost; opening another", "pool", pool)
-		case errors.Is(err, ErrClosed), errors.Is(err, context.Cause(ctx)):
-			return nil
-		default:
-			return err
-		}
-		if ctx.Err() != nil {
-			return nil
+	for ctx.Err() == nil && err == nil {
+		if err = w.serve(ctx); errors.Is(err, ErrSessionEnded) {
+			c.config.Logger.Warn("driftproof: the session has ended, and its leases are lost", "pool", pool)
+			err = nil
 		}
 	}
+	c.lock()
+	defer c.unlock()
+	if refusal := c.refusal(); refusal != nil && !errors.Is(refusal, ErrClosed) {
+		return refusal
+	}
+	return err
 }
 
 type worker struct {
@@ -74,50 +74,60 @@ type worker struct {
 	backOff  map[string]time.Duration // for the shards whose last handler here returned early
 }
 
-// serve works through one session.
+// serve works through one session. It returns nil if it was told to stop, and did so cleanly.
 func (w *worker) serve(ctx context.Context) error {
 	s, err := w.client.NewSession(ctx, SessionConfig{Hooks: Hooks{Granted: w.start}})
 	if err != nil {
-		return err
-	}
-	if err = s.Join(ctx, w.pool); err == nil {
-		select {
-		case <-s.Done():
-			return s.Err()
-		case <-ctx.Done():
+		if ctx.Err() != nil || errors.Is(err, ErrClosed) {
+			return nil
 		}
-	}
-	if errors.Is(err, ErrSessionEnded) {
 		return err
 	}
-	if stopErr := w.stop(s); stopErr != nil && err == nil {
-		return fmt.Errorf("stopped before every shard was handed on: %w", stopErr)
+	if err := s.Join(ctx, w.pool); err != nil && ctx.Err() == nil {
+		s.abandon()
+		return err
 	}
-	if err == nil {
-		return ErrClosed
+	select {
+	case <-s.Done():
+		return s.Err()
+	case <-ctx.Done():
+		return w.stop(s)
 	}
-	return err
 }
 
-func (w *worker) stop(s *Session) error {
-	w.mu.Lock()
-	w.stopping = true
-	w.mu.Unlock()
+var errGaveUp = fmt.Errorf("%w: the worker stopped without handing its shards on, and they are free once its lease has run out", ErrUnavailable)
 
+func (w *worker) stop(s *Session) error {
 	// The leave is queued before any release, so no shard that is handed on comes back.
 	c := w.client
 	c.lock()
 	s.core.Leave(w.pool, func(error) {})
+	c.unlock()
+	w.mu.Lock()
+	w.stopping = true
+	w.mu.Unlock()
+	c.lock()
 	for _, l := range s.core.Leases() {
 		l.Owner.(*Lease).drain(ErrClosed)
 	}
 	c.unlock()
-	w.handlers.Wait()
 
-	// After one lease without an answer, the session is about to end by itself.
-	ctx, cancel := clock.WithTimeout(context.Background(), c.clock, c.config.Lease)
+	// Appends wait out any outage, so a worker that is cut off would never stop.
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	return s.Close(ctx)
+	go clock.Every(ctx, c.clock, c.config.Lease, func() {
+		c.lock()
+		defer c.unlock()
+		if s.core.Remaining() == 0 {
+			s.core.Abort(errGaveUp)
+		}
+	})
+	w.handlers.Wait()
+	_ = s.Close(ctx) // ctx does not end
+	if err := s.Err(); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
 }
 
 func (w *worker) start(l *Lease) {

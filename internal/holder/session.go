@@ -123,6 +123,15 @@ func (s *Session) Abandon() {
 	}
 }
 
+// Abort ends the session and its appends without the service's word. The service lets it run out.
+func (s *Session) Abort(cause error) {
+	leases := s.Leases()
+	s.end(cause)
+	for _, l := range leases {
+		s.core.answerUnsettled(l, cause)
+	}
+}
+
 func (s *Session) closeIfFlushed() {
 	if s.phase == flushing && s.pending == 0 {
 		s.sendClose()

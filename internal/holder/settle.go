@@ -95,12 +95,16 @@ func (c *Core) abandonSettling(cause error) {
 	leases := st.leases
 	st.leases, st.call = nil, nil
 	for _, l := range leases {
-		for l.Pending() {
-			if b := &c.window.slots[l.head]; b.everSent && !b.rejected {
-				c.answer(l, Unknown, cause)
-			} else {
-				c.answer(l, NotStored, cause)
-			}
+		c.answerUnsettled(l, cause)
+	}
+}
+
+func (c *Core) answerUnsettled(l *Lease, cause error) {
+	for l.Pending() {
+		if b := &c.window.slots[l.head]; b.everSent && !b.rejected {
+			c.answer(l, Unknown, cause)
+		} else {
+			c.answer(l, NotStored, cause)
 		}
 	}
 }
