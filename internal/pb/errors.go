@@ -9,7 +9,7 @@ import (
 //go:generate sh -c "cd ../.. && buf generate"
 
 // Errorf returns an error that can cross the network with its code.
-func Errorf(code Code, format string, args ...any) *Error { //nolint:revive // the concrete type goes into messages
+func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 

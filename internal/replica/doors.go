@@ -100,7 +100,7 @@ func (r *Replica) dropSilentDoors() {
 	for _, l := range r.doors.links {
 		// A server's door whose clock stands still sends no probes, and clients are never sent to it as a gateway.
 		if l.silent.Add(1) == silentBeats && l.gateway != "" {
-			go l.conn.Close() //nolint:errcheck // closing TLS may block, and the reader reports the end
+			go l.conn.Close() // closing TLS may block, and the reader reports the end
 		}
 	}
 }

@@ -103,7 +103,7 @@ func Found(dir string, c Founding) error {
 	if err != nil {
 		return err
 	}
-	defer f.close() //nolint:errcheck // the lock goes with the process in any case
+	defer f.close()
 	if !f.empty {
 		return fmt.Errorf("the data folder %s is already in use by this cluster: start it with `driftproof server`", dir)
 	}

@@ -90,7 +90,7 @@ func (o *Outbox) add(t Type, body func([]byte) []byte, extend bool) {
 	}
 	if len(o.queue) > o.limit {
 		o.abandon()
-		go o.conn.Close() //nolint:errcheck // closing TLS may block, and the reader reports the end
+		go o.conn.Close() // closing TLS may block, and the reader reports the end
 		return
 	}
 	if !extend || o.open < 0 || Type(o.queue[o.open+1]) != t || len(o.queue)-o.open > extendUpTo {

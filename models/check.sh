@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# Checks the models with Spin: each chosen design must be safe in every state, and each rejected one unsafe.
+# With --large it also explores the larger bounds, which takes minutes and several GB.
+set -euo pipefail
+models=$(cd "$(dirname "$0")" && pwd)
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+# expect safe|unsafe MODEL DEFINE...
+expect() {
+  local want=$1 model=$2 got=incomplete
+  shift 2
+  cd "$(mktemp -d -p "$work")"
+  spin "${@/#/-D}" -a "$models/$model.pml" >spin.log || { cat spin.log; return 1; }
+  gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=20000 -o pan pan.c
+  ./pan -m2000000 -w26 >pan.log || true
+  if grep -q 'assertion violated' pan.log && ! grep -q 'invalid array index' pan.log; then
+    got=unsafe
+  elif grep -q 'errors: 0' pan.log && ! grep -qE 'too small|not completed|out of memory' pan.log; then
+    got=safe
+  fi
+  printf '%-7s %-7s %s (%s states)\n' "$got" "$model" "$*" "$(awk '/states, stored/ {print $1}' pan.log)"
+  [ "$got" = "$want" ] || { echo "expected $want:"; cat pan.log; return 1; }
+}
+
+expect safe lease FLAW=NONE
+for flaw in NO_HOLDER_MARGIN NO_SERVICE_MARGIN NO_EXTRA_CAP UNCAPPED_TICKS FROM_CONFIRMATION STALE_MEASUREMENT; do
+  expect unsafe lease FLAW=$flaw
+done
+
+three=(N=3 TERMS=3 CANDIDATES=3 ROLLBACKS=1)
+five=(N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0)
+expect unsafe unsure RULE=TRUSTING "${three[@]}" REBOOTS=0
+expect unsafe unsure RULE=PLUS_ONE "${three[@]}" REBOOTS=0 ONLY_LEADERS
+expect unsafe unsure RULE=MAJORITY "${five[@]}"
+expect safe unsure RULE=CHOSEN "${three[@]}" REBOOTS=0
+expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=2
+expect safe unsure RULE=CHOSEN N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=1 REBOOTS=0
+if [ "${1:-}" = --large ]; then
+  expect safe unsure RULE=CHOSEN "${five[@]}"
+fi

@@ -1,0 +1,186 @@
+/*
+ * Raft's elections and commits, on disks that can go back in time, under the rule for unsure servers.
+ *
+ * A log is named by its last entry, term * 4 + place in that term, so comparing names compares
+ * freshness. A vote or an ack counts from the moment that it is given. That covers its being late:
+ * the candidate may wait any time before it takes office, and the giver may lose its disk meanwhile.
+ * A leader's entries can arrive at any later time, also after it has died.
+ *
+ * -DN          servers
+ * -DTERMS      the highest term
+ * -DCANDIDATES how many of the servers may stand for election
+ * -DROLLBACKS  how many times a disk goes back or is wiped
+ * -DREBOOTS    how many more times a server loses only its witness
+ * -DRULE       CHOSEN, or one of the rejected rules
+ * -DONLY_LEADERS  check only that no term has two leaders
+ */
+#define CHOSEN   0
+#define MAJORITY 1 /* the census ends once a majority of the others has answered */
+#define PLUS_ONE 2 /* abstain up to the highest term heard from a quorum, plus one */
+#define TRUSTING 3 /* plain Raft: a disk is always believed */
+
+#define QUORUM   (N / 2 + 1)
+#define TERM(l)  ((l) / 4)
+#define BIT(i)   (1 << (i))
+#define COUNT(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+#if RULE == MAJORITY
+#define ENOUGH ((N - 1) / 2 + 1)
+#elif RULE == PLUS_ONE
+#define ENOUGH (QUORUM - 1)
+#else
+#define ENOUGH (N - 1)
+#endif
+
+/* On disk. A server votes only in terms above voted, and only for logs at least as fresh as floor. */
+byte term[N], voted[N], log[N], floor[N];
+
+/* In memory. */
+byte unsure;                               /* a bit for each server */
+byte heard[N], topTerm[N], topLog[N];      /* an unsure server's census */
+byte nonce[N];                             /* the entry that holds its boot nonce */
+byte votes[CANDIDATES];                    /* not zero while it is a candidate */
+byte leading;                              /* a bit for each server */
+byte acks[CANDIDATES * 4];                 /* for each entry of a leader's term */
+
+/* History. base[t] is the log that term t's leader began with, and last[t] its last entry. */
+byte base[TERMS + 1], last[TERMS + 1], committed[TERMS + 1];
+byte rollbacks, reboots;
+
+hidden byte k, at;
+
+inline stepDown(i) {
+	if
+	:: i < CANDIDATES ->
+		votes[i] = 0; leading = leading & ~BIT(i);
+		acks[i * 4 + 1] = 0; acks[i * 4 + 2] = 0; acks[i * 4 + 3] = 0
+	:: else
+	fi
+}
+
+inline adopt(i, t) {
+	if
+	:: t > term[i] -> term[i] = t; stepDown(i)
+	:: else
+	fi
+}
+
+inline setUnsure(i, is) {
+	unsure = (is -> unsure | BIT(i) : unsure & ~BIT(i));
+	heard[i] = 0; topTerm[i] = 0; topLog[i] = 0; nonce[i] = 0
+}
+
+/* Every leader holds every entry committed in an earlier term. */
+inline checkCommits() {
+#ifndef ONLY_LEADERS
+	for (k : 2 .. TERMS) {
+		at = k - 1;
+		do
+		:: at > 0 && last[k] > 0 ->
+			assert(committed[at] == 0 || base[k] >= committed[at]);
+			assert(committed[at] == 0 || TERM(base[k]) == at || base[TERM(base[k])] >= committed[at]);
+			at--
+		:: else -> break
+		od
+	}
+#endif
+	skip
+}
+
+inline append(i) {
+	last[term[i]]++; log[i] = last[term[i]];
+	acks[i * 4 + log[i] % 4] = BIT(i)
+}
+
+/* j takes the log of term t's leader. It counts toward a commit only if it is sure. */
+inline replicate(j, t) {
+	adopt(j, t); stepDown(j); log[j] = last[t];
+	floor[j] = (log[j] >= floor[j] -> 0 : floor[j]);
+	for (k : 0 .. CANDIDATES * 4 - 1) {
+		if
+		:: acks[k] != 0 && term[k / 4] == t && !(unsure & BIT(j)) ->
+			acks[k] = acks[k] | BIT(j);
+			if
+			:: COUNT(acks[k]) >= QUORUM -> committed[t] = MAX(committed[t], t * 4 + k % 4); acks[k] = 0
+			:: else
+			fi
+		:: else
+		fi
+	}
+	checkCommits()
+}
+
+#define me _pid
+#define SURE(i) (!(unsure & BIT(i)))
+#define LEADS(i) (leading & BIT(i))
+
+#define TAKES(t) (t <= TERMS && last[t % (TERMS + 1)] > 0 && term[me] <= t)
+
+#define VOTES_FOR(c) (c < CANDIDATES && c != me && SURE(me) && votes[c % CANDIDATES] != 0 && \
+	term[c] >= term[me] && term[c] > voted[me] && log[c] >= MAX(log[me], floor[me]))
+inline vote(c) { adopt(me, term[c]); voted[me] = term[c]; votes[c % CANDIDATES] = votes[c % CANDIDATES] | BIT(me) }
+
+#define ASKS(o) (o < N && o != me && !SURE(me) && !(heard[me] & BIT(o)))
+inline hear(o) {
+	heard[me] = heard[me] | BIT(o);
+	topTerm[me] = MAX(topTerm[me], term[o % N]); topLog[me] = MAX(topLog[me], log[o % N])
+}
+
+#define PROPOSES(c) (c < CANDIDATES && LEADS(c) && !SURE(me) && TERM(nonce[me]) < term[c] && log[c] % 4 < 3)
+inline propose(c) { append(c % CANDIDATES); nonce[me] = log[c] }
+
+active [N] proctype server() {
+end:	do
+	:: d_step { /* stand for election */
+		me < CANDIDATES && SURE(me) && !LEADS(me) && term[me] < TERMS && term[me] >= voted[me] && log[me] >= floor[me] ->
+		term[me]++; voted[me] = term[me]; votes[me] = BIT(me) }
+	:: d_step { VOTES_FOR(0) -> vote(0) }
+	:: d_step { VOTES_FOR(1) -> vote(1) }
+	:: d_step { VOTES_FOR(2) -> vote(2) }
+	:: d_step { /* take office */
+		me < CANDIDATES && COUNT(votes[me % CANDIDATES]) >= QUORUM ->
+		assert(last[term[me]] == 0);
+		votes[me] = 0; leading = leading | BIT(me);
+		base[term[me]] = log[me]; last[term[me]] = term[me] * 4; append(me);
+		checkCommits() }
+	:: d_step { TAKES(1) -> replicate(me, 1) }
+	:: d_step { TAKES(2) -> replicate(me, 2) }
+	:: d_step { TAKES(3) -> replicate(me, 3 % (TERMS + 1)) }
+
+	/* Rule 1: after a restart with an agreeing witness, a server only loses its office. */
+	:: d_step { me < CANDIDATES && (LEADS(me) || votes[me % CANDIDATES] != 0) -> stepDown(me) }
+	:: d_step { reboots < REBOOTS -> reboots++; stepDown(me); setUnsure(me, RULE != TRUSTING) }
+	:: atomic { /* the disk goes back to the start of any term, or to an entry before its last */
+		rollbacks < ROLLBACKS && term[me] > 0 -> rollbacks++;
+		do
+		:: term[me] > 0 -> term[me]--
+		:: log[me] > 0 -> log[me] = (log[me] % 4 > 1 -> log[me] - 1 : base[TERM(log[me])])
+		:: TERM(log[me]) <= term[me] -> break
+		od;
+		d_step {
+			voted[me] = (term[me] > 0 -> term[me] - 1 : 0); floor[me] = 0;
+			stepDown(me); setUnsure(me, RULE != TRUSTING) } }
+
+#if RULE == CHOSEN
+	/* Rule 2: the others commit its boot nonce without it, and it holds that entry. */
+	:: d_step { PROPOSES(0) -> propose(0) }
+	:: d_step { PROPOSES(1) -> propose(1) }
+	:: d_step { PROPOSES(2) -> propose(2) }
+	:: d_step { nonce[me] > 0 && committed[TERM(nonce[me])] >= nonce[me] && log[me] >= nonce[me] ->
+		voted[me] = MAX(voted[me], term[me]); setUnsure(me, false) }
+#endif
+
+	/* Rule 3: every member tells its term and last entry, one at a time. */
+	:: d_step { ASKS(0) -> hear(0) }
+	:: d_step { ASKS(1) -> hear(1) }
+	:: d_step { ASKS(2) -> hear(2) }
+	:: d_step { ASKS(3) -> hear(3) }
+	:: d_step { ASKS(4) -> hear(4) }
+	:: d_step { !SURE(me) && COUNT(heard[me]) >= ENOUGH ->
+		adopt(me, topTerm[me]); floor[me] = MAX(floor[me], topLog[me]);
+		voted[me] = MAX(voted[me], term[me] + (RULE == PLUS_ONE));
+		floor[me] = (log[me] >= floor[me] -> 0 : floor[me]);
+		setUnsure(me, false) }
+	od
+}
