@@ -3,7 +3,9 @@ package door
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -26,7 +28,10 @@ const (
 
 // appendLane packs clients' appends into bundles.
 type appendLane struct {
-	upstream *upstream
+	upstream   *upstream
+	clock      clock.Clock
+	waits      waits
+	busy, full atomic.Uint64 // appends pushed back
 
 	mu      sync.Mutex
 	filling []*appendBundle // oldest first; only the last takes more
@@ -39,6 +44,7 @@ type appendLane struct {
 
 type appendBundle struct {
 	lane    *appendLane
+	opened  clock.Instant // when its first append arrived
 	builder wire.BundleBuilder
 	entry   []byte
 	acks    []wire.Ack
@@ -61,6 +67,7 @@ type span struct {
 // add takes the appends of one frame of the given size, or returns the status that refuses them all.
 func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 	if l.upstream.diskFull.Load() {
+		l.full.Add(uint64(len(appends)))
 		return wire.DiskFull
 	}
 	if len(appends) == 0 {
@@ -69,6 +76,7 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bytes >= mostBytes || (l.bytes >= calmBytes && c.bytes > sharedBytes/l.senders) {
+		l.busy.Add(uint64(len(appends)))
 		return wire.Busy
 	}
 	if c.bytes == 0 {
@@ -109,6 +117,7 @@ func (l *appendLane) open() *appendBundle {
 	} else {
 		b = &appendBundle{lane: l}
 	}
+	b.opened = l.clock.Now()
 	l.filling = append(l.filling, b)
 	return b
 }
@@ -146,6 +155,7 @@ func (l *appendLane) packAll() {
 // answered implements bundle.
 func (b *appendBundle) answered(statuses []byte) error {
 	l := b.lane
+	l.waits.observe(l.clock.Now().Sub(b.opened), len(b.acks))
 	l.mu.Lock()
 	l.flying--
 	for _, s := range b.spans {

@@ -76,7 +76,7 @@ func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.upstream = newUpstream(d)
-	d.appends = &appendLane{upstream: d.upstream}
+	d.appends = &appendLane{upstream: d.upstream, clock: cfg.Clock}
 	d.renewals = &commandLane{upstream: d.upstream, kind: wire.KindRenewals}
 	d.commands = &commandLane{upstream: d.upstream, kind: wire.KindCommands}
 	d.queries = &queries{door: d, pending: map[uint64]*query{}}
@@ -146,13 +146,6 @@ func (d *Door) Close() {
 	}
 	d.mu.Unlock()
 	d.tasks.Wait()
-}
-
-// Connections returns the number of clients' connections.
-func (d *Door) Connections() int {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return len(d.conns)
 }
 
 func (d *Door) onBeat() {

@@ -3078,6 +3078,113 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
+type ActivityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityRequest) Reset() {
+	*x = ActivityRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityRequest) ProtoMessage() {}
+
+func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
+func (*ActivityRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+}
+
+// ActivityResponse is what the status page shows beside the status, within the key's prefix.
+type ActivityResponse struct {
+	state     protoimpl.MessageState       `protogen:"open.v1"`
+	HotShards []*ActivityResponse_HotShard `protobuf:"bytes,1,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
+	// Only for a key with no prefix.
+	OddClocks []*ActivityResponse_OddClock `protobuf:"bytes,2,rep,name=odd_clocks,json=oddClocks,proto3" json:"odd_clocks,omitempty"`
+	// How many appends this door has answered within each bound, since it started. The last count has no bound.
+	WaitBoundsMs  []float64 `protobuf:"fixed64,3,rep,packed,name=wait_bounds_ms,json=waitBoundsMs,proto3" json:"wait_bounds_ms,omitempty"`
+	WaitCounts    []uint64  `protobuf:"varint,4,rep,packed,name=wait_counts,json=waitCounts,proto3" json:"wait_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityResponse) Reset() {
+	*x = ActivityResponse{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityResponse) ProtoMessage() {}
+
+func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
+func (*ActivityResponse) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
+	if x != nil {
+		return x.HotShards
+	}
+	return nil
+}
+
+func (x *ActivityResponse) GetOddClocks() []*ActivityResponse_OddClock {
+	if x != nil {
+		return x.OddClocks
+	}
+	return nil
+}
+
+func (x *ActivityResponse) GetWaitBoundsMs() []float64 {
+	if x != nil {
+		return x.WaitBoundsMs
+	}
+	return nil
+}
+
+func (x *ActivityResponse) GetWaitCounts() []uint64 {
+	if x != nil {
+		return x.WaitCounts
+	}
+	return nil
+}
+
 type MemberStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -3100,7 +3207,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3219,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3232,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -3225,7 +3332,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3344,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3357,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -3326,6 +3433,112 @@ func (x *ClusterStatus) GetEvents() uint64 {
 func (x *ClusterStatus) GetServiceTimeMs() uint64 {
 	if x != nil {
 		return x.ServiceTimeMs
+	}
+	return 0
+}
+
+type ActivityResponse_HotShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Its share of a sample of recent events, from 0 to 1.
+	Share         float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityResponse_HotShard) Reset() {
+	*x = ActivityResponse_HotShard{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityResponse_HotShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityResponse_HotShard) ProtoMessage() {}
+
+func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
+func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45, 0}
+}
+
+func (x *ActivityResponse_HotShard) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *ActivityResponse_HotShard) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+type ActivityResponse_OddClock struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Against service time; 1 is in step.
+	Rate          float64 `protobuf:"fixed64,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityResponse_OddClock) Reset() {
+	*x = ActivityResponse_OddClock{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityResponse_OddClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityResponse_OddClock) ProtoMessage() {}
+
+func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
+func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45, 1}
+}
+
+func (x *ActivityResponse_OddClock) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *ActivityResponse_OddClock) GetRate() float64 {
+	if x != nil {
+		return x.Rate
 	}
 	return 0
 }
@@ -3543,7 +3756,22 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rACTION_REMOVE\x10\x02\x12\x1e\n" +
 	"\x1aACTION_TRANSFER_LEADERSHIP\x10\x03\x12\x10\n" +
 	"\fACTION_VOUCH\x10\x04\"\x0f\n" +
-	"\rStatusRequest\"\xdf\x02\n" +
+	"\rStatusRequest\"\x11\n" +
+	"\x0fActivityRequest\"\xdb\x02\n" +
+	"\x10ActivityResponse\x12G\n" +
+	"\n" +
+	"hot_shards\x18\x01 \x03(\v2(.driftproof.v1.ActivityResponse.HotShardR\thotShards\x12G\n" +
+	"\n" +
+	"odd_clocks\x18\x02 \x03(\v2(.driftproof.v1.ActivityResponse.OddClockR\toddClocks\x12$\n" +
+	"\x0ewait_bounds_ms\x18\x03 \x03(\x01R\fwaitBoundsMs\x12\x1f\n" +
+	"\vwait_counts\x18\x04 \x03(\x04R\n" +
+	"waitCounts\x1a6\n" +
+	"\bHotShard\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x1a6\n" +
+	"\bOddClock\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\xdf\x02\n" +
 	"\fMemberStatus\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.driftproof.v1.MemberR\x06member\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3594,7 +3822,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xef\v\n" +
+	"ROLE_ADMIN\x10\x032\xbc\f\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -3613,7 +3841,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ListShards\x12 .driftproof.v1.ListShardsRequest\x1a!.driftproof.v1.ListShardsResponse\x12N\n" +
 	"\tListPools\x12\x1f.driftproof.v1.ListPoolsRequest\x1a .driftproof.v1.ListPoolsResponse\x12D\n" +
-	"\x06Status\x12\x1c.driftproof.v1.StatusRequest\x1a\x1c.driftproof.v1.ClusterStatus\x12D\n" +
+	"\x06Status\x12\x1c.driftproof.v1.StatusRequest\x1a\x1c.driftproof.v1.ClusterStatus\x12K\n" +
+	"\bActivity\x12\x1e.driftproof.v1.ActivityRequest\x1a\x1f.driftproof.v1.ActivityResponse\x12D\n" +
 	"\aPutPool\x12\x17.driftproof.v1.PoolSpec\x1a .driftproof.v1.ListPoolsResponse\x12;\n" +
 	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
 	"\x04Trim\x12\x1a.driftproof.v1.TrimRequest\x1a\x18.driftproof.v1.ShardInfo\x12A\n" +
@@ -3633,58 +3862,62 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
-	(Code)(0),                     // 0: driftproof.v1.Code
-	(Role)(0),                     // 1: driftproof.v1.Role
-	(Change_Kind)(0),              // 2: driftproof.v1.Change.Kind
-	(MemberRequest_Action)(0),     // 3: driftproof.v1.MemberRequest.Action
-	(*Error)(nil),                 // 4: driftproof.v1.Error
-	(*Done)(nil),                  // 5: driftproof.v1.Done
-	(*Session)(nil),               // 6: driftproof.v1.Session
-	(*OpenSessionRequest)(nil),    // 7: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 8: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 9: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 10: driftproof.v1.AcquireRequest
-	(*LeaseRef)(nil),              // 11: driftproof.v1.LeaseRef
-	(*ReleaseRequest)(nil),        // 12: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 13: driftproof.v1.JoinPoolRequest
-	(*ChangesRequest)(nil),        // 14: driftproof.v1.ChangesRequest
-	(*Change)(nil),                // 15: driftproof.v1.Change
-	(*SessionUpdate)(nil),         // 16: driftproof.v1.SessionUpdate
-	(*AppendRequest)(nil),         // 17: driftproof.v1.AppendRequest
-	(*AppendResponse)(nil),        // 18: driftproof.v1.AppendResponse
-	(*SettleRequest)(nil),         // 19: driftproof.v1.SettleRequest
-	(*Settlement)(nil),            // 20: driftproof.v1.Settlement
-	(*SettleResponse)(nil),        // 21: driftproof.v1.SettleResponse
-	(*RevokeRequest)(nil),         // 22: driftproof.v1.RevokeRequest
-	(*DescribeRequest)(nil),       // 23: driftproof.v1.DescribeRequest
-	(*ShardInfo)(nil),             // 24: driftproof.v1.ShardInfo
-	(*ListShardsRequest)(nil),     // 25: driftproof.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),    // 26: driftproof.v1.ListShardsResponse
-	(*PoolSpec)(nil),              // 27: driftproof.v1.PoolSpec
-	(*ListPoolsRequest)(nil),      // 28: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),              // 29: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),     // 30: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                 // 31: driftproof.v1.Event
-	(*ReadRequest)(nil),           // 32: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),          // 33: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),           // 34: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),          // 35: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),          // 36: driftproof.v1.FeedResponse
-	(*TrimRequest)(nil),           // 37: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 38: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),  // 39: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil), // 40: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                   // 41: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 42: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),       // 43: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),      // 44: driftproof.v1.ListKeysResponse
-	(*Member)(nil),                // 45: driftproof.v1.Member
-	(*MemberRequest)(nil),         // 46: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),         // 47: driftproof.v1.StatusRequest
-	(*MemberStatus)(nil),          // 48: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),         // 49: driftproof.v1.ClusterStatus
+	(Code)(0),                         // 0: driftproof.v1.Code
+	(Role)(0),                         // 1: driftproof.v1.Role
+	(Change_Kind)(0),                  // 2: driftproof.v1.Change.Kind
+	(MemberRequest_Action)(0),         // 3: driftproof.v1.MemberRequest.Action
+	(*Error)(nil),                     // 4: driftproof.v1.Error
+	(*Done)(nil),                      // 5: driftproof.v1.Done
+	(*Session)(nil),                   // 6: driftproof.v1.Session
+	(*OpenSessionRequest)(nil),        // 7: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),              // 8: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),       // 9: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),            // 10: driftproof.v1.AcquireRequest
+	(*LeaseRef)(nil),                  // 11: driftproof.v1.LeaseRef
+	(*ReleaseRequest)(nil),            // 12: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),           // 13: driftproof.v1.JoinPoolRequest
+	(*ChangesRequest)(nil),            // 14: driftproof.v1.ChangesRequest
+	(*Change)(nil),                    // 15: driftproof.v1.Change
+	(*SessionUpdate)(nil),             // 16: driftproof.v1.SessionUpdate
+	(*AppendRequest)(nil),             // 17: driftproof.v1.AppendRequest
+	(*AppendResponse)(nil),            // 18: driftproof.v1.AppendResponse
+	(*SettleRequest)(nil),             // 19: driftproof.v1.SettleRequest
+	(*Settlement)(nil),                // 20: driftproof.v1.Settlement
+	(*SettleResponse)(nil),            // 21: driftproof.v1.SettleResponse
+	(*RevokeRequest)(nil),             // 22: driftproof.v1.RevokeRequest
+	(*DescribeRequest)(nil),           // 23: driftproof.v1.DescribeRequest
+	(*ShardInfo)(nil),                 // 24: driftproof.v1.ShardInfo
+	(*ListShardsRequest)(nil),         // 25: driftproof.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 26: driftproof.v1.ListShardsResponse
+	(*PoolSpec)(nil),                  // 27: driftproof.v1.PoolSpec
+	(*ListPoolsRequest)(nil),          // 28: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),                  // 29: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 30: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 31: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 32: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 33: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 34: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 35: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 36: driftproof.v1.FeedResponse
+	(*TrimRequest)(nil),               // 37: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 38: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 39: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 40: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 41: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 42: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 43: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 44: driftproof.v1.ListKeysResponse
+	(*Member)(nil),                    // 45: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 46: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),             // 47: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 48: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 49: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 50: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 51: driftproof.v1.ClusterStatus
+	(*ActivityResponse_HotShard)(nil), // 52: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 53: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -3713,55 +3946,59 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	41, // 23: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
 	3,  // 24: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
 	45, // 25: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	45, // 26: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	48, // 27: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	7,  // 28: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	8,  // 29: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	9,  // 30: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	10, // 31: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	12, // 32: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	13, // 33: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	14, // 34: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	17, // 35: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	19, // 36: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	32, // 37: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	32, // 38: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	34, // 39: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	23, // 40: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	25, // 41: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	28, // 42: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	47, // 43: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	27, // 44: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	22, // 45: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	37, // 46: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	38, // 47: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	39, // 48: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	16, // 49: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	16, // 50: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	5,  // 51: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	16, // 52: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	16, // 53: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	16, // 54: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	16, // 55: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	18, // 56: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	21, // 57: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	33, // 58: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	33, // 59: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	36, // 60: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	24, // 61: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	26, // 62: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	30, // 63: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	49, // 64: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	30, // 65: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	5,  // 66: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	24, // 67: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	5,  // 68: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	40, // 69: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	49, // [49:70] is the sub-list for method output_type
-	28, // [28:49] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	52, // 26: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	53, // 27: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	45, // 28: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	50, // 29: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	7,  // 30: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	8,  // 31: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	9,  // 32: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	10, // 33: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	12, // 34: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	13, // 35: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	14, // 36: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	17, // 37: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	19, // 38: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	32, // 39: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	32, // 40: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	34, // 41: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	23, // 42: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	25, // 43: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	28, // 44: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	47, // 45: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	48, // 46: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	27, // 47: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	22, // 48: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	37, // 49: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	38, // 50: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	39, // 51: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	16, // 52: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	16, // 53: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	5,  // 54: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	16, // 55: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	16, // 56: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	16, // 57: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	16, // 58: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	18, // 59: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	21, // 60: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	33, // 61: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	33, // 62: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	36, // 63: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	24, // 64: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	26, // 65: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	30, // 66: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	51, // 67: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	49, // 68: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	30, // 69: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	5,  // 70: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	24, // 71: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	5,  // 72: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	40, // 73: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	52, // [52:74] is the sub-list for method output_type
+	30, // [30:52] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -3775,7 +4012,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   46,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

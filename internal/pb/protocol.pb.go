@@ -183,6 +183,7 @@ type Request struct {
 	//	*Request_ListKeys
 	//	*Request_Status
 	//	*Request_Member
+	//	*Request_Activity
 	//	*Request_Authenticate
 	//	*Request_MemberStatus
 	Body          isRequest_Body `protobuf_oneof:"body"`
@@ -466,6 +467,15 @@ func (x *Request) GetMember() *MemberRequest {
 	return nil
 }
 
+func (x *Request) GetActivity() *ActivityRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Activity); ok {
+			return x.Activity
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAuthenticate() *AuthenticateRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Authenticate); ok {
@@ -591,6 +601,10 @@ type Request_Member struct {
 	Member *MemberRequest `protobuf:"bytes,40,opt,name=member,proto3,oneof"` // no body
 }
 
+type Request_Activity struct {
+	Activity *ActivityRequest `protobuf:"bytes,45,opt,name=activity,proto3,oneof"` // activity
+}
+
 type Request_Authenticate struct {
 	// Queries that only a node sends.
 	Authenticate *AuthenticateRequest `protobuf:"bytes,50,opt,name=authenticate,proto3,oneof"` // key
@@ -650,6 +664,8 @@ func (*Request_Status) isRequest_Body() {}
 
 func (*Request_Member) isRequest_Body() {}
 
+func (*Request_Activity) isRequest_Body() {}
+
 func (*Request_Authenticate) isRequest_Body() {}
 
 func (*Request_MemberStatus) isRequest_Body() {}
@@ -670,6 +686,7 @@ type Response struct {
 	//	*Response_Key
 	//	*Response_Keys
 	//	*Response_Status
+	//	*Response_Activity
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -820,6 +837,15 @@ func (x *Response) GetStatus() *ClusterStatus {
 	return nil
 }
 
+func (x *Response) GetActivity() *ActivityResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Activity); ok {
+			return x.Activity
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -872,6 +898,10 @@ type Response_Status struct {
 	Status *ClusterStatus `protobuf:"bytes,12,opt,name=status,proto3,oneof"`
 }
 
+type Response_Activity struct {
+	Activity *ActivityResponse `protobuf:"bytes,25,opt,name=activity,proto3,oneof"`
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Update) isResponse_Body() {}
@@ -895,6 +925,8 @@ func (*Response_Key) isResponse_Body() {}
 func (*Response_Keys) isResponse_Body() {}
 
 func (*Response_Status) isResponse_Body() {}
+
+func (*Response_Activity) isResponse_Body() {}
 
 // Commands is the body of a log entry of kind Renewals or Commands.
 type Commands struct {
@@ -1399,7 +1431,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
-	"\x04self\x18\x04 \x01(\tR\x04self\"\xc3\r\n" +
+	"\x04self\x18\x04 \x01(\tR\x04self\"\x81\x0e\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12F\n" +
@@ -1432,10 +1464,11 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x0elist_retention\x18% \x01(\v2#.driftproof.v1.ListRetentionRequestH\x00R\rlistRetention\x12=\n" +
 	"\tlist_keys\x18& \x01(\v2\x1e.driftproof.v1.ListKeysRequestH\x00R\blistKeys\x126\n" +
 	"\x06status\x18' \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\x06status\x126\n" +
-	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12N\n" +
+	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12<\n" +
+	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatusB\x06\n" +
-	"\x04body\"\x9d\x05\n" +
+	"\x04body\"\xdc\x05\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -1449,7 +1482,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x03key\x18\n" +
 	" \x01(\v2\x12.driftproof.v1.KeyH\x00R\x03key\x125\n" +
 	"\x04keys\x18\v \x01(\v2\x1f.driftproof.v1.ListKeysResponseH\x00R\x04keys\x126\n" +
-	"\x06status\x18\f \x01(\v2\x1c.driftproof.v1.ClusterStatusH\x00R\x06statusB\x06\n" +
+	"\x06status\x18\f \x01(\v2\x1c.driftproof.v1.ClusterStatusH\x00R\x06status\x12=\n" +
+	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivityB\x06\n" +
 	"\x04body\"D\n" +
 	"\bCommands\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.driftproof.internal.RequestR\brequests\"H\n" +
@@ -1530,18 +1564,20 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*ListKeysRequest)(nil),       // 33: driftproof.v1.ListKeysRequest
 	(*StatusRequest)(nil),         // 34: driftproof.v1.StatusRequest
 	(*MemberRequest)(nil),         // 35: driftproof.v1.MemberRequest
-	(*Error)(nil),                 // 36: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 37: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 38: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 39: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 40: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 41: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 42: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 43: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 44: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 45: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 46: driftproof.v1.ClusterStatus
-	(*Member)(nil),                // 47: driftproof.v1.Member
+	(*ActivityRequest)(nil),       // 36: driftproof.v1.ActivityRequest
+	(*Error)(nil),                 // 37: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 38: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 39: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 40: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 41: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 42: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 43: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 44: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 45: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 46: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 47: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 48: driftproof.v1.ActivityResponse
+	(*Member)(nil),                // 49: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	13, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -1569,30 +1605,32 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	33, // 22: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
 	34, // 23: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
 	35, // 24: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	6,  // 25: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	34, // 26: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	36, // 27: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	37, // 28: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	38, // 29: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	39, // 30: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	40, // 31: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	41, // 32: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	42, // 33: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	43, // 34: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	44, // 35: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	23, // 36: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	45, // 37: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	46, // 38: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	2,  // 39: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 40: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	8,  // 41: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	23, // 42: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	47, // 43: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	36, // 25: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	6,  // 26: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	34, // 27: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	37, // 28: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	38, // 29: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	39, // 30: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	40, // 31: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	41, // 32: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	42, // 33: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	43, // 34: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	44, // 35: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	45, // 36: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	23, // 37: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	46, // 38: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	47, // 39: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	48, // 40: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	2,  // 41: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 42: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	8,  // 43: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	23, // 44: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	49, // 45: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -1627,6 +1665,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_ListKeys)(nil),
 		(*Request_Status)(nil),
 		(*Request_Member)(nil),
+		(*Request_Activity)(nil),
 		(*Request_Authenticate)(nil),
 		(*Request_MemberStatus)(nil),
 	}
@@ -1643,6 +1682,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Key)(nil),
 		(*Response_Keys)(nil),
 		(*Response_Status)(nil),
+		(*Response_Activity)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

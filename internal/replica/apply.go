@@ -40,6 +40,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 			return err
 		}
 		batch.Statuses, batch.Ended = out.Statuses, out.Ended
+		r.sample.take(out)
 	}
 	r.index, batch.ServiceTime = e.Index, r.machine.ServiceTime()
 	r.leader.dealing.Store(r.machine.HasWork())

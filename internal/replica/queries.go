@@ -89,6 +89,8 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 		return resp, err
 	case *pb.Request_MemberStatus:
 		return a.status(), nil
+	case *pb.Request_Activity:
+		return a.activity()
 	case *pb.Request_Member:
 		return &pb.Response{}, a.changeMembers(body.Member)
 	}

@@ -51,8 +51,9 @@ type Replica struct {
 	mu      sync.RWMutex
 	machine *state.Machine // nil until a snapshot is loaded, which a wiped server must first fetch
 	index   uint64         // the last entry applied to machine
-	applied signal         // index rose
-	owners  signal         // a shard's holder or a session's holdings changed
+	sample  sample
+	applied signal // index rose
+	owners  signal // a shard's holder or a session's holdings changed
 
 	outcome   state.Outcome // the apply goroutine's
 	snapshots snapshots
@@ -60,6 +61,7 @@ type Replica struct {
 	doors     doors
 	standing  atomic.Pointer[standing]
 	free      atomic.Uint64 // bytes on the disk
+	fillRate  atomic.Int64  // bytes a second by which free has lately shrunk
 	reading   chan struct{} // a slot for each read that is working, not waiting
 }
 
@@ -92,6 +94,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.dropSilentDoors()
 		})
 	})
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, watchEvery, r.watcher()) })
 	r.tasks.Go(func() {
 		<-r.node.Done()
 		r.fail(r.node.Err())

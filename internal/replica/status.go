@@ -5,18 +5,12 @@ import (
 	"fmt"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
 // status tells a door how this server sees itself. The door merges all the servers' answers.
 func (r *Replica) status() *pb.Response {
-	var totals state.Stats
-	// A server with no data yet has no totals, and its status is the one that matters most.
-	_, _ = r.view(func(m *state.Machine) error {
-		totals = m.Stats()
-		return nil
-	})
+	totals := r.totals()
 	node, stored := r.node.Status(), r.store.Stats()
 	own := &pb.MemberStatus{
 		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,

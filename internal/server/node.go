@@ -9,12 +9,17 @@ import (
 	"net"
 	"regexp"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/version"
 	"github.com/driftproof/driftproof/internal/web"
 )
 
@@ -95,8 +100,21 @@ func (n *Node) network(self *pb.Member) *transport.Network {
 		TLS: n.TLS, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
 }
 
+func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(parts...)
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		metrics.Collector(func(m metrics.Sink) {
+			m.Gauge("build_info", "Always 1.", 1, "version", version.String(), "cluster", n.Cluster)
+			if n.TLS != nil {
+				m.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(n.TLS.Expires().Unix()))
+			}
+		}))
+	return registry
+}
+
 // openDoor serves clients, natively and over HTTP on one port, and returns what closes it.
-func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener) func() {
+func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener, more ...prometheus.Collector) func() {
 	var config *tls.Config
 	if n.TLS != nil {
 		config = n.TLS.DoorTLS()
@@ -104,7 +122,7 @@ func (n *Node) openDoor(network *transport.Network, server uint64, addr string, 
 	}
 	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network,
 		TLS: config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
-	site := web.Start(web.Config{Door: d, LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
+	site := web.Start(web.Config{Door: d, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
 	d.Serve(clients, site.Serve)
 	return func() {
 		site.Close()

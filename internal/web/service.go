@@ -89,6 +89,14 @@ func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect
 	}
 }
 
+func (s service) Activity(ctx context.Context, req *pb.ActivityRequest) (*pb.ActivityResponse, error) {
+	resp, err := call(ctx, s, &pb.Request{Body: &pb.Request_Activity{Activity: req}}, (*pb.Response).GetActivity)
+	if err == nil {
+		resp.WaitBoundsMs, resp.WaitCounts = s.door.Waits()
+	}
+	return resp, err
+}
+
 // OpenSession picks the secret for a caller who gives none.
 func (s service) OpenSession(ctx context.Context, req *pb.OpenSessionRequest) (*pb.SessionUpdate, error) {
 	for req.GetSecret() == 0 {

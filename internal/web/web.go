@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/door"
@@ -22,7 +24,8 @@ const maxRequestBytes = 7 << 20
 
 // Config sets up a Site.
 type Config struct {
-	Door *door.Door
+	Door    *door.Door
+	Metrics prometheus.Gatherer
 	// LocalOnly says that only being on loopback protects the door.
 	LocalOnly bool
 	Clock     clock.Clock
@@ -43,6 +46,8 @@ func Start(c Config) *Site {
 	path, api := pbconnect.NewDriftproofHandler(service{c.Door, c.Clock},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes), strictJSON())
 	mux.Handle(path, authenticated(c.Door, api))
+	mux.Handle("GET /metrics", authenticated(c.Door, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
+	servePage(mux)
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := c.Door.Ready(); err != nil {

@@ -66,6 +66,8 @@ const (
 	DriftproofListPoolsProcedure = "/driftproof.v1.Driftproof/ListPools"
 	// DriftproofStatusProcedure is the fully-qualified name of the Driftproof's Status RPC.
 	DriftproofStatusProcedure = "/driftproof.v1.Driftproof/Status"
+	// DriftproofActivityProcedure is the fully-qualified name of the Driftproof's Activity RPC.
+	DriftproofActivityProcedure = "/driftproof.v1.Driftproof/Activity"
 	// DriftproofPutPoolProcedure is the fully-qualified name of the Driftproof's PutPool RPC.
 	DriftproofPutPoolProcedure = "/driftproof.v1.Driftproof/PutPool"
 	// DriftproofRevokeProcedure is the fully-qualified name of the Driftproof's Revoke RPC.
@@ -98,6 +100,7 @@ type DriftproofClient interface {
 	ListShards(context.Context, *pb.ListShardsRequest) (*pb.ListShardsResponse, error)
 	ListPools(context.Context, *pb.ListPoolsRequest) (*pb.ListPoolsResponse, error)
 	Status(context.Context, *pb.StatusRequest) (*pb.ClusterStatus, error)
+	Activity(context.Context, *pb.ActivityRequest) (*pb.ActivityResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error)
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
@@ -212,6 +215,12 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("Status")),
 			connect.WithClientOptions(opts...),
 		),
+		activity: connect.NewClient[pb.ActivityRequest, pb.ActivityResponse](
+			httpClient,
+			baseURL+DriftproofActivityProcedure,
+			connect.WithSchema(driftproofMethods.ByName("Activity")),
+			connect.WithClientOptions(opts...),
+		),
 		putPool: connect.NewClient[pb.PoolSpec, pb.ListPoolsResponse](
 			httpClient,
 			baseURL+DriftproofPutPoolProcedure,
@@ -263,6 +272,7 @@ type driftproofClient struct {
 	listShards    *connect.Client[pb.ListShardsRequest, pb.ListShardsResponse]
 	listPools     *connect.Client[pb.ListPoolsRequest, pb.ListPoolsResponse]
 	status        *connect.Client[pb.StatusRequest, pb.ClusterStatus]
+	activity      *connect.Client[pb.ActivityRequest, pb.ActivityResponse]
 	putPool       *connect.Client[pb.PoolSpec, pb.ListPoolsResponse]
 	revoke        *connect.Client[pb.RevokeRequest, pb.Done]
 	trim          *connect.Client[pb.TrimRequest, pb.ShardInfo]
@@ -410,6 +420,15 @@ func (c *driftproofClient) Status(ctx context.Context, req *pb.StatusRequest) (*
 	return nil, err
 }
 
+// Activity calls driftproof.v1.Driftproof.Activity.
+func (c *driftproofClient) Activity(ctx context.Context, req *pb.ActivityRequest) (*pb.ActivityResponse, error) {
+	response, err := c.activity.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PutPool calls driftproof.v1.Driftproof.PutPool.
 func (c *driftproofClient) PutPool(ctx context.Context, req *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
 	response, err := c.putPool.CallUnary(ctx, connect.NewRequest(req))
@@ -474,6 +493,7 @@ type DriftproofHandler interface {
 	ListShards(context.Context, *pb.ListShardsRequest) (*pb.ListShardsResponse, error)
 	ListPools(context.Context, *pb.ListPoolsRequest) (*pb.ListPoolsResponse, error)
 	Status(context.Context, *pb.StatusRequest) (*pb.ClusterStatus, error)
+	Activity(context.Context, *pb.ActivityRequest) (*pb.ActivityResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error)
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
@@ -584,6 +604,12 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("Status")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofActivityHandler := connect.NewUnaryHandlerSimple(
+		DriftproofActivityProcedure,
+		svc.Activity,
+		connect.WithSchema(driftproofMethods.ByName("Activity")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftproofPutPoolHandler := connect.NewUnaryHandlerSimple(
 		DriftproofPutPoolProcedure,
 		svc.PutPool,
@@ -648,6 +674,8 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofListPoolsHandler.ServeHTTP(w, r)
 		case DriftproofStatusProcedure:
 			driftproofStatusHandler.ServeHTTP(w, r)
+		case DriftproofActivityProcedure:
+			driftproofActivityHandler.ServeHTTP(w, r)
 		case DriftproofPutPoolProcedure:
 			driftproofPutPoolHandler.ServeHTTP(w, r)
 		case DriftproofRevokeProcedure:
@@ -729,6 +757,10 @@ func (UnimplementedDriftproofHandler) ListPools(context.Context, *pb.ListPoolsRe
 
 func (UnimplementedDriftproofHandler) Status(context.Context, *pb.StatusRequest) (*pb.ClusterStatus, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Status is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) Activity(context.Context, *pb.ActivityRequest) (*pb.ActivityResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Activity is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error) {

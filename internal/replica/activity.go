@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	sampleEvery = 61 // events; a prime, so as not to fall in step with a worker's pattern
+	shownShards = 10
+	shownClocks = 100
+)
+
+// sample holds the shards of recent events, one in sampleEvery. It is guarded by Replica.mu.
+type sample struct {
+	shards [2048]wire.ShardID
+	taken  int
+	skip   int
+}
+
+func (s *sample) take(out *state.Outcome) {
+	for i, status := range out.Statuses {
+		if status != wire.Stored {
+			continue
+		}
+		a := &out.Bundle.Appends[i]
+		for s.skip -= int(a.Count); s.skip < 0; s.skip += sampleEvery {
+			s.shards[s.taken%len(s.shards)] = a.Shard
+			s.taken++
+		}
+	}
+}
+
+func (a asked) activity() (*pb.Response, error) {
+	var recent []wire.ShardID
+	_, err := a.view(func(m *state.Machine) error {
+		recent = slices.Clone(a.sample.shards[:min(a.sample.taken, len(a.sample.shards))])
+		return m.Authorize(a.key, pb.Role_ROLE_UNSPECIFIED, "")
+	})
+	if err != nil {
+		return nil, err
+	}
+	counts := map[wire.ShardID]int{}
+	for _, id := range recent {
+		counts[id]++
+	}
+	resp := new(pb.ActivityResponse)
+	for _, id := range slices.SortedFunc(maps.Keys(counts), func(x, y wire.ShardID) int { return cmp.Or(counts[y]-counts[x], cmp.Compare(x, y)) }) {
+		if len(resp.GetHotShards()) == shownShards {
+			break
+		}
+		if name := string(a.appendName(nil, id)); a.authorize(pb.Role_ROLE_READ, name) == nil {
+			resp.HotShards = append(resp.HotShards, &pb.ActivityResponse_HotShard{Shard: name, Share: float64(counts[id]) / float64(len(recent))})
+		}
+	}
+	if a.authorize(pb.Role_ROLE_READ, "") == nil {
+		for _, c := range oddest(a.clockRates()) {
+			resp.OddClocks = append(resp.OddClocks, &pb.ActivityResponse_OddClock{Worker: c.Worker, Rate: c.Rate})
+		}
+	}
+	return &pb.Response{Body: &pb.Response_Activity{Activity: resp}}, nil
+}
+
+func (r *Replica) clockRates() (rates []state.ClockRate) {
+	_, _ = r.view(func(m *state.Machine) error {
+		rates = m.ClockRates()
+		return nil
+	})
+	return rates
+}
+
+// oddest returns the clocks that are near the drift bound or past it, the worst first, and each worker's label once.
+func oddest(rates []state.ClockRate) []state.ClockRate {
+	rates = slices.DeleteFunc(rates, func(c state.ClockRate) bool { return !c.Odd })
+	slices.SortFunc(rates, func(x, y state.ClockRate) int { return cmp.Compare(math.Abs(y.Rate-1), math.Abs(x.Rate-1)) })
+	seen := map[string]bool{}
+	return slices.DeleteFunc(rates, func(c state.ClockRate) bool {
+		if seen[c.Worker] || len(seen) == shownClocks {
+			return true
+		}
+		seen[c.Worker] = true
+		return false
+	})
+}

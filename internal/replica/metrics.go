@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/metrics"
+	"github.com/driftproof/driftproof/internal/state"
+)
+
+const (
+	watchEvery = 30 * time.Second
+	// fillSamples are enough to see through the log's growing and being cut.
+	fillSamples = 20
+)
+
+var rateBounds = []float64{.5, .9, .92, .95, .99, 1.01, 1.05, 1.08, 1.1, 2}
+
+// watcher returns what runs every watchEvery: it measures how fast the disk fills, and warns of odd clocks.
+func (r *Replica) watcher() func() {
+	free := []int64{int64(r.free.Load())}
+	return func() {
+		free = append(free[max(len(free)-fillSamples, 0):], int64(r.free.Load()))
+		r.fillRate.Store((free[0] - free[len(free)-1]) / int64(len(free)-1) / int64(watchEvery.Seconds()))
+		if !r.standing.Load().Leading || r.totals().OddClocks == 0 {
+			return
+		}
+		if odd := oddest(r.clockRates()); len(odd) > 0 {
+			r.cfg.Logger.Warn("workers' clocks run near or past the drift bound; if all do, suspect the leader's",
+				"workers", len(odd), "worst", odd[0].Worker, "rate", odd[0].Rate)
+		}
+	}
+}
+
+// totals is zero on a server that has no data yet.
+func (r *Replica) totals() (totals state.Stats) {
+	_, _ = r.view(func(m *state.Machine) error {
+		totals = m.Stats()
+		return nil
+	})
+	return totals
+}
+
+// Metrics reports on the server. The state machine's figures are the cluster's, and the same on each.
+func (r *Replica) Metrics() metrics.Collector {
+	return func(m metrics.Sink) {
+		node, stored := r.node.Status(), r.store.Stats()
+		m.Flag("leader", "1 on the leader.", node.Leading)
+		m.Flag("has_leader", "1 if the server knows of a leader.", node.Leader != 0)
+		m.Flag("sure", "1 if the server trusts its disk, and so votes.", node.Sure)
+		m.Flag("problem", "1 if `driftproof status` names a problem of this server.", node.Problem != "" || stored.Problem != "")
+		m.Counter("terms_total", "The Raft term, which rises with each election.", node.Term)
+		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
+		m.Gauge("sealed_bytes", "Size of the sealed history.", float64(stored.SealedBytes))
+		m.Gauge("sealed_events", "Events in the sealed history.", float64(stored.SealedEvents))
+
+		free, untilFull := float64(r.free.Load()), math.Inf(1)
+		if rate := r.fillRate.Load(); rate > 0 || r.diskFull() {
+			untilFull = max(free-diskReserve, 0) / float64(max(rate, 1))
+		}
+		m.Gauge("disk_free_bytes", "Free space on the data folder's disk.", free)
+		m.Gauge("disk_until_full_seconds", "Time until appends are refused, at the rate of the last ten minutes.", untilFull)
+
+		t := r.totals()
+		m.Counter("service_time_seconds_total", "Time counted toward the end of leases.", uint64(t.ServiceTime.Seconds()))
+		m.Flag("grace", "1 while nearly the whole fleet is silent and service time stands still.", t.InGrace)
+		m.Gauge("sessions", "Open sessions.", float64(t.Sessions))
+		m.Gauge("sessions_suspended", "Sessions whose renewal is overdue: their holders are suspended, or soon will be.", float64(t.Overdue))
+		m.Counter("sessions_expired_total", "Sessions that ended for want of a renewal.", t.Expired)
+		m.Gauge("shards", "Shards that exist.", float64(t.Shards))
+		m.Gauge("shards_held", "Shards that have a holder.", float64(t.Held))
+		m.Gauge("waiters", "Queued acquires.", float64(t.Waiters))
+		m.Counter("grants_total", "Leases granted.", t.Grants)
+		m.Counter("revokes_total", "Leases revoked.", t.Revokes)
+		m.Counter("appends_total", "Appends stored.", t.Appends)
+		m.Counter("events_total", "Events stored.", t.Events)
+		m.Counter("fenced_appends_total", "Appends refused for a stale token.", t.Fenced)
+		m.Gauge("drift_bound", "The drift bound, such as 0.1.", t.Drift)
+		m.Gauge("odd_clocks", "Sessions whose clock runs near or past the drift bound.", float64(t.OddClocks))
+		reportClocks(m, r.clockRates())
+	}
+}
+
+// reportClocks names only the odd workers, since a label for each of 40,000 would swamp Prometheus.
+func reportClocks(m metrics.Sink, rates []state.ClockRate) {
+	counts, sum := make([]uint64, len(rateBounds)+1), 0.0
+	for _, c := range rates {
+		i, _ := slices.BinarySearch(rateBounds, c.Rate)
+		counts[i]++
+		sum += c.Rate
+	}
+	m.Histogram("worker_clock_rate", "The present rate of each session's clock against service time. It is not cumulative.", rateBounds, counts, sum)
+	for _, c := range oddest(rates) {
+		m.Gauge("odd_worker_clock_rate", "The rate of the oddest clocks, up to 100.", c.Rate, "worker", c.Worker)
+	}
+}

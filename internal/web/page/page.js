@@ -1,0 +1,144 @@
+// @ts-check
+// Everything from the service goes into the page as text, never as markup.
+
+/**
+ * @typedef {{member: {id: string, doorAddr: string}, role: string, lag: string, sealedBytes: string,
+ *   diskFreeBytes: string, problem: string}} MemberStatus
+ * @typedef {{cluster: string, health: string, reasons: string[], term: string, leader: string, members: MemberStatus[],
+ *   gateways: string[], sessions: string, shards: string, events: string}} Status
+ * @typedef {{hotShards: {shard: string, share: number}[], oddClocks: {worker: string, rate: number}[],
+ *   waitBoundsMs: number[], waitCounts: string[]}} Activity
+ * @typedef {{held: boolean, worker: string, token: string, first: string, next: string, cursor: string, waiters: number}} Shard
+ */
+
+const points = 120;
+let key = "";
+/** @type {number[]} */
+const rates = [];
+/** @type {{events: number, at: number} | undefined} */
+let lastTotal;
+/** @type {number[] | undefined} */
+let lastWaits;
+
+/** @param {string} id */
+const element = (id) => /** @type {HTMLInputElement} */ (document.getElementById(id));
+/** @param {string} id @param {string} text */
+const show = (id, text) => { element(id).textContent = text; };
+/** @param {string | number} n */
+const count = (n) => Math.round(Number(n)).toLocaleString("en");
+/** @param {string} n */
+const size = (n) => Number(n) >= 2 ** 30 ? `${(Number(n) / 2 ** 30).toFixed(1)} GiB` : `${count(Number(n) / 2 ** 20)} MiB`;
+/** @param {string} tag @param {string} text */
+const make = (tag, text) => Object.assign(document.createElement(tag), { textContent: text });
+/** @param {unknown} error */
+const describe = (error) => error instanceof Error ? error.message : String(error);
+
+/** @param {string} id @param {string[][]} rows */
+function fill(id, rows) {
+  element(id).replaceChildren(...(rows.length ? rows : [["none", ""]]).map((cells) => {
+    const row = document.createElement("tr");
+    row.append(...cells.map((cell) => make("td", cell)));
+    return row;
+  }));
+}
+
+/** @param {string} method @param {object} request @returns {Promise<unknown>} */
+async function call(method, request) {
+  const response = await fetch(`/driftproof.v1.Driftproof/${method}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json", Authorization: `Bearer ${key}` },
+    body: JSON.stringify(request),
+    signal: AbortSignal.timeout(5000),
+  });
+  element("login").hidden = response.status !== 401;
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.message);
+  return body;
+}
+
+/** @param {string} health @param {string[]} reasons */
+function showHealth(health, reasons) {
+  show("health", health);
+  element("health").className = `badge ${health}`;
+  element("reasons").replaceChildren(...reasons.map((reason) => make("li", reason)));
+}
+
+/** @param {Status} status */
+function showStatus(status) {
+  showHealth(status.health, status.reasons);
+  show("cluster", `cluster ${status.cluster}, term ${status.term}`);
+  show("gateways", `and ${status.gateways.length} gateways`);
+  fill("members", status.members.map((m) => m.role === "unreachable"
+    ? [m.member.id, m.member.doorAddr, m.role, "–", "–", "–", m.problem]
+    : [m.member.id, m.member.doorAddr, m.role, count(m.lag), size(m.sealedBytes), size(m.diskFreeBytes), m.problem]));
+  if (status.leader === "0") {
+    showRate(0);
+    return;
+  }
+  show("sessions", count(status.sessions));
+  show("shards", count(status.shards));
+  const total = { events: Number(status.events), at: performance.now() };
+  if (lastTotal) showRate(Math.max(0, total.events - lastTotal.events) * 1000 / (total.at - lastTotal.at));
+  lastTotal = total;
+}
+
+/** @param {number} rate */
+function showRate(rate) {
+  if (rates.push(rate) > points) rates.shift();
+  const peak = Math.max(...rates);
+  show("rate", count(rate));
+  show("peak", `peak ${count(peak)}`);
+  element("line").setAttribute("points", rates.map((r, i) => `${points - rates.length + i},${100 - 100 * r / (peak || 1)}`).join(" "));
+}
+
+/** @param {number[]} bounds @param {number[]} counts @param {number} share */
+function percentile(bounds, counts, share) {
+  let left = counts.reduce((a, b) => a + b) * share;
+  if (left <= 0) return "–";
+  const i = counts.findIndex((n) => (left -= n) <= 0);
+  return i < bounds.length ? `≤ ${bounds[i]} ms` : `> ${bounds.at(-1)} ms`;
+}
+
+/** @param {Activity} activity */
+function showActivity(activity) {
+  fill("hot", activity.hotShards.map((s) => [s.shard, `${(100 * s.share).toFixed(1)}%`]));
+  fill("clocks", activity.oddClocks.map((c) => [c.worker, `${(100 * Math.abs(c.rate - 1)).toFixed(1)}% ${c.rate > 1 ? "fast" : "slow"}`]));
+  const waits = activity.waitCounts.map(Number);
+  const recent = waits.map((n, i) => n - (lastWaits?.[i] ?? 0));
+  show("p50", percentile(activity.waitBoundsMs, recent, 0.5));
+  show("p99", percentile(activity.waitBoundsMs, recent, 0.99));
+  lastWaits = waits;
+}
+
+async function refresh() {
+  try {
+    showStatus(/** @type {Status} */ (await call("Status", {})));
+    showActivity(/** @type {Activity} */ (await call("Activity", {})));
+  } catch (error) {
+    showHealth("unknown", [describe(error)]);
+  }
+  setTimeout(refresh, 1000);
+}
+
+element("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  key = element("key").value.trim();
+});
+
+element("lookup").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  try {
+    const s = /** @type {Shard} */ (await call("Describe", { shard: element("name").value }));
+    fill("shard", [
+      ["Holder", s.held ? s.worker : "nobody"],
+      ["Token", s.token === "0" ? "never granted" : s.token],
+      ["Events", s.first === s.next ? "none" : `${count(s.first)} to ${count(Number(s.next) - 1)}`],
+      ["Cursor (base64)", s.cursor || "none"],
+      ["Waiting", count(s.waiters)],
+    ]);
+  } catch (error) {
+    fill("shard", [[describe(error)]]);
+  }
+});
+
+await refresh();
