@@ -89,7 +89,8 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 	var (
 		v         violations
 		mu        sync.Mutex
-		back      readBack
+		probes    []record.Probe
+		grants    int64
 		summaries []summary
 		running   sync.WaitGroup
 	)
@@ -105,8 +106,8 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 			mu.Lock()
 			defer mu.Unlock()
 			summaries = append(summaries, s.sum)
-			back.Probes = append(back.Probes, s.probes...)
-			back.Grants = max(back.Grants, s.grants)
+			probes = append(probes, s.probes...)
+			grants = max(grants, s.grants)
 		})
 	}
 	running.Wait()
@@ -116,11 +117,17 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 	if len(summaries) == 0 {
 		return nil, errors.New(v.list()[0])
 	}
+	back := agree(summaries, &v)
+	back.Probes, back.Grants = probes, grants
+	return back, nil
+}
+
+// agree checks that the servers hold the same, and returns that.
+func agree(summaries []summary, v *violations) *readBack {
 	for _, other := range summaries[1:] {
-		summaries[0].compare(other, &v)
+		summaries[0].compare(other, v)
 	}
-	back.Streams, back.Events, back.Violations = summaries[0].streams, summaries[0].events, v.list()
-	return &back, nil
+	return &readBack{Streams: summaries[0].streams, Events: summaries[0].events, Violations: v.list()}
 }
 
 // server is the reading of one server.

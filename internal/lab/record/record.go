@@ -84,7 +84,7 @@ type Status struct {
 
 // The header is a row of 64-bit words, in the host's byte order.
 const (
-	wordMagic = iota
+	wordMagic  = iota
 	wordLength // of the header and all whole entries; it is raised after each entry is written
 	wordMachine
 	wordPID
@@ -97,6 +97,7 @@ const (
 
 	headerBytes = 8 * headerWords
 	magic       = 0x31_63_65_72_6c_66_72_64 // "drflrec1": the last byte is the format's version
+	packedMagic = 0x31_6b_61_70_6c_66_72_64 // "drflpak1"
 	extension   = ".rec"
 )
 
@@ -129,7 +130,7 @@ func open(path string) (f *os.File, header [headerWords]int64, err error) {
 	if f, err = os.Open(path); err != nil {
 		return nil, header, err
 	}
-	if binary.Read(f, binary.NativeEndian, header[:]) != nil || header[wordMagic] != magic {
+	if binary.Read(f, binary.NativeEndian, header[:]) != nil || header[wordMagic] != magic && header[wordMagic] != packedMagic {
 		f.Close()
 		return nil, header, fmt.Errorf("%s is not a record of this version of driftlab", path)
 	}

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// Visitor gets a record's entries, in order. Any of its functions may be nil. A Lease that they get
-// is always one that Grant has been called for.
+// Visitor gets a record's entries: the grants in order, and each lease's other entries in order
+// after its grant. Any of its functions may be nil.
 type Visitor struct {
 	Grant  func(Time, Grant) // the cursor is valid during the call
 	Answer func(Time, Answer)
@@ -20,13 +20,19 @@ type Visitor struct {
 	Note   func(Time, Note)
 }
 
-// Scan reads a record, in constant memory.
+// Scan reads a record, in constant memory unless it is packed.
 func Scan(path string, v Visitor) error {
 	f, header, err := open(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	if header[wordMagic] == packedMagic {
+		if err := scanPacked(f, v); err != nil {
+			return fmt.Errorf("the packed record %s is damaged: %w", path, err)
+		}
+		return nil
+	}
 	rest := &io.LimitedReader{R: f, N: header[wordLength] - headerBytes}
 	s := scanner{in: bufio.NewReaderSize(rest, 64<<10), at: Time(header[wordStarted])}
 	for s.err == nil {

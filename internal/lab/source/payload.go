@@ -25,7 +25,6 @@ const (
 	fieldOperator
 	fieldTemp
 	fieldPrevious // opens a nested scan, so that a large record is as varied as a small one
-	fields
 )
 
 const (
@@ -58,10 +57,11 @@ func (s *Source) AppendPayload(dst []byte, shard uint32, n uint64) []byte {
 func appendScan(b []byte, end int, shard uint32, r random) []byte {
 	b = append(appendID(append(b, `{"scan":"`...), r.next()), '"')
 	open := 1
-	for field := 0; ; field = (field + 1) % fields {
+	for field := 0; ; field++ {
 		longer, opened := appendField(b, field, shard, r.next()), open
 		if field == fieldPrevious {
 			opened++
+			field = fieldDest // a nested scan does not repeat what the stream has in common
 		}
 		if len(longer)+opened > end {
 			break
@@ -89,7 +89,7 @@ func appendField(b []byte, field int, shard uint32, x uint64) []byte {
 	case fieldDest:
 		return append(append(append(b, `,"dest":"`...), hubs[shard%uint32(len(hubs))]...), '"')
 	case fieldTime:
-		return append5(append(b, `,"ts":17990000`...), below(x, 10_000))
+		return append5(append(b, `,"ts":17990000`...), below(x, 100_000))
 	case fieldType:
 		return append(append(append(b, `,"type":"`...), kinds[x%uint64(len(kinds))]...), '"')
 	case fieldHub:
@@ -105,6 +105,9 @@ func appendField(b []byte, field int, shard uint32, x uint64) []byte {
 	case fieldOperator:
 		return append(append5(append(b, `,"operator":"u`...), below(x, 20_000)), '"')
 	case fieldTemp:
+		if x&2 == 0 {
+			return b
+		}
 		return appendSigned(append(b, `,"temp_c":`...), x, 20)
 	default:
 		return append(appendID(append(b, `,"prev":{"scan":"`...), x), '"')
