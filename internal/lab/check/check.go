@@ -87,7 +87,7 @@ func Run(ctx context.Context, in Input, r *report.Report) error {
 // judge goes over the history twice: shard by shard, and then answer by answer.
 func (h *history) judge(back *readBack, r *report.Report) error {
 	const block = 1024 // shards
-	tallies := make([]*tally, parallelism())
+	tallies := make([]*tally, parallelism)
 	for i := range tallies {
 		tallies[i] = newTally(h)
 	}
@@ -117,13 +117,13 @@ func (h *history) judge(back *readBack, r *report.Report) error {
 	return nil
 }
 
-func parallelism() int { return min(runtime.GOMAXPROCS(0), 16) }
+var parallelism = min(runtime.GOMAXPROCS(0), 16)
 
-// inParallel calls f for each i below n. Calls with the same worker, which is below parallelism(), never overlap.
+// inParallel calls f for each i below n. Calls with the same worker, which is below parallelism, never overlap.
 func inParallel(n int, f func(worker, i int) error) error {
 	var group errgroup.Group
 	var next atomic.Int64
-	for worker := range parallelism() {
+	for worker := range parallelism {
 		group.Go(func() error {
 			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
 				if err := f(worker, i); err != nil {

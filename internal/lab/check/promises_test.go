@@ -85,11 +85,12 @@ func TestEachKindOfViolationIsFound(t *testing.T) {
 		"one server has another time":       {func(st *story) { st.servers[1][0].Time = wall(0) }, "different times"},
 		"a reader's own finding":            {func(st *story) { st.note(s, record.Note{Violation: "seen"}) }, "seen"},
 
-		"a fresh read":             {func(st *story) { st.read(2*s, st.lastDueBefore(2*s-2*ms), 2) }, ""},
-		"a stale read":             {func(st *story) { st.read(2*s, st.lastDueBefore(2*s-2*ms)-1, 2) }, "stale read"},
-		"a stale read, among many": {func(st *story) { st.read(s, st.lastDueBefore(s), 2); st.read(8*s, st.heir.grant.Next-1, 2) }, "stale read"},
-		"a read within the skew":   {func(st *story) { st.in.Skew = 100 * ms; st.read(2*s, st.lastDueBefore(1900*ms), 2) }, ""},
-		"a read of what was lost":  {func(st *story) { st.read(3*s, st.heir.grant.Next, 2) }, "a reader saw"},
+		"a fresh read":               {func(st *story) { st.read(2*s, st.lastDueBefore(2*s-2*ms), 2) }, ""},
+		"a read across the takeover": {func(st *story) { st.read(8*s, st.lastDueBefore(8*s), 5) }, ""},
+		"a stale read":               {func(st *story) { st.read(2*s, st.lastDueBefore(2*s-2*ms)-1, 2) }, "stale read"},
+		"a stale read, among many":   {func(st *story) { st.read(s, st.lastDueBefore(s), 2); st.read(8*s, st.heir.grant.Next-1, 2) }, "stale read"},
+		"a read within the skew":     {func(st *story) { st.in.Skew = 100 * ms; st.read(2*s, st.lastDueBefore(1900*ms), 2) }, ""},
+		"a read of what was lost":    {func(st *story) { st.read(3*s, st.heir.grant.Next, 2) }, "a reader saw"},
 
 		"two holders at once": {func(st *story) { st.old.held(7*s + ms) }, "promise 5"},
 		"two holders, one with a bad clock": {func(st *story) {
@@ -150,6 +151,7 @@ func TestProbesMustBeLinearizable(t *testing.T) {
 		"an unknown append was not":        {probes{appendB(record.Unknown), acquire(8, 2, "a")}, read(1, one), true},
 		"it was stored past the fence":     {probes{appendB(record.Unknown), acquire(8, 2, "a")}, read(2, two), false},
 		"a refused append was stored":      {probes{appendB(record.Unknown), appendB(record.NotStored)}, read(2, two), false},
+		"a read across the takeover":       {func(st *story) { st.read(8*s, st.lastDueBefore(8*s), 5) }, ""},
 		"a stale read":                     {probes{read(0, 0)}, read(1, one), false},
 		"a confirmed append is lost":       {probes{appendB(record.Stored)}, read(1, one), false},
 		"a token goes down":                {probes{acquire(6, 2, "a")}, read(1, one), false},

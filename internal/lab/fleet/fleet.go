@@ -68,13 +68,15 @@ func runProcess(ctx context.Context, cfg Config, machine int, run func(context.C
 
 // watch learns the epoch, and returns when ctx ends or the record fails.
 func (p *process) watch(ctx context.Context) error {
-	for p.epoch.Load() == 0 {
-		epoch, err := record.Epoch(p.Dir)
-		if p.epoch.Store(int64(epoch)); err != nil || !sleep(ctx, epochPoll) {
-			return err
+	for pause := time.Duration(0); sleep(ctx, pause) && p.record.Err() == nil; {
+		if pause = time.Second; p.epoch.Load() == 0 {
+			epoch, err := record.Epoch(p.Dir)
+			if err != nil {
+				return err
+			}
+			p.epoch.Store(int64(epoch))
+			pause = epochPoll
 		}
-	}
-	for p.record.Err() == nil && sleep(ctx, time.Second) {
 	}
 	return nil
 }

@@ -229,7 +229,10 @@ func (r *readers) history(ctx context.Context, c *driftproof.Client, s *schedule
 
 // sleepUntil waits for a time of the source's. It returns false once ctx has ended.
 func (r *readers) sleepUntil(ctx context.Context, t time.Duration) bool {
-	for r.epoch.Load() == 0 && sleep(ctx, epochPoll) {
+	for r.epoch.Load() == 0 {
+		if !sleep(ctx, epochPoll) {
+			return false
+		}
 	}
 	return sleep(ctx, record.Time(r.epoch.Load()).Add(t).Sub(record.Now()))
 }
