@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -154,7 +155,7 @@ func (h *history) loadProcess(p *process) error {
 		End:  func(at record.Time, l record.Lease, how record.End) { p.leases[l].ended, p.leases[l].how = at, how },
 		Note: h.note,
 	})
-	if err != nil && len(h.Dirs) > 1 && h.endedBy(p.Machine, forever) {
+	if errors.Is(err, record.ErrDamaged) && len(h.Dirs) > 1 && h.endedBy(p.Machine, forever) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		p.cut, h.partial, err = true, true, nil

@@ -141,6 +141,7 @@ func TestWhyAShardMoved(t *testing.T) {
 func TestAHostThatLostPowerMayLeaveNoRecord(t *testing.T) {
 	for title, spoil := range map[string]func(path string) error{
 		"missing": os.Remove,
+		"empty":   func(path string) error { return os.Truncate(path, 0) },
 		"short":   func(path string) error { return os.Truncate(path, 1000) },
 	} {
 		st := newStory(t)
@@ -149,8 +150,15 @@ func TestAHostThatLostPowerMayLeaveNoRecord(t *testing.T) {
 		if err := spoil(paths[0]); err != nil {
 			t.Fatal(err)
 		}
-		if r := st.judge(); len(r.Violations) > 0 || r.Confirmed != r.Offered {
-			t.Errorf("%s: got %+v", title, r)
+		packed := t.TempDir()
+		if err := record.Pack(st.in.Scenario, st.in.Dirs[0], packed); err != nil {
+			t.Fatal(err)
+		}
+		for _, dir := range []string{st.in.Dirs[0], packed} {
+			st.in.Dirs[0] = dir
+			if r := st.judge(); len(r.Violations) > 0 || r.Confirmed != r.Offered {
+				t.Errorf("%s: got %+v", title, r)
+			}
 		}
 	}
 }

@@ -141,7 +141,9 @@ func (p *packer) pack(from, to string, encoder *zstd.Encoder) error {
 			}
 		},
 	})
-	if err != nil {
+	if errors.Is(err, ErrDamaged) {
+		header[wordAt] = header[wordStarted] // what is left is kept, as a record that ends early
+	} else if err != nil {
 		return err
 	}
 	for m := range Metrics {

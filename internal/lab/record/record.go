@@ -114,6 +114,9 @@ func Statuses(dir string) ([]Status, error) {
 		}
 		f, header, err := open(filepath.Join(dir, e.Name()))
 		if err != nil {
+			if header == [headerWords]int64{} && errors.Is(err, errNoRecord) { // a power loss left nothing of it
+				continue
+			}
 			return nil, err
 		}
 		f.Close()
@@ -126,13 +129,15 @@ func Statuses(dir string) ([]Status, error) {
 	return all, nil
 }
 
+var errNoRecord = errors.New("not a record of this version of driftlab")
+
 func open(path string) (f *os.File, header [headerWords]int64, err error) {
 	if f, err = os.Open(path); err != nil {
 		return nil, header, err
 	}
 	if binary.Read(f, binary.NativeEndian, header[:]) != nil || header[wordMagic] != magic && header[wordMagic] != packedMagic {
 		f.Close()
-		return nil, header, fmt.Errorf("%s is not a record of this version of driftlab", path)
+		return nil, header, fmt.Errorf("%s: %w", path, errNoRecord)
 	}
 	return f, header, nil
 }

@@ -20,6 +20,9 @@ type Visitor struct {
 	Note   func(Time, Note)
 }
 
+// ErrDamaged means that Scan has visited only the first part of a record.
+var ErrDamaged = errors.New("the record is damaged or cut short")
+
 // Scan reads a record, in constant memory unless it is packed.
 func Scan(path string, v Visitor) error {
 	f, header, err := open(path)
@@ -29,7 +32,7 @@ func Scan(path string, v Visitor) error {
 	defer f.Close()
 	if header[wordMagic] == packedMagic {
 		if err := scanPacked(f, v); err != nil {
-			return fmt.Errorf("the packed record %s is damaged: %w", path, err)
+			return fmt.Errorf("%s: %w: %w", path, ErrDamaged, err)
 		}
 		return nil
 	}
@@ -44,7 +47,7 @@ func Scan(path string, v Visitor) error {
 			s.entry(kind, &v)
 		}
 	}
-	return fmt.Errorf("the record %s is damaged or cut short: %w", path, s.err)
+	return fmt.Errorf("%s: %w: %w", path, ErrDamaged, s.err)
 }
 
 type scanner struct {
