@@ -2,14 +2,13 @@ package driftproof
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/security"
 )
 
 // Admin groups the calls of operators. Each waits out failovers until its context ends, and may
@@ -190,10 +189,9 @@ func (a Admin) CreateKey(ctx context.Context, k Key) (key Key, secret string, er
 	if !ok {
 		return Key{}, "", invalid(fmt.Errorf("a role is read, write or admin, not %q", k.Role))
 	}
-	secret = "dp_" + rand.Text()
-	hash := sha256.Sum256([]byte(secret))
+	secret, hash := security.NewKey()
 	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_CreateKey{CreateKey: &pb.Key{
-		Name: k.Name, Role: role, Prefix: k.Prefix, Hash: hash[:],
+		Name: k.Name, Role: role, Prefix: k.Prefix, Hash: hash,
 	}}}, 0)
 	if err != nil {
 		return Key{}, "", err

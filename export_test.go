@@ -1,0 +1,4 @@
+package driftproof
+
+// DialWithClock lets a test give one client a faulty clock.
+var DialWithClock = dialWithClock

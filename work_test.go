@@ -1,0 +1,207 @@
+package driftproof_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+// counter is a worker whose source counts on from the cursor, so each stream must read 1, 2, 3, ...
+type counter struct {
+	running, appended atomic.Int64
+	stop              func() error
+}
+
+func startCounter(ctx context.Context, t *testing.T, c *driftproof.Client) *counter {
+	w := &counter{}
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	var err error
+	go func() {
+		defer close(done)
+		err = c.Work(ctx, "p", w.handle)
+	}()
+	w.stop = func() error {
+		cancel()
+		<-done
+		return err
+	}
+	t.Cleanup(func() { _ = w.stop() })
+	return w
+}
+
+func (w *counter) handle(l *driftproof.Lease) error {
+	w.running.Add(1)
+	defer w.running.Add(-1)
+	n, _ := strconv.Atoi(string(l.Cursor()))
+	for n++; l.Draining().Err() == nil; n++ {
+		if _, err := l.Append([]byte(strconv.Itoa(n)), event(n)); err != nil {
+			return err
+		}
+		w.appended.Add(1)
+	}
+	return nil
+}
+
+func (w *counter) awaitShards(t *testing.T, n int64) {
+	t.Helper()
+	eventually(t, fmt.Sprint("the worker has ", n, " shards"), func() bool { return w.running.Load() == n })
+	if from := w.appended.Load(); n > 0 {
+		eventually(t, "the worker appends", func() bool { return w.appended.Load() > from+10*n })
+	}
+}
+
+func putPool(ctx context.Context, t *testing.T, c *driftproof.Client, shards int) {
+	t.Helper()
+	check(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: "p", Shards: shards, RebalanceDelay: 100 * time.Millisecond}))
+}
+
+func wantCounted(ctx context.Context, t *testing.T, c *driftproof.Client) {
+	t.Helper()
+	for info, err := range c.Shards(ctx, "p/") {
+		check(t, err)
+		wantStream(ctx, t, c, info.Shard, driftproof.ReadOptions{}, events(1, int(info.Next)-1))
+	}
+}
+
+func TestWorkersShareAPoolAndHandOver(t *testing.T) {
+	ctx, cluster := start(t, driftprooftest.Options{})
+	a, b := cluster.Client(longLease), cluster.Client(longLease)
+	wantError(t, a.Work(ctx, "p", new(counter).handle), driftproof.ErrNotFound)
+	putPool(ctx, t, a, 8)
+
+	first := startCounter(ctx, t, a)
+	first.awaitShards(t, 8)
+	second := startCounter(ctx, t, b)
+	first.awaitShards(t, 4)
+	second.awaitShards(t, 4)
+	// The leases outlast the test, so only a handover can move these shards.
+	check(t, first.stop())
+	second.awaitShards(t, 8)
+	check(t, b.Shutdown(ctx))
+	check(t, second.stop())
+
+	if pool := must(a.Admin().Pool(ctx, "p"))(t); pool.Held != 0 || pool.Workers != 0 || pool.Grants != 16 {
+		t.Fatalf("at the end: %+v", pool)
+	}
+	wantCounted(ctx, t, a)
+}
+
+func TestAWorkerRecoversByItself(t *testing.T) {
+	type faults struct {
+		clock   *clock.Control
+		network *driftprooftest.Network
+	}
+	for name, fault := range map[string]struct{ do, undo func(faults) }{
+		"cut off":      {func(f faults) { f.network.Cut() }, func(f faults) { f.network.Heal() }},
+		"deaf":         {func(f faults) { f.network.CutReplies() }, func(f faults) { f.network.Heal() }},
+		"frozen clock": {func(f faults) { f.clock.Freeze() }, func(f faults) { f.clock.Thaw() }},
+		"frozen, then stepped back": {func(f faults) { f.clock.Freeze() }, func(f faults) {
+			f.clock.Step(-time.Hour, true)
+			f.clock.Thaw()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cluster := start(t, oneServer)
+			path := filepath.Join(t.TempDir(), "clock")
+			f := faults{must(clock.CreateControl(path))(t), new(driftprooftest.Network)}
+			config := cluster.Config()
+			shortLease(&config)
+			quiet(&config)
+			f.network.Attach(&config)
+			c := must(driftproof.DialWithClock(ctx, config, must(clock.OpenShim(path))(t)))(t)
+			defer c.Close()
+			admin := cluster.Client()
+			putPool(ctx, t, admin, 4)
+			w := startCounter(ctx, t, c)
+			w.awaitShards(t, 4)
+
+			token := must(admin.Describe(ctx, "p/0"))(t).Token
+			fault.do(f)
+			eventually(t, "the service has taken a shard away", func() bool {
+				info := must(admin.Describe(ctx, "p/0"))(t)
+				return !info.Held || info.Token > token
+			})
+			fault.undo(f)
+			eventually(t, "it is held again", func() bool { return must(admin.Describe(ctx, "p/0"))(t).Token > token })
+			w.awaitShards(t, 4)
+			_ = w.stop() // on a busy machine, a lease this short may run out meanwhile
+			wantCounted(ctx, t, admin)
+		})
+	}
+}
+
+func TestAWorkerThatIsCutOffCanStop(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	var network driftprooftest.Network
+	c := cluster.Client(network.Attach, shortLease, quiet)
+	putPool(ctx, t, c, 2)
+	w := startCounter(ctx, t, c)
+	w.awaitShards(t, 2)
+	network.Cut()
+	wantError(t, w.stop(), driftproof.ErrUnavailable)
+	network.Heal()
+}
+
+func TestAFailingHandlerBacksOff(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease, quiet)
+	putPool(ctx, t, c, 1)
+	var calls []time.Time
+	working, stop := context.WithCancel(ctx)
+	check(t, c.Work(working, "p", func(*driftproof.Lease) error {
+		if calls = append(calls, time.Now()); len(calls) == 5 {
+			stop()
+		}
+		return errors.New("no good")
+	}))
+	stop()
+	if gap := calls[4].Sub(calls[3]); gap < 600*time.Millisecond {
+		t.Fatalf("after its fourth failure the handler was called again in %v", gap)
+	}
+}
+
+func TestManySessionsRunOnHooksAlone(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease)
+	const sessions, shards = 200, 20_000
+	putPool(ctx, t, c, shards)
+	var held, granted, stored atomic.Int64
+	hooks := driftproof.Hooks{
+		Granted: func(l *driftproof.Lease) {
+			held.Add(1)
+			granted.Add(1)
+			if err := l.TrySend(uint64(l.Index()), nil, event(int(l.Next()))); err != nil {
+				t.Error(err)
+			}
+		},
+		Appended: func(r driftproof.Result) {
+			if stored.Add(1); r.Err != nil || r.Tag != uint64(r.Lease.Index()) || r.Count != 1 {
+				t.Errorf("got %+v", r)
+			}
+		},
+		Recalled: (*driftproof.Lease).StartRelease,
+		Released: func(*driftproof.Lease) { held.Add(-1) },
+		Lost:     func(l *driftproof.Lease) { t.Errorf("%s: %v", l.Shard(), l.Err()) },
+	}
+	for range sessions {
+		check(t, must(c.NewSession(ctx, driftproof.SessionConfig{Hooks: hooks}))(t).Join(ctx, "p"))
+	}
+	eventually(t, "the pool is even", func() bool {
+		pool := must(c.Admin().Pool(ctx, "p"))(t)
+		return pool.LeastPerWorker == shards/sessions && pool.Held == shards && held.Load() == shards
+	})
+	check(t, c.Shutdown(ctx))
+	if held.Load() != 0 || stored.Load() != granted.Load() {
+		t.Fatalf("after shutdown %d are held, and %d of %d appends are stored", held.Load(), stored.Load(), granted.Load())
+	}
+}
