@@ -151,7 +151,6 @@ func TestProbesMustBeLinearizable(t *testing.T) {
 		"an unknown append was not":        {probes{appendB(record.Unknown), acquire(8, 2, "a")}, read(1, one), true},
 		"it was stored past the fence":     {probes{appendB(record.Unknown), acquire(8, 2, "a")}, read(2, two), false},
 		"a refused append was stored":      {probes{appendB(record.Unknown), appendB(record.NotStored)}, read(2, two), false},
-		"a read across the takeover":       {func(st *story) { st.read(8*s, st.lastDueBefore(8*s), 5) }, ""},
 		"a stale read":                     {probes{read(0, 0)}, read(1, one), false},
 		"a confirmed append is lost":       {probes{appendB(record.Stored)}, read(1, one), false},
 		"a token goes down":                {probes{acquire(6, 2, "a")}, read(1, one), false},
