@@ -3,7 +3,6 @@ package fault
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -126,29 +125,31 @@ func undoFile(path string, steps []record, random *rand.Rand) (err error) {
 	return nil
 }
 
-// Corrupt flips eight bytes in a row, in one of the given files, and says where. It stays clear of
-// the zeros that fill the unused end of a file.
-func Corrupt(paths []string, random *rand.Rand) (where string, err error) {
+// ErrBlank says that a file holds nothing to corrupt.
+var ErrBlank = errors.New("the file holds no data")
+
+// Corrupt flips eight bytes in a row within a file's first limit bytes, and returns their offset.
+// It stays clear of the zeros that fill the unused end of a file.
+func Corrupt(path string, limit int64, random *rand.Rand) (offset int64, err error) {
 	const flips = 8
-	for _, i := range random.Perm(len(paths)) {
-		data, err := os.ReadFile(paths[i])
-		if err != nil {
-			return "", err
-		}
-		used := len(bytes.TrimRight(data, "\x00"))
-		if used <= flips {
-			continue
-		}
-		offset := random.IntN(used - flips)
-		for j := range flips {
-			data[offset+j] ^= byte(1 + random.IntN(255))
-		}
-		f, err := os.OpenFile(paths[i], os.O_WRONLY, 0)
-		if err != nil {
-			return "", err
-		}
-		_, err = f.WriteAt(data[offset:offset+flips], int64(offset))
-		return fmt.Sprintf("%s at offset %d", filepath.Base(paths[i]), offset), errors.Join(err, f.Close())
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return 0, err
 	}
-	return "", errors.New("no stored file holds any data")
+	defer func() { err = errors.Join(err, f.Close()) }()
+	data, err := io.ReadAll(io.LimitReader(f, limit))
+	if err != nil {
+		return 0, err
+	}
+	used := int64(len(bytes.TrimRight(data, "\x00")))
+	if used <= flips {
+		return 0, ErrBlank
+	}
+	offset = random.Int64N(used - flips)
+	flipped := data[offset:][:flips]
+	for i := range flipped {
+		flipped[i] ^= byte(1 + random.IntN(255))
+	}
+	_, err = f.WriteAt(flipped, offset)
+	return offset, err
 }

@@ -146,7 +146,11 @@ func TestCorruptHitsLiveData(t *testing.T) {
 	live, unused := strings.Repeat("x", 100), strings.Repeat("\x00", 1<<16)
 	r.store("log", live+unused)
 	r.store("spare", unused)
-	must(Corrupt([]string{filepath.Join(r.data, "spare"), filepath.Join(r.data, "log")}, rand.New(rand.NewPCG(1, 1))))
+	random := rand.New(rand.NewPCG(1, 1))
+	must(Corrupt(filepath.Join(r.data, "log"), 1<<20, random))
+	if _, err := Corrupt(filepath.Join(r.data, "spare"), 1<<20, random); !errors.Is(err, ErrBlank) {
+		t.Fatal(err)
+	}
 	if got := r.files(); strings.Count(got["log"], "x") != 92 || got["log"][100:] != unused || got["spare"] != unused {
 		t.Fatalf("the log begins %q", got["log"][:100])
 	}

@@ -26,6 +26,7 @@ type Fault struct {
 	Delay       Duration `toml:"delay,omitempty"`
 	Age         Duration `toml:"age,omitempty"`
 	Reboot      bool     `toml:"reboot,omitempty"`
+	File        string   `toml:"file,omitempty"` // "log", "snapshot" or "run"; by default the seed chooses
 	By          Duration `toml:"by,omitempty"`
 	Clock       string   `toml:"clock,omitempty"` // "both", or "wall", the default
 	Rate        float64  `toml:"rate,omitempty"`
@@ -82,7 +83,7 @@ var actions = map[Action]struct {
 	FailSync:      {targets: anyServer},
 	Wipe:          {targets: anyServer},
 	Rollback:      {targets: anyServer, needs: []string{"age"}, allows: []string{"reboot"}},
-	Corrupt:       {targets: anyServer},
+	Corrupt:       {targets: anyServer, allows: []string{"file"}},
 	ClockStep:     {targets: anyProcess, needs: []string{"by"}, allows: []string{"clock"}},
 	ClockDrift:    {targets: anyProcess, needs: []string{"rate"}},
 	ClockFreeze:   {targets: anyProcess},
@@ -91,6 +92,11 @@ var actions = map[Action]struct {
 	ReplaceServer: {targets: oneServer, final: true},
 	Transfer:      {targets: oneServer, final: true},
 	Revoke:        {targets: []TargetKind{Shards, HotOwner}, final: true},
+}
+
+// Ends reports whether the action ends its process, which is started again when it is undone.
+func (a Action) Ends() bool {
+	return slices.Contains([]Action{Kill, Stop, PowerLoss, Wipe, Rollback, Corrupt}, a)
 }
 
 // Starts returns each moment at which the fault starts in a timed part of the given length.
@@ -122,6 +128,7 @@ func (f *Fault) validate() error {
 	given := map[string]bool{
 		"freeze_clock": f.FreezeClock, "from": f.From != "", "one_way": f.OneWay, "delay": f.Delay.Duration != 0,
 		"age": f.Age.Duration != 0, "reboot": f.Reboot, "by": f.By.Duration != 0, "clock": f.Clock != "", "rate": f.Rate != 0,
+		"file": f.File != "",
 	}
 	for _, key := range slices.Sorted(maps.Keys(given)) {
 		needed := slices.Contains(action.needs, key)
@@ -132,12 +139,14 @@ func (f *Fault) validate() error {
 			return fmt.Errorf("the key %s does not go with %s", key, f.Do)
 		}
 	}
-	sides, clocks := []string{"all", "servers", "clients"}, []string{"wall", "both"}
+	sides, clocks, files := []string{"all", "servers", "clients"}, []string{"wall", "both"}, []string{"log", "snapshot", "run"}
 	switch {
 	case f.From != "" && !slices.Contains(sides, f.From):
 		return unknown("from", f.From, sides)
 	case f.Clock != "" && !slices.Contains(clocks, f.Clock):
 		return unknown("clock", f.Clock, clocks)
+	case f.File != "" && !slices.Contains(files, f.File):
+		return unknown("file", f.File, files)
 	case min(f.At.Duration, f.For.Duration, f.Every.Duration, f.Delay.Duration, f.Age.Duration) < 0:
 		return errors.New("at, for, every, delay and age cannot be negative")
 	case f.Every.Duration > 0 && f.Every.Duration < 10*time.Millisecond:

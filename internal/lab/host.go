@@ -1,0 +1,385 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/lab/record"
+	"github.com/driftproof/driftproof/internal/lab/scenario"
+	"github.com/driftproof/driftproof/internal/lab/source"
+)
+
+const (
+	// DrainLimit is how long events get to finish after the timed part.
+	DrainLimit = 30 * time.Second
+	// stallLimit is how long the way to the warm-up may go without progress.
+	stallLimit    = time.Minute
+	pollEvery     = 50 * time.Millisecond
+	progressEvery = 5 * time.Second
+)
+
+// host runs the processes of one machine.
+type host struct {
+	Options
+	scenario *scenario.Scenario
+	name     string
+	began    time.Time
+	// memory is a folder in memory, for control files and witnesses. The fleet writes to records.
+	memory, records string
+	access          access
+
+	// processes lists those of every host, so that all hosts choose targets alike.
+	processes []*process
+	// epoch is the start of the warm-up. On one machine it is unset until every shard is held.
+	epoch time.Time
+	// shared is set if other hosts take part, and says how long the drain then lasts.
+	shared *Part
+
+	client  *driftproof.Client
+	view    *observer
+	journal *journal
+	closers []io.Closer
+
+	mu      sync.Mutex // also orders the lines of Progress
+	crashes []string
+}
+
+func newHost(s *scenario.Scenario, o Options) (h *host, err error) {
+	if o.Progress == nil {
+		o.Progress = io.Discard
+	}
+	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return nil, err
+	}
+	h = &host{Options: o, scenario: s, began: time.Now()}
+	h.memory = memoryDir(o.Dir)
+	h.records = filepath.Join(h.memory, "record")
+	// What is left in memory is from before a power cut, or from a kill that stands for one.
+	errs := []error{os.RemoveAll(h.memory), os.RemoveAll(h.undo(""))}
+	for _, dir := range []string{h.records, h.data(), h.logs(), o.Profiles} {
+		if dir != "" {
+			errs = append(errs, os.MkdirAll(dir, 0o700))
+		}
+	}
+	text, err := s.Marshal()
+	return h, errors.Join(append(errs, err, os.WriteFile(h.scenarioFile(), text, 0o600))...)
+}
+
+func (h *host) data() string            { return filepath.Join(h.Dir, "data") }
+func (h *host) logs() string            { return filepath.Join(h.Dir, "logs") }
+func (h *host) undo(name string) string { return filepath.Join(h.data(), "undo", name) }
+func (h *host) scenarioFile() string    { return filepath.Join(h.Dir, "scenario.toml") }
+
+// start and end bound the timed part.
+func (h *host) start() time.Time { return h.epoch.Add(h.scenario.Warmup.Duration) }
+func (h *host) end() time.Time   { return h.start().Add(h.scenario.Duration.Duration) }
+
+func (h *host) say(format string, args ...any) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	fmt.Fprintf(h.Progress, "%7.1fs  %s\n", time.Since(h.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// with returns the processes, on any host, that have one of the roles.
+func (h *host) with(roles ...role) []*process {
+	return slices.DeleteFunc(slices.Clone(h.processes), func(p *process) bool { return !slices.Contains(roles, p.role) })
+}
+
+// own returns those of them that run here.
+func (h *host) own(roles ...role) []*process {
+	return slices.DeleteFunc(h.with(roles...), func(p *process) bool { return !p.here() })
+}
+
+// run takes the host through the scenario. It ends the fleet and leaves the nodes up, healed, to be read from.
+func (h *host) run(ctx context.Context) (err error) {
+	if h.journal, err = openJournal(h.records); err != nil {
+		return err
+	}
+	h.closers = append(h.closers, h.journal)
+	h.journal.add(entry{Began: h.describe()})
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	if err := h.startCluster(ctx); err != nil {
+		return errors.Join(err, h.crashed())
+	}
+	if err := h.startFleet(ctx); err != nil {
+		return errors.Join(err, h.crashed())
+	}
+	h.view = h.observe(watching, &background)
+	h.journal.add(entry{Epoch: h.epoch})
+	background.Go(func() { h.meter(watching) })
+	background.Go(func() { h.showProgress(watching) })
+
+	faults := h.injectFaults(ctx)
+	h.drain(ctx)
+	h.killAll(h.own(machineRole, readersRole))
+	ended := time.Now()
+	stopWatching()
+	faults.lift(ctx)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	h.journal.add(entry{Ended: h.conclude(ctx, ended)})
+	return h.journal.err()
+}
+
+func (h *host) startCluster(ctx context.Context) error {
+	for _, p := range h.own(serverRole, gatewayRole, machineRole, readersRole) {
+		if err := h.prepare(p); err != nil {
+			return err
+		}
+		if p.role == gatewayRole || p.member {
+			if err := p.start(); err != nil {
+				return err
+			}
+		}
+	}
+	var gateways int
+	err := h.await(ctx, "a leader and every gateway", func(ctx context.Context) (progress any, done bool, err error) {
+		if h.client == nil {
+			if h.client, err = h.access.dial(ctx, h.doors(), false); err != nil {
+				return nil, false, err
+			}
+			h.closers = append(h.closers, h.client)
+		}
+		if h.late() {
+			return nil, true, nil
+		}
+		status, err := h.client.Admin().Status(ctx)
+		if gateways = len(status.Gateways); err != nil || status.Health != driftproof.Healthy {
+			return status.Reasons, false, err
+		}
+		err = h.client.Admin().PutPool(ctx, driftproof.Pool{Name: source.Pool, Shards: h.scenario.Fleet.Shards})
+		return fmt.Sprintf("%d gateways", gateways), err == nil && gateways >= len(h.with(gatewayRole)), err
+	})
+	if err == nil {
+		h.say("the cluster is up")
+	}
+	return err
+}
+
+// late reports whether the other hosts have already started the warm-up, as they have after a power cut.
+func (h *host) late() bool { return h.shared != nil && time.Now().After(h.epoch) }
+
+// doors returns the addresses of all servers, those yet to be added included.
+func (h *host) doors() (doors []string) {
+	for _, p := range h.with(serverRole) {
+		doors = append(doors, p.door)
+	}
+	return doors
+}
+
+func (h *host) startFleet(ctx context.Context) error {
+	for _, p := range h.own(readersRole, machineRole) {
+		if err := p.start(); err != nil {
+			return err
+		}
+	}
+	if h.shared == nil {
+		if err := h.await(ctx, "the fleet to hold every shard", h.fleetReady); err != nil {
+			return err
+		}
+		h.epoch = time.Now().Add(400 * time.Millisecond).Round(0) // the fleet looks for it every 100 ms
+		h.say("%d workers hold %d shards; warming up", h.scenario.Fleet.Workers, h.scenario.Fleet.Shards)
+	}
+	return record.SetEpoch(h.records, h.epoch)
+}
+
+// fleetReady also waits for the pool to even out, or its own moves would count as the scenario's.
+func (h *host) fleetReady(ctx context.Context) (progress any, done bool, err error) {
+	fleet, want := h.fleet(), h.scenario.Fleet
+	progress = fmt.Sprintf("%d shards held, %d events stored", fleet.Held, fleet.Confirmed)
+	if fleet.Held < int64(want.Shards) || fleet.Busy > 0 {
+		return progress, false, nil
+	}
+	pool, err := h.client.Admin().Pool(ctx, source.Pool)
+	even := pool.Workers == want.Workers && pool.Recalling == 0 && pool.MostPerWorker-pool.LeastPerWorker <= 1
+	return fmt.Sprintf("%s, %d workers with %d to %d each, %d grants", progress, pool.Workers, pool.LeastPerWorker, pool.MostPerWorker, pool.Grants),
+		even && pool.Held == want.Shards, err
+}
+
+// await polls until done. It gives up if a process crashes, or the progress stays the same for too long.
+func (h *host) await(ctx context.Context, what string, poll func(context.Context) (progress any, done bool, err error)) error {
+	var last string
+	for changed, shown := time.Now(), time.Now(); ; {
+		attempt, cancel := context.WithTimeout(ctx, 3*time.Second)
+		progress, done, err := poll(attempt)
+		cancel()
+		if done {
+			return nil
+		}
+		if err != nil {
+			progress = err
+		} else if now := fmt.Sprint(progress); now != last {
+			last, changed = now, time.Now()
+		}
+		if time.Since(shown) > progressEvery {
+			shown = time.Now()
+			h.say("waiting for %s: %v", what, progress)
+		}
+		if h.crashed() != nil || h.shared == nil && time.Since(changed) > stallLimit {
+			return fmt.Errorf("gave up waiting for %s: %v", what, progress)
+		}
+		if !sleep(ctx, pollEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// fleet sums up this host's machines. Only Confirmed counts those that have ended, and At is that of the stalest.
+func (h *host) fleet() record.Status {
+	awake := map[int]bool{}
+	for _, p := range h.own(machineRole) {
+		if pid, paused := p.state(); pid != 0 && !paused {
+			awake[pid] = true
+		}
+	}
+	sum := record.Status{At: time.Now()}
+	statuses, _ := record.Statuses(h.records) // the checker reports a record that cannot be read
+	for _, s := range statuses {
+		sum.Confirmed += s.Confirmed
+		if awake[s.PID] {
+			delete(awake, s.PID)
+			sum.Held, sum.Busy = sum.Held+s.Held, sum.Busy+s.Busy
+			if s.At.Before(sum.At) {
+				sum.At = s.At
+			}
+		}
+	}
+	sum.Busy += int64(len(awake)) // those that are only just starting
+	return sum
+}
+
+// drain waits for the events that are still under way. A host cannot see those of the others, and
+// must not leave them its shards, so across hosts all wait for the same time.
+func (h *host) drain(ctx context.Context) {
+	if h.shared != nil {
+		sleepUntil(ctx, h.end().Add(h.shared.Drain))
+		return
+	}
+	if h.Profiles != "" {
+		sleep(ctx, 2*time.Second) // for the machines to write them
+	}
+	for time.Since(h.end()) < DrainLimit && sleep(ctx, pollEvery) {
+		if f := h.fleet(); f.At.After(h.end()) && f.Busy == 0 && f.Held >= int64(h.scenario.Fleet.Shards) {
+			return
+		}
+	}
+}
+
+func (h *host) showProgress(ctx context.Context) {
+	last := h.fleet()
+	for at := h.start().Add(progressEvery); sleepUntil(ctx, at); at = at.Add(progressEvery) {
+		if time.Since(at) > progressEvery {
+			continue
+		}
+		now, when := h.fleet(), fmt.Sprintf("%v of %v", at.Sub(h.start()), h.scenario.Duration)
+		if at.After(h.end()) {
+			when = "draining"
+		}
+		span := progressEvery
+		if at.Sub(h.start()) == progressEvery {
+			span += h.scenario.Warmup.Duration
+		}
+		line := fmt.Sprintf("%s: %.0f events/s, %d under way, %d shards held", when, float64(now.Confirmed-last.Confirmed)/span.Seconds(), now.Busy, now.Held)
+		if leader := h.view.leader(); leader != 0 {
+			line += fmt.Sprintf(", server-%d leads", leader)
+		}
+		h.say("%s", line)
+		last = now
+	}
+}
+
+func (h *host) describe() *beginning {
+	b := &beginning{Host: h.name, Scenario: digest(h.scenario), Cores: runtime.NumCPU(), Gateways: len(h.with(gatewayRole))}
+	for _, p := range h.own(serverRole, gatewayRole, machineRole) {
+		b.Processes = append(b.Processes, p.name)
+	}
+	if len(h.own(serverRole)) > 0 {
+		b.Filesystem, b.Sync = filesystem(h.data()), syncTime(h.data())
+	}
+	return b
+}
+
+// conclude notes how the run left this host's servers.
+func (h *host) conclude(ctx context.Context, at time.Time) *ending {
+	e := &ending{At: at}
+	for _, p := range h.own(serverRole) {
+		if pid, _ := p.state(); pid != 0 && p.member {
+			e.Doors = append(e.Doors, p.door)
+		}
+	}
+	if len(e.Doors) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		status, _ := h.client.Admin().Status(ctx) // without it the figure stays 0
+		for _, m := range status.Members {
+			if m.SealedEvents > e.SealedEvents {
+				e.SealedBytes, e.SealedEvents = m.SealedBytes, m.SealedEvents
+			}
+		}
+	}
+	return e
+}
+
+// crash notes that a process ended or panicked when it should not have.
+func (h *host) crash(what string) {
+	h.say("%s", what)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.crashes = append(h.crashes, what)
+	h.journal.add(entry{Crash: what})
+}
+
+// allCrashes includes those that came after the journal was read.
+func (h *host) allCrashes() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clone(h.crashes)
+}
+
+func (h *host) crashed() error {
+	if crashes := h.allCrashes(); len(crashes) > 0 {
+		return errors.New(crashes[0])
+	}
+	return nil
+}
+
+func (h *host) killAll(processes []*process) {
+	var all sync.WaitGroup
+	for _, p := range processes {
+		if p.here() {
+			all.Go(p.retire)
+		}
+	}
+	all.Wait()
+}
+
+// close frees what the host holds, once its processes have ended.
+func (h *host) close() error {
+	var errs []error
+	for _, c := range slices.Backward(h.closers) {
+		errs = append(errs, c.Close())
+	}
+	return errors.Join(append(errs, os.RemoveAll(h.memory), os.RemoveAll(h.undo("")))...)
+}
+
+// sleep reports whether it lasted for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	return ctx.Err() == nil && clock.Sleep(ctx, clock.System{}, d) == nil
+}
+
+func sleepUntil(ctx context.Context, t time.Time) bool { return sleep(ctx, time.Until(t)) }

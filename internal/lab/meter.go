@@ -1,0 +1,138 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+// usage is what one host's processes used in one second of the timed part.
+type usage struct {
+	Second int
+	// ServerCPU is by id, in seconds like the other two.
+	ServerCPU            map[uint64]float64 `json:",omitempty"`
+	GatewayCPU, FleetCPU float64
+	// RSS and PeakRSS, which is since its start, are those of the largest node, in bytes.
+	RSS, PeakRSS uint64
+	OpenFiles    int // of the process that has most; counted only now and then
+}
+
+// meter writes a usage for each second. Without /proc they are all zero. A process that is killed
+// takes the CPU time of its last part of a second with it.
+func (h *host) meter(ctx context.Context) {
+	processes, spent := h.own(serverRole, gatewayRole, machineRole, readersRole), map[int]float64{} // by pid
+	seconds, started := int(h.scenario.Duration.Seconds()), false
+	for second := -1; second < seconds; second++ {
+		due := h.start().Add(time.Duration(second+1) * time.Second)
+		if due.Before(h.began) {
+			continue
+		}
+		if !sleepUntil(ctx, due) && time.Now().Before(due) {
+			return
+		}
+		u := usage{Second: second, ServerCPU: map[uint64]float64{}}
+		for _, p := range processes {
+			pid, _ := p.state()
+			u.measure(p, pid, spent, second%30 == 0 || second == seconds-1)
+		}
+		if started {
+			h.journal.add(entry{Usage: &u})
+		}
+		started = true
+	}
+}
+
+func (u *usage) measure(p *process, pid int, spent map[int]float64, countFiles bool) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return
+	}
+	cpu := stat.CPUTime() - spent[pid]
+	spent[pid] = stat.CPUTime()
+	if countFiles {
+		files, _ := proc.FileDescriptorsLen()
+		u.OpenFiles = max(u.OpenFiles, files)
+	}
+	switch p.role {
+	case serverRole:
+		u.ServerCPU[p.id()] = cpu
+	case gatewayRole:
+		u.GatewayCPU += cpu
+	default:
+		u.FleetCPU += cpu
+		return
+	}
+	status, _ := proc.NewStatus()
+	u.RSS, u.PeakRSS = max(u.RSS, status.VmRSS), max(u.PeakRSS, status.VmHWM)
+}
+
+// filesystem names the type of the file system that a folder is on.
+func filesystem(dir string) string {
+	kind, longest := "unknown", -1
+	dir, _ = filepath.EvalSymlinks(dir)
+	mounts, _ := procfs.GetMounts()
+	for _, m := range mounts {
+		if point := strings.TrimSuffix(m.MountPoint, "/") + "/"; strings.HasPrefix(dir+"/", point) && len(point) >= longest {
+			kind, longest = m.FSType, len(point)
+		}
+	}
+	return kind
+}
+
+// syncTime returns the median time to overwrite and sync 4 KiB, as the log does, or 0 if that fails.
+func syncTime(dir string) time.Duration {
+	const name, block, rounds = "sync-probe", 4 << 10, 101
+	f, err := disk.Dir(dir).Create(name)
+	if err != nil {
+		return 0
+	}
+	defer os.Remove(filepath.Join(dir, name))
+	defer f.Close()
+	data := make([]byte, block*rounds)
+	write := func(p []byte, offset int) bool {
+		_, err := f.WriteAt(p, int64(offset))
+		return err == nil && f.Sync() == nil
+	}
+	var times []time.Duration
+	for ok, giveUp := write(data, 0), time.Now().Add(time.Second); ok && len(times) < rounds && time.Now().Before(giveUp); {
+		began := time.Now()
+		ok = write(data[:block], len(times)*block)
+		times = append(times, time.Since(began))
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
+}
+
+// diskTempDir is the usual folder for temporary files, unless that is in memory and there is another.
+func diskTempDir() string {
+	const other = "/var/tmp"
+	if _, err := os.Stat(other); err == nil && filesystem(os.TempDir()) == "tmpfs" {
+		return other
+	}
+	return os.TempDir()
+}
+
+// memoryDir returns a folder in memory that belongs to a run's folder, so that records and witnesses
+// do not compete with the servers for the disk. Where there is little such room, it is on the disk.
+func memoryDir(dir string) string {
+	const shared, enough = "/dev/shm", 2 << 30
+	if free, err := disk.Dir(shared).Free(); err == nil && free >= enough {
+		return filepath.Join(shared, fmt.Sprintf("driftlab-%016x", hash(dir)))
+	}
+	return filepath.Join(dir, "memory")
+}

@@ -1,0 +1,165 @@
+package lab
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+type role string
+
+const (
+	serverRole  role = "server"
+	gatewayRole role = "gateway"
+	machineRole role = "machine"
+	readersRole role = "readers"
+)
+
+// name counts nodes from 1, as their ids do, and machines from 0, as their workers' labels do.
+func (r role) name(index int) string {
+	switch r {
+	case readersRole:
+		return string(r)
+	case machineRole:
+		return fmt.Sprintf("%s-%d", r, index)
+	}
+	return fmt.Sprintf("%s-%d", r, index+1)
+}
+
+// process is a server, gateway or machine, which may be started many times.
+type process struct {
+	name            string
+	role            role
+	index           int
+	door, peer, dir string   // a server's
+	args            []string // a node's, for driftproof
+
+	// Every host works these out for every process, from the scenario alone. Only the scheduler uses them.
+	member   bool
+	hitUntil time.Duration
+
+	// host is nil for another host's process, which has none of the rest.
+	host     *host
+	child    child
+	env      []string
+	drift    float64 // its clock's rate error when no fault sets one
+	clock    *clock.Control
+	injector *fault.Control // nil if no fault needs it
+
+	life atomic.Pointer[life] // the latest
+
+	mu      sync.Mutex    // held while a fault is applied or undone
+	faults  []*occurrence // in force, oldest first
+	retired bool          // it is never to be started again
+}
+
+// life is one start of a process.
+type life struct {
+	*local.Process
+	// doomed is set once its end, however it comes, would be no surprise.
+	doomed, paused atomic.Bool
+	// judged is closed once it has ended and any crash is noted.
+	judged chan struct{}
+}
+
+func (p *process) here() bool { return p.host != nil }
+
+func (p *process) id() uint64 { return uint64(p.index + 1) }
+
+func (p *process) logFile() string { return filepath.Join(p.host.logs(), p.name+".log") }
+
+// state returns a pid of 0 if the process is not running.
+func (p *process) state() (pid int, paused bool) {
+	if l := p.life.Load(); l != nil {
+		return l.PID(), l.paused.Load()
+	}
+	return 0, false
+}
+
+func (p *process) start() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if p.args != nil && p.host.Program != "" {
+		program = p.host.Program
+	}
+	log, err := os.OpenFile(p.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "driftlab: starting %s at %s, true time\n", p.name, time.Now().Format("15:04:05.000"))
+	logStart, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	spec, err := json.Marshal(p.child)
+	if err != nil {
+		return err
+	}
+	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTPROOF_") })
+	cmd := exec.Command(program, p.args...)
+	cmd.Env = slices.Concat(inherited, p.env, []string{childEnv + "=" + string(spec)})
+	cmd.Stdout, cmd.Stderr = log, log
+	l := &life{judged: make(chan struct{})}
+	if l.Process, err = local.Spawn(cmd); err != nil {
+		return fmt.Errorf("starting %s: %w", p.name, err)
+	}
+	p.life.Store(l)
+	go p.judge(l, logStart)
+	return nil
+}
+
+var panicked = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+
+// judge waits for a life to end, and reports it if it panicked or was not meant to end.
+func (p *process) judge(l *life, logStart int64) {
+	defer close(l.judged)
+	<-l.Done()
+	log, _ := os.ReadFile(p.logFile()) // without it the report is only less helpful
+	log = bytes.TrimSpace(log[min(logStart, int64(len(log))):])
+	if at := panicked.FindIndex(log); at != nil {
+		p.host.crash(fmt.Sprintf("%s panicked: %.1500s", p.name, log[at[0]:]))
+	} else if !l.doomed.Load() {
+		p.host.crash(fmt.Sprintf("%s ended by itself (%v): %s", p.name, l.Err(), log[bytes.LastIndexByte(log, '\n')+1:]))
+	}
+}
+
+// signal sends a signal that is meant to end the process.
+func (p *process) signal(sig os.Signal) {
+	if l := p.life.Load(); l != nil && l.PID() != 0 {
+		l.doomed.Store(true)
+		_ = l.Signal(sig) // fails only if it has just ended
+	}
+}
+
+// kill ends the process, if it runs, and waits for that.
+func (p *process) kill() {
+	p.signal(os.Kill)
+	if l := p.life.Load(); l != nil {
+		<-l.judged
+	}
+}
+
+// retire ends the process for good.
+func (p *process) retire() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.retired = true
+	p.kill()
+}

@@ -1,0 +1,87 @@
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"text/tabwriter"
+)
+
+// WriteJSON writes the report for programs. A list is never null.
+func (r Report) WriteJSON(w io.Writer) error {
+	r.Violations, r.Missed = append([]string{}, r.Violations...), append([]string{}, r.Missed...)
+	out := json.NewEncoder(w)
+	out.SetIndent("", "  ")
+	return out.Encode(r)
+}
+
+// WriteText writes a summary for people.
+func (r *Report) WriteText(w io.Writer) error {
+	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, row := range r.summary() {
+		fmt.Fprintf(out, "%s\t%s\n", row[0], row[1])
+	}
+	for _, f := range r.Faults {
+		if f.Problem != "" {
+			fmt.Fprintf(out, "NOT DONE\t%s at %.1f s: %s\n", f.Name(), f.StartS, f.Problem)
+		}
+	}
+	for _, m := range r.Missed {
+		fmt.Fprintf(out, "MISSED\t%s\n", m)
+	}
+	for _, v := range r.Violations {
+		fmt.Fprintf(out, "VIOLATION\t%s\n", v)
+	}
+	fmt.Fprintf(out, "%s %s\n", r.Name, r.Verdict())
+	return out.Flush()
+}
+
+// summary returns labels and values. It leaves out waits that nothing measured.
+func (r *Report) summary() (rows [][2]string) {
+	add := func(label, format string, values ...float64) {
+		texts := make([]any, len(values))
+		for i, v := range values {
+			texts[i] = number(v)
+		}
+		rows = append(rows, [2]string{label, fmt.Sprintf(format, texts...)})
+	}
+	waits := func(label string, w Waits) {
+		if w.Max > 0 {
+			add(label, "p50 %s, p99 %s, p99.9 %s, max %s ms", w.P50, w.P99, w.P999, w.Max)
+		}
+	}
+	add("events", "%s offered, %s unconfirmed, %s confirmed a second", float64(r.Offered), float64(r.Unconfirmed), r.ConfirmedPerS)
+	waits("wait", r.Wait)
+	waits("hot wait", r.HotWait)
+	waits("healthy wait", r.HealthyWait)
+	waits("generator lag", r.GeneratorLag)
+	waits("tail lag", r.TailLag)
+	waits("feed lag", r.FeedLag)
+	waits("history read", r.HistoryRead)
+	add("stalls", "longest gap %s ms, %s elections", r.LongestGapMs, float64(r.Elections))
+	add("leases", "all held after %s s, %s granted later, %s healthy ones lost, %s stale writes refused",
+		r.AcquireAllS, float64(r.TokensChanged), float64(r.HealthyLeasesLost), float64(r.StaleWritesRefused))
+	if r.Takeover.Count > 0 {
+		add("takeover", "%s shards, p50 %s, max %s ms", float64(r.Takeover.Count), r.Takeover.P50, r.Takeover.Max)
+	}
+	add("cores", "leader %s, all nodes %s, fleet %s, of %s", r.Server.LeaderCores, r.Server.AllCores, r.Server.FleetCores, float64(r.Setup.Cores))
+	add("space", "%s MiB in the largest node, %s bytes on disk for an event", r.Server.MaxRSSMiB, r.Server.DiskBytesPerEvent)
+	add("setup", "%s connections, %s gateways, %s ms a sync", float64(r.Setup.Connections), float64(r.Setup.Gateways), r.Setup.SyncMsP50)
+	rows[len(rows)-1][1] += " on " + r.Setup.Filesystem
+	add("checked", "%s events read back, %s reads, %s probe calls", float64(r.EventsChecked), float64(r.ReadsChecked), float64(r.ProbeOperations))
+	return rows
+}
+
+// number keeps about three digits, or all of the whole part, in groups of three.
+func number(v float64) string {
+	if v = math.Round(v*1000) / 1000; math.Abs(v) < 100 {
+		return strconv.FormatFloat(v, 'g', 3, 64)
+	}
+	s := strconv.FormatFloat(v, 'f', 0, 64)
+	for i := len(s) - 3; i > 0 && s[i-1] != '-'; i -= 3 {
+		s = s[:i] + "," + s[i:]
+	}
+	return s
+}
