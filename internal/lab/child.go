@@ -18,7 +18,6 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/cli"
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/lab/fleet"
 	"github.com/driftproof/driftproof/internal/lab/record"
@@ -76,9 +75,6 @@ func (c *child) run() error {
 	defer stop()
 	config := fleet.Config{Scenario: s, Index: c.Index, Addrs: c.Doors, Dir: c.Records, Key: c.Access.Key}
 	if config.TLS, err = c.Access.tls(); err != nil {
-		return err
-	}
-	if config.Clock, err = clock.FromEnv(); err != nil {
 		return err
 	}
 	injector, err := fault.FromEnv()

@@ -200,7 +200,7 @@ func (h *host) startFleet(ctx context.Context) error {
 
 // fleetReady also waits for the pool to even out, or its own moves would count as the scenario's.
 func (h *host) fleetReady(ctx context.Context) (progress any, done bool, err error) {
-	fleet, want := h.fleet(), h.scenario.Fleet
+	fleet, want := h.fleet(machineRole), h.scenario.Fleet
 	progress = fmt.Sprintf("%d shards held, %d events stored", fleet.Held, fleet.Confirmed)
 	if fleet.Held < int64(want.Shards) || fleet.Busy > 0 {
 		return progress, false, nil
@@ -239,10 +239,10 @@ func (h *host) await(ctx context.Context, what string, poll func(context.Context
 	}
 }
 
-// fleet sums up this host's machines. Only Confirmed counts those that have ended, and At is that of the stalest.
-func (h *host) fleet() record.Status {
+// fleet sums up this host's machines or readers. Only Confirmed counts those that have ended, and At is that of the stalest.
+func (h *host) fleet(roles ...role) record.Status {
 	awake := map[int]bool{}
-	for _, p := range h.own(machineRole) {
+	for _, p := range h.own(roles...) {
 		if pid, paused := p.state(); pid != 0 && !paused {
 			awake[pid] = true
 		}
@@ -274,19 +274,19 @@ func (h *host) drain(ctx context.Context) {
 		sleep(ctx, 2*time.Second) // for the machines to write them
 	}
 	for time.Since(h.end()) < DrainLimit && sleep(ctx, pollEvery) {
-		if f := h.fleet(); f.At.After(h.end()) && f.Busy == 0 && f.Held >= int64(h.scenario.Fleet.Shards) {
+		if f := h.fleet(machineRole, readersRole); f.At.After(h.end()) && f.Busy == 0 && f.Held >= int64(h.scenario.Fleet.Shards) {
 			return
 		}
 	}
 }
 
 func (h *host) showProgress(ctx context.Context) {
-	last := h.fleet()
+	last := h.fleet(machineRole)
 	for at := h.start().Add(progressEvery); sleepUntil(ctx, at); at = at.Add(progressEvery) {
 		if time.Since(at) > progressEvery {
 			continue
 		}
-		now, when := h.fleet(), fmt.Sprintf("%v of %v", at.Sub(h.start()), h.scenario.Duration)
+		now, when := h.fleet(machineRole), fmt.Sprintf("%v of %v", at.Sub(h.start()), h.scenario.Duration)
 		if at.After(h.end()) {
 			when = "draining"
 		}

@@ -117,10 +117,13 @@ func (h *host) prepare(p *process) (err error) {
 // machineThreads keeps many machines on one host from spending its cores on idle schedulers.
 func machineThreads(machines int) int {
 	cores := runtime.GOMAXPROCS(0)
-	if machines > 4*cores {
+	switch {
+	case machines > 4*cores:
 		return 1
+	case machines > cores:
+		return 2
 	}
-	return max(2, cores/machines)
+	return max(2, cores/4)
 }
 
 // injectorFor asks for no more than the scenario needs, since an undo log copies all that is overwritten.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"slices"
@@ -23,6 +24,8 @@ type MergeOptions struct {
 	Records []string
 	// Outside lists the faults that something other than the hosts caused.
 	Outside []Outside
+	// ReadBack is a file from the function ReadBack. Without it, the servers are read from now.
+	ReadBack string
 	// Skew is how far apart the hosts' wall clocks may be.
 	Skew time.Duration
 }
@@ -30,6 +33,29 @@ type MergeOptions struct {
 // Merge checks the records of a run across hosts, and reports on it.
 func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.Report, error) {
 	return merge(ctx, s, o, access{})
+}
+
+// ReadBack reads every event from each server that is up, once the hosts have ended their fleets,
+// and writes what Merge needs to know of them. It finds the servers from any one door.
+func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, w io.Writer) error {
+	asking, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	client, err := access{}.dial(asking, doors, true)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	status, err := client.Admin().Status(asking)
+	if err != nil {
+		return err
+	}
+	in := check.Input{Scenario: s}
+	for _, m := range status.Members {
+		if m.Role != "unreachable" {
+			in.Servers = append(in.Servers, m.DoorAddr)
+		}
+	}
+	return check.ReadBack(ctx, in, w)
 }
 
 func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) (*report.Report, error) {
@@ -42,7 +68,10 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) 
 			return nil, err
 		}
 	}
-	in := check.Input{Scenario: s, Dirs: o.Records, Epoch: run.epoch, End: run.ended, Faults: run.faultsToCheck(), Servers: run.doors, Skew: o.Skew, Key: a.Key}
+	in := check.Input{
+		Scenario: s, Dirs: o.Records, Epoch: run.epoch, End: run.ended, Faults: run.faultsToCheck(), Skew: o.Skew,
+		Servers: run.doors, Key: a.Key, ReadBack: o.ReadBack,
+	}
 	if in.TLS, err = a.tls(); err != nil {
 		return nil, err
 	}
@@ -157,7 +186,7 @@ func (r *run) faultsToCheck() (faults []check.Fault) {
 	for _, host := range r.hosts {
 		for _, name := range host.Processes {
 			_, rate := drawClock(r.scenario, name)
-			blows = append(blows, &blow{Fault: scenario.Fault{Do: scenario.ClockDrift, Rate: rate}, Hit: []string{name}, Start: time.Unix(1, 0)})
+			blows = append(blows, &blow{Fault: scenario.Fault{Do: scenario.ClockDrift, Rate: rate}, Hit: []string{name}})
 		}
 	}
 	for _, b := range blows {
