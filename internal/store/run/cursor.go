@@ -1,0 +1,184 @@
+package run
+
+import (
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Cursor walks spans in the order of (stream, number).
+type Cursor interface {
+	// Next moves to the next span. When it returns false, Err says whether that was a failure.
+	Next() bool
+	Span() Span
+	// Events returns the events of a span that is not Trimmed. They are valid until the next call of Next.
+	Events() ([]Event, error)
+	Err() error
+	Close()
+}
+
+// FileCursor is a Cursor over a run. It reads a block only if Events asks for it.
+type FileCursor struct {
+	r      *Reader
+	blocks io.ReaderAt
+	err    error
+
+	target key // spans that end at or before it are passed over
+	behind bool
+
+	nextPage int
+	page     decoder // what is left of the current page
+	group    group
+	span     Span
+	at       uint64 // how many of the group's events come before the span
+
+	loaded                bool // events holds the group's block
+	events                []Event
+	pageBuf, packed, data []byte
+}
+
+type group struct {
+	offset     int64
+	size, left uint64 // of the block, and of the spans not yet read
+	sum        uint32
+	events     uint64 // in the spans read so far
+}
+
+var (
+	cursors = sync.Pool{New: func() any { return new(FileCursor) }}
+
+	unpacker = sync.OnceValue(func() *zstd.Decoder {
+		d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlock))
+		if err != nil {
+			panic(err) // the options are constants
+		}
+		return d
+	})
+)
+
+// Seek returns a cursor whose first span holds the given event or is the first one after it.
+// The run's blocks are read from blocks.
+func (r *Reader) Seek(blocks io.ReaderAt, shard wire.ShardID, seq wire.Seq) *FileCursor {
+	c := cursors.Get().(*FileCursor)
+	c.r, c.blocks, c.target = r, blocks, key{shard, uint64(seq)}
+	c.nextPage = r.spans.search(c.target)
+	return c
+}
+
+// Close implements Cursor.
+func (c *FileCursor) Close() {
+	*c = FileCursor{events: c.events, pageBuf: c.pageBuf, packed: c.packed, data: c.data}
+	cursors.Put(c)
+}
+
+// Span implements Cursor.
+func (c *FileCursor) Span() Span { return c.span }
+
+// Err implements Cursor.
+func (c *FileCursor) Err() error { return c.err }
+
+// PassedEarlier reports, after the first Next, whether the run holds earlier events of the stream sought.
+func (c *FileCursor) PassedEarlier() bool { return c.behind }
+
+// Next implements Cursor.
+func (c *FileCursor) Next() bool {
+	for c.step() {
+		if c.target.less(key{c.span.Shard, uint64(c.span.End)}) {
+			return true
+		}
+		c.behind = c.span.Shard == c.target.shard
+	}
+	return false
+}
+
+func (c *FileCursor) step() bool {
+	if c.err != nil {
+		return false
+	}
+	last, d := c.span, &c.page
+	shard := last.Shard
+	if c.group.left == 0 {
+		offset := c.group.offset + int64(c.group.size)
+		if len(d.b) == 0 {
+			if c.nextPage >= c.r.spans.len() {
+				return false
+			}
+			ref := c.r.spans.at(c.nextPage)
+			if c.pageBuf, c.err = c.r.readPage(c.pageBuf, ref); c.err != nil {
+				return false
+			}
+			d.b, shard, offset = c.pageBuf, 0, ref.block
+			c.nextPage++
+		}
+		c.group, c.loaded = group{offset: offset, size: d.uvarint(), sum: d.uint32(), left: d.uvarint()}, false
+	}
+	s := Span{Shard: shard + wire.ShardID(d.uvarint()), First: wire.Seq(d.uvarint())}
+	count := d.uvarint()
+	s.End, s.Trimmed = s.First+wire.Seq(count>>1), count&1 == 1
+	s.Bytes, s.LastIndex = d.uvarint(), c.r.info.After+d.uvarint()
+	c.span, c.at = s, c.group.events
+	if !s.Trimmed {
+		c.group.events += count >> 1
+	}
+	if d.bad || c.group.left == 0 || c.group.size > maxBlock || c.group.events > maxBlock || checkOrder(last, s) != nil {
+		c.err = c.r.fail(c.r.footer.IndexOffset+c.r.spans.at(c.nextPage-1).offset, damaged("a page's spans are malformed or out of order"))
+		return false
+	}
+	c.group.left--
+	return true
+}
+
+func (c *FileCursor) failBlock(err error) error {
+	e := c.r.fail(c.group.offset, err)
+	e.InBlock = true
+	return e
+}
+
+func (c *FileCursor) readBlock() (err error) {
+	if c.packed, err = readChecked(c.blocks, c.packed, c.group.offset, int(c.group.size), c.group.sum); err != nil {
+		return c.failBlock(err)
+	}
+	return nil
+}
+
+// Events implements Cursor.
+func (c *FileCursor) Events() ([]Event, error) {
+	if !c.loaded {
+		if err := c.readBlock(); err != nil {
+			return nil, err
+		}
+		if err := c.unpack(); err != nil {
+			return nil, c.failBlock(err)
+		}
+		c.loaded = true
+	}
+	if c.group.events > uint64(len(c.events)) {
+		return nil, c.failBlock(damaged("a block holds fewer events than its spans"))
+	}
+	events := c.events[c.at:c.group.events]
+	for i := range events {
+		events[i].Seq = c.span.First + wire.Seq(i)
+	}
+	return events, nil
+}
+
+func (c *FileCursor) unpack() (err error) {
+	if c.data, err = unpacker().DecodeAll(c.packed, c.data[:0]); err != nil {
+		return damaged("a block does not decompress: %v", err)
+	}
+	payloads := decoder{b: c.data}
+	heads := decoder{b: payloads.bytes(payloads.uvarint())}
+	c.events = c.events[:0]
+	for h := (head{}); len(heads.b) > 0; {
+		h = head{h.size + heads.varint(), h.token + heads.varint(), h.index + heads.varint(), h.label + heads.varint(), h.skew + heads.varint()}
+		c.events = append(c.events, Event{Token: wire.Token(h.token), UnixMilli: h.label, Index: uint64(h.index),
+			ServiceMilli: h.label + h.skew, Data: payloads.bytes(uint64(h.size))})
+	}
+	if heads.bad || payloads.bad || len(payloads.b) > 0 {
+		return damaged("a block's heads do not match its payloads")
+	}
+	return nil
+}

@@ -1,0 +1,233 @@
+// Package run reads and writes runs: immutable files that hold the events of one stretch of the
+// log, sorted by (stream, number), and the token ranges that ended in it.
+//
+// A run is
+//
+//	blocks | span pages | ended pages | top | footer
+//
+// Everything after the blocks is the index. Only the top is kept in memory. The footer holds the
+// top's checksum, the top holds the pages', and the span pages hold the blocks', so the footer's own
+// checksum, which is part of the run's name, vouches for every byte. All are CRC-32C. Fixed-width
+// numbers are little-endian.
+//
+// A block is one zstd frame of about 32 KiB of events:
+//
+//	size of the heads uvarint | heads | payloads
+//
+// A head is five varints, each the difference from the block's previous head: payload size, token,
+// log index, time label, and service time minus time label.
+//
+// A span is a stream's consecutive events within one block. A span page is about 4 KiB of groups,
+// one for each block:
+//
+//	size of the block uvarint (0: the group has only trimmed spans), its checksum u32, spans uvarint
+//
+// each followed by its spans, as uvarints: the stream minus that of the page's previous span, first
+// number, count × 2 + 1 if trimmed, payload bytes, and the last event's log index minus the run's After.
+//
+// An ended page is about 4 KiB of ranges sorted by (stream, token), as uvarints: the stream minus
+// that of the page's previous range, token, first number, count.
+//
+// The top has one fixed-width pageRef for each span page, then one for each ended page.
+package run
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	version = 1
+	magic   = "DPRUN\r\n"
+
+	blockTarget = 32 << 10
+	pageTarget  = 4 << 10
+	// groupSpans bounds a group, so that tiny or trimmed spans cannot make a page huge.
+	groupSpans = 256
+
+	// Parsers refuse anything larger, before they allocate.
+	maxBlock = 2 * wire.MaxEventBytes
+	maxPage  = 64 << 10
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+	// ErrDamaged is wrapped by every error about a run's bytes.
+	ErrDamaged = errors.New("damaged")
+)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// Error is a failure to read a run.
+type Error struct {
+	Run    Info
+	Offset int64
+	// InBlock is false if the failure was in the index.
+	InBlock bool
+	Err     error
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("run %s at offset %d: %v", e.Run.Name(), e.Offset, e.Err)
+}
+
+func (e *Error) Unwrap() error { return e.Err }
+
+// Event is one stored event.
+type Event struct {
+	Seq   wire.Seq
+	Token wire.Token
+	// UnixMilli is the leader's wall clock. It is a label and decides nothing.
+	UnixMilli int64
+	// Index and ServiceMilli are those of the log entry that stored the event.
+	Index        uint64
+	ServiceMilli int64
+	Data         []byte
+}
+
+// Span describes the events of one stream with numbers from First up to, not including, End.
+type Span struct {
+	Shard      wire.ShardID
+	First, End wire.Seq
+	// Bytes is the size of their payloads.
+	Bytes uint64
+	// LastIndex is the log index of the last one.
+	LastIndex uint64
+	// Trimmed says that the events are gone. The span stays, so that a feed can tell what it missed.
+	Trimmed bool
+}
+
+// Header says what a run covers.
+type Header struct {
+	Extent
+	// StartMilli and EndMilli are the service times of its first and last log entries.
+	StartMilli, EndMilli int64
+}
+
+// footer is coded field by field, then come the magic, the version u8 and a checksum of it all.
+type footer struct {
+	Header
+	Events                uint64
+	IndexOffset           int64
+	SpanPages, EndedPages uint32
+	TopSum                uint32
+}
+
+var footerSize = binary.Size(footer{}) + len(magic) + 1 + 4
+
+func (f *footer) appendTo(b []byte) (_ []byte, sum uint32) {
+	start := len(b)
+	b, _ = binary.Append(b, le, f) // a fixed-size struct cannot fail
+	b = append(append(b, magic...), version)
+	sum = checksum(b[start:])
+	return le.AppendUint32(b, sum), sum
+}
+
+func (f *footer) parse(b []byte) (sum uint32, err error) {
+	body, sum := b[:len(b)-4], le.Uint32(b[len(b)-4:])
+	switch v := body[len(body)-1]; {
+	case string(body[len(body)-1-len(magic):len(body)-1]) != magic:
+		return 0, damaged("it does not end like a run")
+	case v != version:
+		return 0, fmt.Errorf("%w %d: this program reads version %d of the run format", wire.ErrVersion, v, version)
+	case checksum(body) != sum:
+		return 0, damaged("the footer's checksum does not match")
+	}
+	_, err = binary.Decode(body, le, f)
+	return sum, err
+}
+
+// key orders spans by their first number, and ended ranges by their token.
+type key struct {
+	shard  wire.ShardID
+	number uint64
+}
+
+func (k key) less(o key) bool { return k.shard < o.shard || k.shard == o.shard && k.number < o.number }
+
+// pageRef locates a page. Its fields are coded in this order.
+type pageRef struct {
+	first     key
+	offset    int64 // from the start of the index
+	size, sum uint32
+	block     int64 // the offset of a span page's first block
+}
+
+const pageRefSize = 36
+
+func (p pageRef) appendTo(b []byte) []byte {
+	b = le.AppendUint64(le.AppendUint32(b, uint32(p.first.shard)), p.first.number)
+	b = le.AppendUint32(le.AppendUint32(le.AppendUint64(b, uint64(p.offset)), p.size), p.sum)
+	return le.AppendUint64(b, uint64(p.block))
+}
+
+// pageRefs are coded pageRefs, sorted by their first key.
+type pageRefs []byte
+
+func (t pageRefs) len() int { return len(t) / pageRefSize }
+
+func (t pageRefs) at(i int) pageRef {
+	b := t[i*pageRefSize:][:pageRefSize]
+	return pageRef{key{wire.ShardID(le.Uint32(b)), le.Uint64(b[4:])}, int64(le.Uint64(b[12:])),
+		le.Uint32(b[20:]), le.Uint32(b[24:]), int64(le.Uint64(b[28:]))}
+}
+
+// decoder reads numbers off a buffer. Once one is cut short, bad is set and the rest are zero.
+type decoder struct {
+	b   []byte
+	bad bool
+}
+
+func (d *decoder) uvarint() uint64 {
+	if len(d.b) > 0 && d.b[0] < 0x80 {
+		v := d.b[0]
+		d.b = d.b[1:]
+		return uint64(v)
+	}
+	v, n := binary.Uvarint(d.b)
+	if n <= 0 {
+		d.b, d.bad = nil, true
+		return 0
+	}
+	d.b = d.b[n:]
+	return v
+}
+
+func (d *decoder) varint() int64 {
+	v := d.uvarint()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+func (d *decoder) bytes(n uint64) []byte {
+	if n > uint64(len(d.b)) {
+		d.b, d.bad = nil, true
+		return nil
+	}
+	b := d.b[:n:n]
+	d.b = d.b[n:]
+	return b
+}
+
+func (d *decoder) uint32() uint32 {
+	if b := d.bytes(4); !d.bad {
+		return le.Uint32(b)
+	}
+	return 0
+}
+
+func appendUvarints(b []byte, values ...uint64) []byte {
+	for _, v := range values {
+		b = binary.AppendUvarint(b, v)
+	}
+	return b
+}

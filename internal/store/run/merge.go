@@ -1,0 +1,120 @@
+package run
+
+import (
+	"container/heap"
+	"iter"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Merge returns a cursor over the spans of cursors that cover consecutive stretches of the log,
+// oldest first. It fails if a stream's numbers do not go on from one stretch to the next.
+// Closing it closes them all.
+func Merge(parts ...Cursor) Cursor {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return &merged{parts: parts}
+}
+
+type merged struct {
+	parts   []Cursor
+	order   order // order[0] is the current part
+	started bool
+	span    Span
+	err     error
+}
+
+func (m *merged) Next() bool {
+	if !m.started {
+		m.started = true
+		for i := range m.parts {
+			if shard, ok := m.advance(i); ok {
+				m.order.add(shard, i)
+			}
+		}
+	} else if len(m.order) > 0 {
+		m.order.move(m.advance(m.order.part()))
+	}
+	if m.err != nil || len(m.order) == 0 {
+		return false
+	}
+	last := m.span
+	m.span = m.parts[m.order.part()].Span()
+	m.err = checkOrder(last, m.span)
+	return m.err == nil
+}
+
+func (m *merged) advance(part int) (wire.ShardID, bool) {
+	c := m.parts[part]
+	if c.Next() {
+		return c.Span().Shard, true
+	}
+	if m.err == nil {
+		m.err = c.Err()
+	}
+	return 0, false
+}
+
+func (m *merged) Span() Span               { return m.span }
+func (m *merged) Events() ([]Event, error) { return m.parts[m.order.part()].Events() }
+func (m *merged) Err() error               { return m.err }
+
+func (m *merged) Close() {
+	for _, c := range m.parts {
+		c.Close()
+	}
+}
+
+// MergeEnded yields the ended ranges of consecutive runs, oldest first, sorted by (stream, token).
+func MergeEnded(runs ...*Reader) iter.Seq2[wire.Range, error] {
+	return func(yield func(wire.Range, error) bool) {
+		var order order
+		var err error
+		nexts, heads := make([]func() (wire.Range, error, bool), len(runs)), make([]wire.Range, len(runs))
+		advance := func(i int) (_ wire.ShardID, ok bool) {
+			heads[i], err, ok = nexts[i]()
+			return heads[i].Shard, ok
+		}
+		for i := 0; i < len(runs) && err == nil; i++ {
+			var stop func()
+			nexts[i], stop = iter.Pull2(runs[i].Ended())
+			defer stop()
+			if shard, ok := advance(i); ok {
+				order.add(shard, i)
+			}
+		}
+		for len(order) > 0 && yield(heads[order.part()], err) && err == nil {
+			order.move(advance(order.part()))
+		}
+	}
+}
+
+// order is a heap of a merge's parts, by their current stream and then by age.
+type order []uint64
+
+func (o *order) add(shard wire.ShardID, part int) { heap.Push(o, uint64(shard)<<32|uint64(part)) }
+
+// part returns the part that comes first.
+func (o order) part() int { return int(uint32(o[0])) }
+
+// move notes that the first part has gone on to a stream, or has ended.
+func (o *order) move(shard wire.ShardID, more bool) {
+	if !more {
+		heap.Pop(o)
+	} else if k := uint64(shard)<<32 | uint64(o.part()); k != (*o)[0] {
+		(*o)[0] = k
+		heap.Fix(o, 0)
+	}
+}
+
+func (o *order) Len() int           { return len(*o) }
+func (o *order) Less(i, j int) bool { return (*o)[i] < (*o)[j] }
+func (o *order) Swap(i, j int)      { (*o)[i], (*o)[j] = (*o)[j], (*o)[i] }
+func (o *order) Push(x any)         { *o = append(*o, x.(uint64)) }
+
+func (o *order) Pop() any {
+	last := (*o)[len(*o)-1]
+	*o = (*o)[:len(*o)-1]
+	return last
+}

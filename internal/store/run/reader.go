@@ -1,0 +1,168 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Reader reads a run's index. It is safe for concurrent use.
+type Reader struct {
+	info         Info
+	footer       footer
+	index        io.ReaderAt
+	spans, ended pageRefs
+}
+
+// Open reads the footer and the top of the run that info describes. It reads nothing before
+// IndexOffset, so the blocks may be kept elsewhere.
+func Open(info Info, index io.ReaderAt) (*Reader, error) {
+	r := &Reader{info: info, index: index}
+	offset := info.Bytes - int64(footerSize)
+	b := make([]byte, footerSize)
+	if err := readFull(index, b, offset); err != nil {
+		return nil, r.fail(offset, err)
+	}
+	f := &r.footer
+	sum, err := f.parse(b)
+	if err != nil {
+		return nil, r.fail(offset, err)
+	}
+	topSize := (int64(f.SpanPages) + int64(f.EndedPages)) * pageRefSize
+	if (Info{f.Extent, f.Events, info.Bytes, sum}) != info || f.IndexOffset < 0 || f.IndexOffset > offset-topSize {
+		return nil, r.fail(offset, damaged("the footer does not match the name"))
+	}
+	top, err := readChecked(index, nil, offset-topSize, int(topSize), f.TopSum)
+	if err != nil {
+		return nil, r.fail(offset-topSize, err)
+	}
+	split := int(f.SpanPages) * pageRefSize
+	r.spans, r.ended = top[:split], top[split:]
+	return r, nil
+}
+
+// Header says what the run covers.
+func (r *Reader) Header() Header { return r.footer.Header }
+
+// IndexOffset returns where the blocks end.
+func (r *Reader) IndexOffset() int64 { return r.footer.IndexOffset }
+
+func (r *Reader) fail(offset int64, err error) *Error {
+	return &Error{Run: r.info, Offset: offset, Err: err}
+}
+
+func readFull(src io.ReaderAt, b []byte, offset int64) error {
+	if offset < 0 {
+		return damaged("it is cut short")
+	}
+	n, err := src.ReadAt(b, offset)
+	switch {
+	case n == len(b):
+		return nil
+	case errors.Is(err, io.EOF):
+		return damaged("it is cut short")
+	}
+	return err
+}
+
+func readChecked(src io.ReaderAt, buf []byte, offset int64, size int, sum uint32) ([]byte, error) {
+	buf = slices.Grow(buf[:0], size)[:size]
+	if err := readFull(src, buf, offset); err != nil {
+		return buf, err
+	}
+	if checksum(buf) != sum {
+		return buf, damaged("a checksum does not match")
+	}
+	return buf, nil
+}
+
+func (r *Reader) readPage(buf []byte, p pageRef) ([]byte, error) {
+	offset := r.footer.IndexOffset + p.offset
+	if p.size > maxPage {
+		return buf, r.fail(offset, damaged("a page claims %d bytes", p.size))
+	}
+	buf, err := readChecked(r.index, buf, offset, int(p.size), p.sum)
+	if err != nil {
+		return buf, r.fail(offset, err)
+	}
+	return buf, nil
+}
+
+// search returns the last page that starts at or before k, or 0.
+func (t pageRefs) search(k key) int {
+	return max(sort.Search(t.len(), func(i int) bool { return k.less(t.at(i).first) })-1, 0)
+}
+
+// Ended yields all the ended ranges, sorted by (stream, token).
+func (r *Reader) Ended() iter.Seq2[wire.Range, error] { return r.endedPages(0, r.ended.len()) }
+
+// LastEnded returns the stream's ended range with the highest token up to the given one, or the zero Range.
+func (r *Reader) LastEnded(shard wire.ShardID, token wire.Token) (last wire.Range, _ error) {
+	k := key{shard, uint64(token)}
+	page := r.ended.search(k)
+	for e, err := range r.endedPages(page, min(page+1, r.ended.len())) {
+		if err != nil || k.less(key{e.Shard, uint64(e.Token)}) {
+			return last, err
+		}
+		if e.Shard == shard {
+			last = e
+		}
+	}
+	return last, nil
+}
+
+func (r *Reader) endedPages(from, end int) iter.Seq2[wire.Range, error] {
+	return func(yield func(wire.Range, error) bool) {
+		var buf []byte
+		for i := from; i < end; i++ {
+			var err error
+			if buf, err = r.readPage(buf, r.ended.at(i)); err != nil {
+				yield(wire.Range{}, err)
+				return
+			}
+			var e wire.Range
+			for d := (decoder{b: buf}); len(d.b) > 0; {
+				e.Shard += wire.ShardID(d.uvarint())
+				e.Token, e.First = wire.Token(d.uvarint()), wire.Seq(d.uvarint())
+				e.End = e.First + wire.Seq(d.uvarint())
+				if d.bad {
+					err = r.fail(r.footer.IndexOffset+r.ended.at(i).offset, damaged("a page is cut short"))
+				}
+				if !yield(e, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Verify checks every checksum of the index, and those of the blocks unless blocks is nil.
+func (r *Reader) Verify(ctx context.Context, blocks io.ReaderAt) error {
+	c := r.Seek(blocks, 0, 0)
+	defer c.Close()
+	for checked := int64(-1); c.Next(); {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if blocks != nil && c.group.size > 0 && c.group.offset != checked {
+			if err := c.readBlock(); err != nil {
+				return err
+			}
+			checked = c.group.offset
+		}
+	}
+	if c.Err() != nil {
+		return c.Err()
+	}
+	for _, err := range r.Ended() {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

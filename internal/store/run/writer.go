@@ -1,0 +1,255 @@
+package run
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"iter"
+	"runtime"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Contents is what goes into a run.
+type Contents struct {
+	Header
+	Spans Cursor
+	// Ended is sorted by (stream, token).
+	Ended iter.Seq2[wire.Range, error]
+	// First, if set, returns a stream's first kept number. Earlier events are left out.
+	First func(wire.ShardID) wire.Seq
+}
+
+// Write writes a run. It fails if a stream's numbers are not contiguous.
+func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
+	w := writers.Get().(*writer)
+	defer w.recycle()
+	w.out.Reset(dst)
+	w.ctx, w.footer = ctx, footer{Header: c.Header}
+	if err := w.addSpans(c.Spans, c.First); err != nil {
+		return Info{}, err
+	}
+	w.endGroup()
+	w.endPage()
+	w.footer.IndexOffset, w.footer.SpanPages = w.offset, uint32(w.top.len())
+	w.flushPages()
+	if err := w.addEnded(c.Ended); err != nil {
+		return Info{}, err
+	}
+	w.footer.EndedPages, w.footer.TopSum = uint32(w.top.len())-w.footer.SpanPages, checksum(w.top)
+	end, sum := w.footer.appendTo(w.top)
+	if w.write(end); w.err == nil {
+		w.err = w.out.Flush()
+	}
+	return Info{c.Extent, w.footer.Events, w.offset, sum}, w.err
+}
+
+// writer builds a run. Its buffers outlive the run, so that sealing makes no garbage.
+type writer struct {
+	ctx    context.Context
+	out    *bufio.Writer
+	zstd   *zstd.Encoder
+	err    error // the first failure; nothing is written after it
+	offset int64
+	footer footer
+
+	// The open group.
+	spans           []Span
+	heads, payloads []byte
+	previous        head
+	raw, packed     []byte
+
+	// pages holds the pages not yet written, the last of which may be open.
+	pages     []byte
+	page      pageRef // of the open page
+	pageStart int     // where it starts in pages
+	pageShard wire.ShardID
+	indexSize int64
+	top       pageRefs
+}
+
+// head is an event's fields as a block codes them.
+type head struct{ size, token, index, label, skew int64 }
+
+var writers = sync.Pool{New: func() any {
+	enc, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithWindowSize(128<<10))
+	if err != nil {
+		panic(err) // the options are constants
+	}
+	return &writer{zstd: enc, out: bufio.NewWriterSize(nil, 256<<10)}
+}}
+
+func (w *writer) recycle() {
+	const keepPages = 4 << 20
+	if cap(w.pages) > keepPages {
+		w.pages = nil
+	}
+	w.out.Reset(nil)
+	*w = writer{out: w.out, zstd: w.zstd, spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
+		raw: w.raw, packed: w.packed, pages: w.pages[:0], top: w.top[:0]}
+	writers.Put(w)
+}
+
+func (w *writer) write(b []byte) {
+	if w.err == nil {
+		_, w.err = w.out.Write(b)
+		w.offset += int64(len(b))
+	}
+}
+
+func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error {
+	var last Span
+	var first wire.Seq
+	for w.err == nil && c.Next() {
+		s := c.Span()
+		if err := checkOrder(last, s); err != nil {
+			return err
+		}
+		if firstKept != nil && (last.End == 0 || s.Shard != last.Shard) {
+			first = firstKept(s.Shard)
+		}
+		last = s
+		if s.Trimmed || s.End <= first {
+			w.addTrimmed(s)
+			continue
+		}
+		events, err := c.Events()
+		if err != nil {
+			return err
+		}
+		if s.First < first {
+			gone := first - s.First
+			w.addTrimmed(Span{Shard: s.Shard, First: s.First, End: first, LastIndex: events[gone-1].Index})
+			events = events[gone:]
+		}
+		for i := range events {
+			w.addEvent(s.Shard, &events[i])
+		}
+	}
+	if w.err != nil {
+		return w.err
+	}
+	return c.Err()
+}
+
+// checkOrder says why s cannot follow last, which is zero at the start.
+func checkOrder(last, s Span) error {
+	if s.First == 0 || s.End <= s.First || last.End != 0 && (s.Shard < last.Shard || s.Shard == last.Shard && s.First != last.End) {
+		return fmt.Errorf("events %d to %d of stream %d cannot follow event %d of stream %d",
+			s.First, s.End-1, s.Shard, last.End-1, last.Shard)
+	}
+	return nil
+}
+
+// extend returns the open group's last span if it is of this stream and kind, or else a new one.
+func (w *writer) extend(shard wire.ShardID, first wire.Seq, trimmed bool) *Span {
+	if n := len(w.spans); n > 0 && w.spans[n-1].Shard == shard && w.spans[n-1].Trimmed == trimmed {
+		return &w.spans[n-1]
+	}
+	if len(w.spans) == groupSpans {
+		w.endGroup()
+	}
+	w.spans = append(w.spans, Span{Shard: shard, First: first, Trimmed: trimmed})
+	return &w.spans[len(w.spans)-1]
+}
+
+func (w *writer) addTrimmed(gone Span) {
+	s := w.extend(gone.Shard, gone.First, true)
+	s.End, s.LastIndex = gone.End, gone.LastIndex
+}
+
+func (w *writer) addEvent(shard wire.ShardID, e *Event) {
+	s := w.extend(shard, e.Seq, false)
+	s.End, s.LastIndex, s.Bytes = e.Seq+1, e.Index, s.Bytes+uint64(len(e.Data))
+	h, p := head{int64(len(e.Data)), int64(e.Token), int64(e.Index), e.UnixMilli, e.ServiceMilli - e.UnixMilli}, w.previous
+	for _, delta := range [...]int64{h.size - p.size, h.token - p.token, h.index - p.index, h.label - p.label, h.skew - p.skew} {
+		w.heads = binary.AppendVarint(w.heads, delta)
+	}
+	w.previous, w.payloads = h, append(w.payloads, e.Data...)
+	w.footer.Events++
+	if len(w.heads)+len(w.payloads) >= blockTarget {
+		w.endGroup()
+	}
+}
+
+// endGroup writes the open block and adds its spans to the open page.
+func (w *writer) endGroup() {
+	if len(w.spans) == 0 {
+		return
+	}
+	w.beginPage(key{w.spans[0].Shard, uint64(w.spans[0].First)})
+	w.packed = w.packed[:0]
+	if len(w.heads) > 0 {
+		w.raw = append(append(binary.AppendUvarint(w.raw[:0], uint64(len(w.heads))), w.heads...), w.payloads...)
+		w.packed = w.zstd.EncodeAll(w.raw, w.packed)
+		w.write(w.packed)
+	}
+	w.pages = le.AppendUint32(binary.AppendUvarint(w.pages, uint64(len(w.packed))), checksum(w.packed))
+	w.pages = binary.AppendUvarint(w.pages, uint64(len(w.spans)))
+	for _, s := range w.spans {
+		count := uint64(s.End-s.First) << 1
+		if s.Trimmed {
+			count |= 1
+		}
+		w.pages = appendUvarints(w.pages, uint64(s.Shard-w.pageShard), uint64(s.First), count, s.Bytes, s.LastIndex-w.footer.After)
+		w.pageShard = s.Shard
+	}
+	w.spans, w.heads, w.payloads, w.previous = w.spans[:0], w.heads[:0], w.payloads[:0], head{}
+	if len(w.pages)-w.pageStart >= pageTarget {
+		w.endPage()
+	}
+	if w.err == nil {
+		w.err = w.ctx.Err()
+	}
+	// The scheduler would let this goroutine keep its core for 10 ms, while appends wait for one.
+	runtime.Gosched()
+}
+
+// beginPage opens a page unless one is open.
+func (w *writer) beginPage(first key) {
+	if len(w.pages) == w.pageStart {
+		w.page, w.pageShard = pageRef{first: first, offset: w.indexSize, block: w.offset}, 0
+	}
+}
+
+func (w *writer) endPage() {
+	if page := w.pages[w.pageStart:]; len(page) > 0 {
+		w.page.size, w.page.sum = uint32(len(page)), checksum(page)
+		w.top = w.page.appendTo(w.top)
+		w.pageStart, w.indexSize = len(w.pages), w.indexSize+int64(len(page))
+	}
+}
+
+func (w *writer) flushPages() {
+	w.endPage()
+	w.write(w.pages)
+	w.pages, w.pageStart = w.pages[:0], 0
+}
+
+func (w *writer) addEnded(ranges iter.Seq2[wire.Range, error]) error {
+	var last key
+	for r, err := range ranges {
+		if err != nil {
+			return err
+		}
+		k := key{r.Shard, uint64(r.Token)}
+		if !last.less(k) {
+			return fmt.Errorf("token %d of stream %d cannot end after token %d of stream %d", r.Token, r.Shard, last.number, last.shard)
+		}
+		last = k
+		w.beginPage(k)
+		w.pages = appendUvarints(w.pages, uint64(r.Shard-w.pageShard), uint64(r.Token), uint64(r.First), uint64(r.End-r.First))
+		w.pageShard = r.Shard
+		if len(w.pages) >= pageTarget {
+			w.flushPages()
+		}
+	}
+	w.flushPages()
+	return w.err
+}
