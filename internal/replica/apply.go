@@ -39,7 +39,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 			r.mu.Unlock()
 			return err
 		}
-		batch.Statuses, batch.Ended = out.Statuses, out.Ended
+		batch.Appends, batch.Statuses, batch.Ended = out.Bundle.Appends, out.Statuses, out.Ended
 		r.sample.take(out)
 	}
 	r.index, batch.ServiceTime = e.Index, r.machine.ServiceTime()

@@ -37,7 +37,7 @@ func (r *Replica) compareRepeats(index uint64, body []byte, statuses []wire.Stat
 func (r *Replica) compare(a *wire.Append, events []byte) wire.Status {
 	from, end := a.Seq, a.Seq+wire.Seq(a.Count)
 	// Trimmed events are gone, so nothing can be held against them.
-	for first := min(r.firstKept(a.Shard), end); from < first; from++ {
+	for first, _ := r.bounds(a.Shard); from < min(first, end); from++ {
 		_, events, _ = wire.NextEvent(events)
 	}
 	if from == end {

@@ -27,13 +27,15 @@ const (
 
 // Config sets up a replica.
 type Config struct {
-	ID uint64
+	Cluster string
+	ID      uint64
 	// Seeds stand in for the membership until the log tells it.
 	Seeds       []*pb.Member
 	FS, Witness disk.FS
 	Net         *transport.Network
 	Clock       clock.Clock
 	Logger      *slog.Logger
+	Store       store.Options
 }
 
 // Replica is a running copy of the service.
@@ -73,7 +75,8 @@ func Start(cfg Config) (*Replica, error) {
 	r.checkDisk()
 
 	var err error
-	r.store, err = store.Open(store.Config{FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Peers: r.peers, First: r.firstKept})
+	r.store, err = store.Open(store.Config{Cluster: cfg.Cluster, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net,
+		Peers: r.peers, Bounds: r.bounds, Options: cfg.Store})
 	if err != nil {
 		r.fail(err)
 		return nil, err
@@ -138,14 +141,13 @@ func (r *Replica) unavailable(why string) error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d %s", r.cfg.ID, why)
 }
 
-func (r *Replica) firstKept(id wire.ShardID) wire.Seq {
+func (r *Replica) bounds(id wire.ShardID) (first, next wire.Seq) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if r.machine == nil || int(id) >= r.machine.Shards() {
-		return 1
+		return 1, 1
 	}
-	first, _ := r.machine.Bounds(id)
-	return first
+	return r.machine.Bounds(id)
 }
 
 func (r *Replica) peers() []*pb.Member {

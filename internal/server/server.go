@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/replica"
+	"github.com/driftproof/driftproof/internal/store"
 )
 
 // sharedMemory is a file system that outlives a process but not its machine.
@@ -25,6 +26,7 @@ type Config struct {
 	Dir string
 	// WitnessDir is a folder in memory, outside Dir. It defaults to one under /dev/shm.
 	WitnessDir string
+	Store      store.Options
 }
 
 // Server is a running member of a cluster.
@@ -96,8 +98,8 @@ func Start(c Config) (_ *Server, err error) {
 
 	network := c.network(self)
 	undo.addFunc(network.Close)
-	r, err := replica.Start(replica.Config{ID: c.ID, Seeds: c.Members, FS: c.Faults.FS(folder.dir), Witness: witness,
-		Net: network, Clock: c.Clock, Logger: c.Logger})
+	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: c.Faults.FS(folder.dir), Witness: witness,
+		Net: network, Clock: c.Clock, Logger: c.Logger, Store: c.Store})
 	if err != nil {
 		return nil, err
 	}

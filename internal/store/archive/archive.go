@@ -1,0 +1,160 @@
+// Package archive is object storage for old runs: a bucket behind the S3 API, or a plain folder.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+const (
+	callTimeout = 20 * time.Second
+	// An upload is given up if it is slower than this many bytes a second.
+	slowestUpload = 1 << 20
+	getTries      = 3
+
+	chunkSize    = 2 << 20
+	cachedChunks = 32
+)
+
+// Bucket is a flat set of objects. A missing one gives an error that matches fs.ErrNotExist.
+type Bucket interface {
+	// Put stores an object whole or not at all.
+	Put(ctx context.Context, name string, data *io.SectionReader) error
+	// Get fills b from an offset in an object, or fails.
+	Get(ctx context.Context, name string, b []byte, offset int64) error
+	List(ctx context.Context) ([]string, error)
+	Delete(ctx context.Context, name string) error
+}
+
+// OpenBucket returns the bucket of one cluster at a location: a folder, or
+// s3://BUCKET/PREFIX?endpoint=URL&region=REGION. It does not try to reach it.
+func OpenBucket(location, cluster string) (Bucket, error) {
+	if !strings.Contains(location, "://") {
+		return Folder{disk.Dir(filepath.Join(location, cluster))}, nil
+	}
+	u, err := url.Parse(location)
+	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
+		return nil, errors.New("an archive is a folder or s3://BUCKET/PREFIX?endpoint=URL&region=REGION, " +
+			"with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	return openS3(u, cluster)
+}
+
+// Archive adds timeouts, retries and a small cache to a bucket. It is safe for concurrent use.
+type Archive struct {
+	bucket Bucket
+	clock  clock.Clock
+	chunks *lru.Cache[chunk, []byte]
+}
+
+type chunk struct {
+	name   string
+	offset int64
+}
+
+// New returns an Archive of the bucket.
+func New(b Bucket, c clock.Clock) *Archive {
+	chunks, _ := lru.New[chunk, []byte](cachedChunks) // fails only for a size below 1
+	return &Archive{b, c, chunks}
+}
+
+func (a *Archive) call(ctx context.Context, what string, timeout time.Duration, f func(context.Context) error) error {
+	ctx, cancel := clock.WithTimeout(ctx, a.clock, timeout)
+	defer cancel()
+	err := f(ctx)
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return fmt.Errorf("object storage: %s: %w", what, err)
+}
+
+// Put uploads an object.
+func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	defer a.Forget()
+	return a.call(ctx, "writing "+name, callTimeout+time.Duration(data.Size()/slowestUpload)*time.Second,
+		func(ctx context.Context) error { return a.bucket.Put(ctx, name, data) })
+}
+
+// List returns the names of all objects.
+func (a *Archive) List(ctx context.Context) (names []string, _ error) {
+	err := a.call(ctx, "listing", 10*callTimeout, func(ctx context.Context) (err error) {
+		names, err = a.bucket.List(ctx)
+		return err
+	})
+	return names, err
+}
+
+// Delete removes an object, if it exists.
+func (a *Archive) Delete(ctx context.Context, name string) error {
+	err := a.call(ctx, "deleting "+name, callTimeout, func(ctx context.Context) error { return a.bucket.Delete(ctx, name) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Forget empties the cache, which may hold bytes that turned out wrong.
+func (a *Archive) Forget() { a.chunks.Purge() }
+
+func (a *Archive) get(ctx context.Context, name string, b []byte, offset int64) (err error) {
+	for range getTries {
+		err = a.call(ctx, "reading "+name, callTimeout, func(ctx context.Context) error { return a.bucket.Get(ctx, name, b, offset) })
+		if err == nil || ctx.Err() != nil || errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
+// Reader returns a reader of an object of a known size. With scan it fetches large chunks and
+// caches them, which suits reading on and on. Without, it fetches only the bytes asked for.
+func (a *Archive) Reader(ctx context.Context, name string, size int64, scan bool) *io.SectionReader {
+	return io.NewSectionReader(object{a, ctx, name, size, scan}, 0, size)
+}
+
+type object struct {
+	archive *Archive
+	ctx     context.Context
+	name    string
+	size    int64
+	scan    bool
+}
+
+// ReadAt is called only within the object's size.
+func (o object) ReadAt(b []byte, offset int64) (n int, _ error) {
+	if !o.scan && len(b) > 0 {
+		if err := o.archive.get(o.ctx, o.name, b, offset); err != nil {
+			return 0, err
+		}
+		return len(b), nil
+	}
+	for n < len(b) {
+		at := offset + int64(n)
+		key := chunk{o.name, at - at%chunkSize}
+		data, ok := o.archive.chunks.Get(key)
+		if !ok {
+			data = make([]byte, min(chunkSize, o.size-key.offset))
+			if err := o.archive.get(o.ctx, o.name, data, key.offset); err != nil {
+				return n, err
+			}
+			o.archive.chunks.Add(key, data)
+		}
+		n += copy(b[n:], data[at-key.offset:])
+	}
+	return n, nil
+}

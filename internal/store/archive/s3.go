@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const defaultEndpoint = "https://s3.amazonaws.com"
+
+// s3 is a Bucket behind the S3 API.
+type s3 struct {
+	client         *minio.Client
+	bucket, prefix string
+}
+
+func openS3(u *url.URL, cluster string) (Bucket, error) {
+	query := u.Query()
+	for key := range query {
+		if key != "endpoint" && key != "region" {
+			return nil, fmt.Errorf("an archive's URL takes endpoint and region, not %q", key)
+		}
+	}
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), defaultEndpoint))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, fmt.Errorf("the archive's endpoint %q must start with http:// or https://", query.Get("endpoint"))
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Secure: endpoint.Scheme == "https", Region: query.Get("region"),
+		MaxRetries: 1, // our callers try again, by our own clock
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the archive's endpoint: %w", err)
+	}
+	return &s3{client, u.Host, path.Join(strings.Trim(u.Path, "/"), cluster) + "/"}, nil
+}
+
+func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, data, data.Size(), minio.PutObjectOptions{NumThreads: 2})
+	return err
+}
+
+func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error {
+	var opts minio.GetObjectOptions
+	if err := opts.SetRange(offset, offset+int64(len(b))-1); err != nil {
+		return err
+	}
+	body, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, opts)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return fs.ErrNotExist
+	} else if err != nil {
+		return err
+	}
+	defer body.Close()
+	if _, err := io.ReadFull(body, b); err != nil {
+		return fmt.Errorf("the reply was cut short: %v", err) //nolint:errorlint // an EOF would pass for the object's end
+	}
+	return nil
+}
+
+func (s *s3) List(ctx context.Context) (names []string, _ error) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+	}
+	return names, ctx.Err()
+}
+
+func (s *s3) Delete(ctx context.Context, name string) error {
+	return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+}

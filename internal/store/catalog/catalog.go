@@ -1,0 +1,200 @@
+// Package catalog keeps a server's folder of runs.
+//
+// There is no manifest: a run's name says what it covers. A run is written under a temporary name,
+// synced and renamed, and only then are the runs that it replaces removed. After a crash at any
+// step, keeping the runs that no other supersedes gives the old set or the new one.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/store/run"
+)
+
+const (
+	// Dir is the folder of runs.
+	Dir      = "runs"
+	draftExt = ".tmp"
+)
+
+// Catalog is safe for concurrent use.
+type Catalog struct {
+	fs     disk.FS
+	drafts atomic.Uint64
+	open   handles
+
+	installing sync.Mutex
+	runs       atomic.Pointer[Runs] // a published slice never changes
+}
+
+// Open lists the runs, and removes what a crash left behind. It opens no file.
+func Open(fsys disk.FS) (*Catalog, error) {
+	if err := fsys.MkdirAll(Dir); err != nil {
+		return nil, err
+	}
+	// A killed process may have renamed a run and not synced that.
+	if err := errors.Join(fsys.SyncDir("."), fsys.SyncDir(Dir)); err != nil {
+		return nil, err
+	}
+	names, err := fsys.List(Dir)
+	if err != nil {
+		return nil, err
+	}
+	var found, runs Runs
+	var leftovers []string
+	for _, name := range names {
+		if r, ok := ParseFile(name); ok {
+			found = append(found, r)
+		} else if strings.HasSuffix(name, draftExt) {
+			leftovers = append(leftovers, name)
+		}
+	}
+	// Stable, so that an archived run's index comes before its local copy, as in the listing.
+	slices.SortStableFunc(found, func(a, b Run) int { return run.Compare(a.Info, b.Info) })
+	for _, r := range found {
+		switch n := len(runs); {
+		case n == 0 || runs[n-1].Through <= r.After:
+			runs = append(runs, r)
+		case runs[n-1].Covers(r.Extent):
+			leftovers = append(leftovers, r.File())
+		default:
+			return nil, errOverlap(runs[n-1].Info, r.Info)
+		}
+	}
+	for _, name := range leftovers {
+		if err := fsys.Remove(path.Join(Dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	c := &Catalog{fs: fsys, open: newHandles()}
+	c.runs.Store(&runs)
+	return c, nil
+}
+
+func errOverlap(a, b run.Info) error {
+	return fmt.Errorf("the runs %s and %s overlap in part, so they cannot be of one cluster", a.Name(), b.Name())
+}
+
+// Runs returns the current runs. Their files may be gone by the time that they are opened.
+func (c *Catalog) Runs() Runs { return *c.runs.Load() }
+
+// Has reports whether r is a current run.
+func (c *Catalog) Has(r Run) bool {
+	current, _ := c.Runs().Next(r.After)
+	return current == r
+}
+
+// Draft is a run that has been written and synced, and does not count yet.
+type Draft struct {
+	Run
+	catalog *Catalog
+	name    string // empty once installed
+}
+
+// Draft writes a run's file. The function returns which run it wrote.
+func (c *Catalog) Draft(write func(io.Writer) (Run, error)) (*Draft, error) {
+	d := &Draft{catalog: c, name: path.Join(Dir, fmt.Sprint(c.drafts.Add(1), draftExt))}
+	f, err := c.fs.Create(d.name)
+	if err != nil {
+		return nil, err
+	}
+	if d.Run, err = write(&disk.Writer{File: f}); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		d.Discard()
+		return nil, err
+	}
+	return d, nil
+}
+
+// Verify checks every checksum in the draft's file.
+func (d *Draft) Verify(ctx context.Context) error {
+	return d.catalog.verify(ctx, d.Run, d.name, nil)
+}
+
+// Discard removes the draft, unless it was installed. If that fails, the next Open does it.
+func (d *Draft) Discard() {
+	if d.name != "" {
+		_ = d.catalog.fs.Remove(d.name)
+	}
+}
+
+// Install makes consecutive drafts current, in place of the runs that they cover together. It does
+// nothing if a wider run covers them. Either way it takes the drafts over.
+func (c *Catalog) Install(drafts ...*Draft) error {
+	for _, d := range drafts {
+		defer d.Discard()
+	}
+	replaced, err := c.publish(drafts)
+	// Removing a large file is slow, so sealing does not wait for it.
+	for _, r := range replaced {
+		c.open.forget(r)
+		if !slices.ContainsFunc(drafts, func(d *Draft) bool { return d.Run == r }) {
+			if failed := c.fs.Remove(path.Join(Dir, r.File())); !errors.Is(failed, fs.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+		}
+	}
+	return err
+}
+
+func (c *Catalog) publish(drafts []*Draft) (replaced Runs, _ error) {
+	c.installing.Lock()
+	defer c.installing.Unlock()
+	extent, old := run.Extent{After: drafts[0].After, Through: drafts[len(drafts)-1].Through}, c.Runs()
+	replaced = old.Overlap(extent.After, extent.Through)
+	for _, r := range replaced {
+		switch {
+		case extent.Covers(r.Extent):
+		case r.Covers(extent):
+			return nil, nil
+		default:
+			return nil, errOverlap(r.Info, drafts[0].Info)
+		}
+	}
+	runs := slices.Clone(old[:len(old)-len(old.From(extent.After))])
+	for _, d := range drafts {
+		if err := c.fs.Rename(d.name, path.Join(Dir, d.File())); err != nil {
+			return nil, err
+		}
+		runs, d.name = append(runs, d.Run), ""
+	}
+	if err := c.fs.SyncDir(Dir); err != nil {
+		return nil, err
+	}
+	runs = append(runs, old.From(extent.Through)...)
+	c.runs.Store(&runs)
+	return replaced, nil
+}
+
+// Verify opens a run's local file afresh and checks every checksum in it. It calls pace, if that
+// is not nil, before each read.
+func (c *Catalog) Verify(ctx context.Context, r Run, pace func(bytes int)) error {
+	return c.verify(ctx, r, path.Join(Dir, r.File()), pace)
+}
+
+func (c *Catalog) verify(ctx context.Context, r Run, name string, pace func(int)) error {
+	h, err := c.openFile(r, name, pace)
+	if err != nil {
+		return err
+	}
+	defer h.Release()
+	if r.Archived {
+		return h.Verify(ctx, nil)
+	}
+	return h.Verify(ctx, h.File)
+}
+
+// Close closes the files, as soon as each one's last holder is done.
+func (c *Catalog) Close() { c.open.close() }

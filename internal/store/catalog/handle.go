@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"fmt"
+	"io"
+	"path"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/store/run"
+)
+
+// maxOpen bounds the runs that stay open between uses, and so the memory of their indexes' tops.
+const maxOpen = 128
+
+// Handle is an open run. It stays readable after the run has been replaced.
+type Handle struct {
+	*run.Reader
+	// File reads the local file: the whole run, or the index of an archived one.
+	File *io.SectionReader
+
+	file disk.File
+	refs atomic.Int32
+}
+
+// Release gives up one hold on the handle.
+func (h *Handle) Release() {
+	if h.refs.Add(-1) == 0 {
+		_ = h.file.Close() // it was only read
+	}
+}
+
+// Hold opens a run. The caller releases it. Every failure is a *run.Error.
+func (c *Catalog) Hold(r Run) (*Handle, error) {
+	h, epoch := c.open.get(r)
+	if h != nil {
+		return h, nil
+	}
+	h, err := c.openFile(r, path.Join(Dir, r.File()), nil)
+	if err == nil && c.Has(r) {
+		c.open.put(r, h, epoch)
+	}
+	return h, err
+}
+
+func (c *Catalog) openFile(r Run, name string, pace func(int)) (_ *Handle, err error) {
+	f, err := c.fs.Open(name)
+	if err != nil {
+		return nil, &run.Error{Run: r.Info, Err: err}
+	}
+	defer func() {
+		if err != nil {
+			_ = f.Close()
+		}
+	}()
+	size, err := f.Size()
+	if err == nil && (size > r.Bytes || size < r.Bytes && !r.Archived) {
+		err = fmt.Errorf("%w: its file has %d bytes", run.ErrDamaged, size)
+	}
+	if err != nil {
+		return nil, &run.Error{Run: r.Info, Err: err}
+	}
+	h := &Handle{File: io.NewSectionReader(window{f, 0, pace}, 0, size), file: f}
+	h.refs.Store(1)
+	if h.Reader, err = run.Open(r.Info, window{f, r.Bytes - size, pace}); err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+// window reads a file that holds a run's bytes from start on.
+type window struct {
+	file  io.ReaderAt
+	start int64
+	pace  func(int)
+}
+
+func (w window) ReadAt(b []byte, offset int64) (int, error) {
+	if offset < w.start {
+		return 0, io.EOF
+	}
+	if w.pace != nil {
+		w.pace(len(b))
+	}
+	return w.file.ReadAt(b, offset-w.start)
+}
+
+// handles are the runs used last.
+type handles struct {
+	mu  sync.Mutex
+	lru *simplelru.LRU[Run, *Handle]
+	// epoch counts the files replaced. One that was opened before a replacement is not kept, or a
+	// damaged file could outlive its repair.
+	epoch  uint64
+	closed bool
+}
+
+func newHandles() handles {
+	lru, _ := simplelru.NewLRU(maxOpen, func(_ Run, h *Handle) { h.Release() }) // fails only for a size below 1
+	return handles{lru: lru}
+}
+
+func (s *handles) get(r Run) (_ *Handle, epoch uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h, ok := s.lru.Get(r)
+	if ok {
+		h.refs.Add(1)
+	}
+	return h, s.epoch
+}
+
+func (s *handles) put(r Run, h *Handle, epoch uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed && epoch == s.epoch && !s.lru.Contains(r) {
+		h.refs.Add(1)
+		s.lru.Add(r, h)
+	}
+}
+
+func (s *handles) forget(r Run) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.epoch++
+	s.lru.Remove(r)
+}
+
+func (s *handles) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	s.lru.Purge()
+}

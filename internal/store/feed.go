@@ -1,0 +1,258 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/store/tail"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A page ends once it holds pageBytes, where an event counts for its payload and eventCost, and each
+// change of stream for a name. It also ends after pageWork spans and events have been looked at.
+const (
+	pageBytes = 1 << 20
+	eventCost = 32
+	nameCost  = 32
+	pageWork  = 1 << 20
+)
+
+// FeedQuery asks for one page of the feed.
+type FeedQuery struct {
+	// Position is from an earlier page, on any server. Without one, the feed starts at the oldest
+	// kept event, or with FromNow after the newest.
+	Position []byte
+	FromNow  bool
+	// Match picks the streams. Nil picks all.
+	Match func(wire.ShardID) bool
+	// Wait is how long to wait if there is nothing to deliver.
+	Wait time.Duration
+}
+
+// FeedPage says where a page of the feed ended.
+type FeedPage struct {
+	Position []byte
+	// CaughtUp says that the page reached all that was visible when the call began.
+	CaughtUp bool
+	// Lag is how far Position is behind, in service time.
+	Lag time.Duration
+	// Missed lists the streams with events that were trimmed before the feed reached them.
+	Missed []Missed
+}
+
+// Missed says that the feed passed over trimmed events of a stream, all with numbers below Before.
+type Missed struct {
+	Shard  wire.ShardID
+	Before wire.Seq
+}
+
+// Feed yields one page of the feed: the events of all matching streams, each stream in order.
+//
+// A consumer that keeps up gets the tail's entries as they were logged. One that is behind gets a
+// run at a time in the run's own order, so that it reads each block once.
+func (s *Store) Feed(ctx context.Context, q FeedQuery, yield func(wire.ShardID, Event)) (FeedPage, error) {
+	f := feed{Store: s, ctx: ctx, match: q.Match, yield: yield, at: oldestPosition(s.cfg.Cluster)}
+	visible := s.visible.index.Load()
+	if len(q.Position) > 0 {
+		var err error
+		if f.at, err = parsePosition(q.Position, s.cfg.Cluster); err != nil {
+			return FeedPage{}, err
+		}
+		if max(f.at.After, f.at.Through) > visible {
+			return FeedPage{}, unavailable(errors.New("it has not reached the feed's position yet"))
+		}
+	} else if q.FromNow {
+		f.at.Fresh = false
+		f.at.pass(max(visible, f.at.After), s.serviceMilli.Load())
+	}
+	err := s.serve(ctx, f.advance)
+	if err == nil && f.idle() && q.Wait > 0 {
+		patience, cancel := clock.WithTimeout(ctx, s.cfg.Clock, q.Wait)
+		defer cancel()
+		for err == nil && f.idle() && patience.Err() == nil && s.WaitVisible(patience, f.at.After+1) == nil {
+			err = s.serve(ctx, f.advance)
+		}
+	}
+	// What came before a failure is delivered. The next page meets the failure again.
+	if err != nil && f.bytes == 0 {
+		return FeedPage{}, err
+	}
+	page := FeedPage{Position: f.at.encode(), CaughtUp: f.at.After >= visible, Missed: f.missed}
+	if !page.CaughtUp {
+		page.Lag = time.Duration(max(s.serviceMilli.Load()-f.at.Milli, 0)) * time.Millisecond
+	}
+	return page, nil
+}
+
+// feed is one page being filled.
+type feed struct {
+	*Store
+	ctx   context.Context
+	match func(wire.ShardID) bool
+	yield func(wire.ShardID, Event)
+
+	at          position // always exactly after what has been yielded
+	bytes, work int
+	missed      []Missed
+
+	// What is known of the stream looked at last.
+	shard          wire.ShardID
+	known, matches bool
+	named          bool // its name has been counted
+	first          wire.Seq
+}
+
+func (f *feed) full() bool { return f.bytes >= pageBytes || f.work >= pageWork }
+
+// idle reports, after advance, whether the feed has caught up and found nothing.
+func (f *feed) idle() bool { return f.bytes == 0 && !f.full() }
+
+// look reports whether a stream matches, and if so sets f.first.
+func (f *feed) look(shard wire.ShardID) bool {
+	f.work++
+	if !f.known || shard != f.shard {
+		f.shard, f.known, f.named = shard, true, false
+		if f.matches = f.match == nil || f.match(shard); f.matches {
+			f.first, _ = f.cfg.Bounds(shard)
+		}
+	}
+	return f.matches
+}
+
+func (f *feed) deliver(e Event) {
+	if !f.named {
+		f.named, f.bytes = true, f.bytes+nameCost
+	}
+	f.bytes, f.at.Fresh = f.bytes+len(e.Data)+eventCost, false
+	f.yield(f.shard, e)
+}
+
+// miss notes that the current stream's events below a number are passed over.
+func (f *feed) miss(before wire.Seq) {
+	if f.at.Fresh {
+		return
+	}
+	if n := len(f.missed) - 1; n >= 0 && f.missed[n].Shard == f.shard {
+		f.missed[n].Before = before
+		return
+	}
+	f.missed, f.bytes = append(f.missed, Missed{f.shard, before}), f.bytes+eventCost+nameCost
+}
+
+// advance goes on until the page is full or has reached what is visible.
+func (f *feed) advance() error {
+	visible := f.visible.index.Load()
+	for f.at.After < visible && !f.full() {
+		if f.at.Through == 0 {
+			if windows := f.tail.Hold(f.at.After, f.at.After+1); len(windows) > 0 {
+				f.inLogOrder(windows[0], min(visible, windows[0].Through()))
+				tail.Release(windows)
+				continue
+			}
+			r, ok := f.catalog.Runs().Next(f.at.After)
+			if !ok {
+				return errMissing(f.at.After + 1)
+			}
+			f.at.Through = min(r.Through, visible)
+		}
+		if err := f.inRunOrder(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *feed) inLogOrder(w *tail.Window, through uint64) {
+	for entry := range w.Entries(f.at.After, through) {
+		if f.full() {
+			return
+		}
+		if entry.Weight > pageBytes {
+			// Only the order of runs has positions inside an entry.
+			f.at.pass(entry.Index-1, entry.ServiceMilli)
+			f.at.Through = entry.Index
+			return
+		}
+		for shard, e := range entry.Events {
+			switch {
+			case !f.look(shard):
+			case e.Seq < f.first:
+				f.miss(e.Seq + 1)
+			default:
+				f.deliver(e)
+			}
+		}
+		f.at.pass(entry.Index, entry.ServiceMilli)
+	}
+	f.at.pass(through, w.EndMilli())
+}
+
+// inRunOrder goes on through the position's stretch of the log. That is one run where it began, but
+// here and now it may be several, or part of one.
+func (f *feed) inRunOrder() error {
+	ss, err := f.sources(f.at.After, f.at.Through)
+	if err != nil {
+		return err
+	}
+	defer ss.release()
+	var parts []run.Cursor
+	var endMilli int64
+	for i := range ss.list {
+		c, h, err := f.open(f.ctx, ss, i, f.at.Shard, f.at.Seq)
+		if err != nil {
+			run.Merge(parts...).Close()
+			return err
+		}
+		if parts = append(parts, c); i == 0 {
+			f.at.Milli = max(f.at.Milli, h.StartMilli)
+		}
+		if h.Through <= f.at.Through {
+			endMilli = h.EndMilli
+		}
+	}
+	spans := run.Merge(parts...)
+	defer spans.Close()
+	for spans.Next() {
+		if err := f.takeSpan(spans); err != nil || f.full() {
+			return err
+		}
+	}
+	if spans.Err() == nil {
+		f.at.pass(f.at.Through, endMilli)
+	}
+	return spans.Err()
+}
+
+func (f *feed) takeSpan(spans run.Cursor) error {
+	span := spans.Span()
+	if span.Shard != f.at.Shard {
+		f.at.Shard, f.at.Seq = span.Shard, span.First
+	}
+	if f.work++; span.LastIndex > f.at.After && f.look(span.Shard) {
+		if span.Trimmed || span.End <= f.first {
+			f.miss(span.End)
+		} else if events, err := spans.Events(); err != nil {
+			return err
+		} else {
+			f.takeEvents(events)
+		}
+	}
+	f.at.Seq = span.End
+	return nil
+}
+
+func (f *feed) takeEvents(events []Event) {
+	f.work += len(events)
+	for _, e := range events {
+		switch {
+		case e.Seq < f.at.Seq || e.Index <= f.at.After || e.Index > f.at.Through:
+		case e.Seq < f.first:
+			f.miss(e.Seq + 1)
+		default:
+			f.deliver(e)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// topLevel is where merging ends, so that an event is written three times.
+	topLevel = 2
+	// A level gets one more merge at a time for each so many groups that wait.
+	backlogGroups = 16
+	mergeRetry    = time.Second
+	// A merge must leave this many windows' worth of the disk free.
+	mergeReserve = 8
+)
+
+// merges are the merges under way.
+type merges struct {
+	wake bell
+	mu   sync.Mutex
+	busy [topLevel][]uint64 // where each one starts, by the level of its parts
+}
+
+// planMerges starts merges whenever there are new groups. Each level has one core's worth, which
+// keeps up with about a million events a second. A burst above that is merged afterward.
+func (s *Store) planMerges() {
+	for s.merges.wake.wait(s.ctx) {
+		var waiting [topLevel][]catalog.Runs
+		for group := range s.catalog.Runs().Groups(s.cfg.FanIn) {
+			if level := group[0].Level; level < topLevel && group[len(group)-1].Through <= s.visible.index.Load() {
+				waiting[level] = append(waiting[level], group)
+			}
+		}
+		for level, groups := range waiting {
+			limit := min(1+len(groups)/backlogGroups, max(runtime.GOMAXPROCS(0)/8, 1))
+			for _, group := range groups {
+				if s.merges.claim(level, group[0].After, limit) {
+					s.tasks.Go(func() {
+						s.merge(group)
+						s.merges.finish(level, group[0].After)
+					})
+				}
+			}
+		}
+	}
+}
+
+func (m *merges) claim(level int, after uint64, limit int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	free := len(m.busy[level]) < limit && !slices.Contains(m.busy[level], after)
+	if free {
+		m.busy[level] = append(m.busy[level], after)
+	}
+	return free
+}
+
+func (m *merges) finish(level int, after uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.busy[level] = slices.DeleteFunc(m.busy[level], func(a uint64) bool { return a == after })
+	m.wake.ring()
+}
+
+func (s *Store) merge(group catalog.Runs) {
+	need := uint64(mergeReserve * s.cfg.WindowBytes)
+	for _, r := range group {
+		need += uint64(r.Bytes)
+	}
+	// With too little room the runs just stay as they are. The server warns of its disk by itself.
+	if free, err := s.cfg.FS.Free(); err == nil && free >= need && !s.anySuspect(group) {
+		if s.problems.report(merging, s.rewrite(s.ctx, group, group[0].Level+1)) == nil {
+			return
+		}
+	}
+	_ = clock.Sleep(s.ctx, s.cfg.Clock, mergeRetry)
+}
+
+func (s *Store) anySuspect(runs catalog.Runs) bool {
+	s.repairs.mu.Lock()
+	defer s.repairs.mu.Unlock()
+	return slices.ContainsFunc(runs, func(r catalog.Run) bool { return s.repairs.suspects[r] })
+}
+
+// rewrite replaces consecutive runs by one, without their trimmed events. It does nothing if one of
+// them has been replaced already.
+func (s *Store) rewrite(ctx context.Context, parts catalog.Runs, level uint8) error {
+	return s.attempt(ctx, func() error {
+		var cursors []run.Cursor
+		var readers []*run.Reader
+		defer func() { run.Merge(cursors...).Close() }()
+		for _, r := range parts {
+			if !s.catalog.Has(r) {
+				return nil
+			}
+			c, err := s.seek(ctx, r, scan, 0, 0)
+			if err != nil {
+				return err
+			}
+			cursors, readers = append(cursors, c), append(readers, c.handle.Reader)
+		}
+		h, last := readers[0].Header(), readers[len(readers)-1].Header()
+		h.Through, h.EndMilli, h.Level = last.Through, last.EndMilli, level
+		draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+			info, err := run.Write(ctx, yielding{s, dst}, run.Contents{Header: h, Spans: run.Merge(cursors...), Ended: run.MergeEnded(readers...), First: s.first})
+			return catalog.Run{Info: info}, err
+		})
+		if err != nil {
+			return err
+		}
+		return s.install(draft)
+	})
+}
+
+func (s *Store) first(id wire.ShardID) wire.Seq {
+	first, _ := s.cfg.Bounds(id)
+	return first
+}
+
+// yielding is a writer that leaves the disk and the cores to sealing while that is nearly too far behind.
+type yielding struct {
+	store *Store
+	dst   io.Writer
+}
+
+func (y yielding) Write(b []byte) (int, error) {
+	// A bounded pause, since sealing may be waiting for the very space that this write will free.
+	if s := y.store; len(s.unsealed) >= maxUnsealed-1 {
+		_ = clock.Sleep(s.ctx, s.cfg.Clock, 50*time.Millisecond)
+	}
+	return y.dst.Write(b)
+}

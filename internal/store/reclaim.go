@@ -1,0 +1,91 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// survey is what a walk through a run's index found.
+type survey struct {
+	trims uint64 // as given to Reclaim at the time
+	// kept and dead estimate the bytes of the events in the run that are wanted and that are not.
+	kept, dead uint64
+	marks      uint64 // spans whose events have been left out
+}
+
+// Reclaim frees the space of trimmed events. It rewrites each run that is at least half trimmed, so
+// all the rewrites of a run together write less than the run had. Fully merged runs that are left with
+// little but the marks of trimmed spans are merged further, so that those do not pile up.
+//
+// trims is any count that changes with each trim. Only the leader rewrites archived runs.
+// One goroutine calls Reclaim.
+func (s *Store) Reclaim(ctx context.Context, trims uint64, leading bool) error {
+	mine := func(r catalog.Run) bool { return r.Through <= s.visible.index.Load() && (leading || !r.Archived) }
+	surveys := map[run.Info]survey{}
+	var failure error
+	for _, r := range s.catalog.Runs() {
+		v, known := s.surveys[r.Info]
+		if !mine(r) || r.Events == 0 || trims == 0 {
+			continue
+		}
+		var err error
+		if !known || v.trims != trims {
+			v, err = s.survey(ctx, r)
+			v.trims = trims
+		}
+		if err == nil {
+			surveys[r.Info] = v
+			if v.dead > 0 && v.dead >= v.kept {
+				err = s.rewrite(ctx, catalog.Runs{r}, r.Level)
+			}
+		}
+		if failure = cmp.Or(failure, err); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	s.surveys = surveys
+	for group := range s.catalog.Runs().Groups(s.cfg.FanIn) {
+		var events, marks uint64
+		for _, r := range group {
+			events, marks = events+r.Events, marks+surveys[r.Info].marks
+		}
+		if group[0].Level >= topLevel && events <= marks && !slices.ContainsFunc(group, func(r catalog.Run) bool { return !mine(r) }) {
+			failure = cmp.Or(failure, s.rewrite(ctx, group, group[0].Level+1))
+		}
+	}
+	return s.problems.report(reclaiming, failure)
+}
+
+func (s *Store) survey(ctx context.Context, r catalog.Run) (v survey, _ error) {
+	err := s.attempt(ctx, func() error {
+		if v = (survey{}); !s.catalog.Has(r) {
+			return nil
+		}
+		c, err := s.seek(ctx, r, scan, 0, 0)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		var shard wire.ShardID
+		for first := wire.Seq(0); c.Next(); {
+			span := c.Span()
+			if span.Trimmed {
+				v.marks++
+				continue
+			}
+			if first == 0 || span.Shard != shard {
+				shard, first = span.Shard, s.first(span.Shard)
+			}
+			count, gone := uint64(span.End-span.First), uint64(min(max(first, span.First), span.End)-span.First)
+			size := span.Bytes/count + eventCost
+			v.kept, v.dead = v.kept+(count-gone)*size, v.dead+gone*size
+		}
+		return c.Err()
+	})
+	return v, err
+}

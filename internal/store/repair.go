@@ -1,0 +1,145 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+)
+
+const (
+	firstRepairRetry = 200 * time.Millisecond
+	lastRepairRetry  = 30 * time.Second
+
+	// The scrub reads 16 MiB a second.
+	scrubBytes = 1 << 20
+	scrubPause = time.Second / 16
+)
+
+// repairs are the runs that failed to read.
+type repairs struct {
+	wake     bell
+	fetching *semaphore.Weighted // one filler of holes at a time, or they would copy the same runs
+
+	mu       sync.Mutex
+	suspects map[catalog.Run]bool
+}
+
+// suspect has a run checked, and replaced if it is damaged.
+func (s *Store) suspect(failed *run.Error) {
+	r, _ := s.catalog.Runs().Next(failed.Run.After)
+	if r.Info != failed.Run {
+		return
+	}
+	if r.Archived && failed.InBlock {
+		// No peer has another copy. The bytes may have been spoiled only on their way here.
+		if s.archive != nil {
+			s.archive.Forget()
+		}
+		return
+	}
+	s.repairs.mu.Lock()
+	defer s.repairs.mu.Unlock()
+	if s.repairs.suspects == nil {
+		s.repairs.suspects = map[catalog.Run]bool{}
+	}
+	s.repairs.suspects[r] = true
+	s.repairs.wake.ring()
+}
+
+// repair replaces missing and damaged runs by peers' copies, for as long as the store is open.
+func (s *Store) repair() {
+	for s.repairs.wake.wait(s.ctx) {
+		for pause := firstRepairRetry; s.problems.report(repairing, s.repairAll()) != nil; pause = min(2*pause, lastRepairRetry) {
+			if clock.Sleep(s.ctx, s.cfg.Clock, pause) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *Store) repairAll() (failure error) {
+	s.repairs.mu.Lock()
+	suspects := slices.Collect(maps.Keys(s.repairs.suspects))
+	s.repairs.mu.Unlock()
+	for _, r := range suspects {
+		if err := s.repairRun(r); err != nil {
+			failure = cmp.Or(failure, err)
+			continue
+		}
+		s.repairs.mu.Lock()
+		delete(s.repairs.suspects, r)
+		s.repairs.mu.Unlock()
+	}
+	if resumed := s.resumed.Load(); s.catalog.Runs().Reach(catalog.Origin) < resumed {
+		failure = cmp.Or(failure, s.fillHoles(s.ctx, s.cfg.Peers(), resumed))
+	}
+	return failure
+}
+
+// repairRun keeps a damaged run until all of its replacement is here: it may be the only copy, and
+// its sound blocks can still be read. A peer that has merged less gives several runs for it.
+func (s *Store) repairRun(r catalog.Run) error {
+	damage := s.catalog.Verify(s.ctx, r, nil)
+	if damage == nil || s.ctx.Err() != nil || !s.catalog.Has(r) {
+		return s.ctx.Err()
+	}
+	var drafts []*catalog.Draft
+	for at := r.After; at < r.Through; {
+		draft, err := s.downloadAny(s.ctx, s.cfg.Peers(), at)
+		// The peers may merge meanwhile, or another one may answer.
+		for len(drafts) > 0 && (err != nil || drafts[len(drafts)-1].After >= draft.After) {
+			drafts[len(drafts)-1].Discard()
+			drafts = drafts[:len(drafts)-1]
+		}
+		if err != nil {
+			return fmt.Errorf("%w, and %w", damage, err)
+		}
+		drafts, at = append(drafts, draft), draft.Through
+	}
+	if err := s.install(drafts...); err != nil {
+		return err
+	}
+	s.cfg.Logger.Warn("replaced a damaged run by a peer's copy", "damage", damage)
+	return nil
+}
+
+// scrub slowly checks every run, over and over, so that damage is found while a peer still has a
+// sound copy. Each pass starts at a random run, so that restarts do not keep it from the rest.
+func (s *Store) scrub() {
+	read := 0
+	pace := func(n int) {
+		if read += n; read >= scrubBytes {
+			read = 0
+			_ = clock.Sleep(s.ctx, s.cfg.Clock, scrubPause)
+		}
+	}
+	clock.Every(s.ctx, s.cfg.Clock, s.cfg.ScrubPause, func() {
+		runs := s.catalog.Runs()
+		start := rand.IntN(len(runs) + 1)
+		var failure error
+		for _, r := range slices.Concat(runs[start:], runs[:start]) {
+			if s.catalog.Verify(s.ctx, r, pace) != nil {
+				s.suspect(&run.Error{Run: r.Info})
+			} else if r.Archived {
+				// Object storage guards its own bytes. This checks that the object is still there.
+				if _, err := run.Open(r.Info, s.object(s.ctx, r.Info, oneStream)); err != nil && s.catalog.Has(r) {
+					failure = s.problems.report(scrubbing, err)
+				}
+			}
+			if s.ctx.Err() != nil {
+				return
+			}
+		}
+		_ = s.problems.report(scrubbing, failure)
+	})
+}
