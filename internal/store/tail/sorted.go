@@ -8,8 +8,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// gatherEvents is how many events a cursor looks up at once. Their cache misses overlap.
-const gatherEvents = 128
+const (
+	// gatherEvents is how many events a cursor looks up at once. Their cache misses overlap.
+	gatherEvents = 128
+	// A span ends at about the size of a run's block, since a page of the feed takes spans whole.
+	spanBytes = 32 << 10
+)
 
 // sorted is a run.Cursor over part of a window.
 type sorted struct {
@@ -83,7 +87,7 @@ func (c *sorted) Next() bool {
 	first := c.events[c.from].Seq
 	s := run.Span{Shard: c.shards[c.from], First: first, End: first}
 	// A break in the numbers ends the span, so that whoever checks the spans' order sees it.
-	for ; c.end < c.gathered && c.shards[c.end] == s.Shard && c.events[c.end].Seq == s.End; c.end++ {
+	for ; c.end < c.gathered && s.Bytes < spanBytes && c.shards[c.end] == s.Shard && c.events[c.end].Seq == s.End; c.end++ {
 		e := &c.events[c.end]
 		s.End, s.Bytes, s.LastIndex = s.End+1, s.Bytes+uint64(len(e.Data)), e.Index
 	}
