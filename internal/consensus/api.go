@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/transport"
 )
 
 // Entry is a committed log entry. Data is never reused or changed, and is nil in the entries that
@@ -42,19 +43,29 @@ type Status struct {
 	Match map[uint64]uint64
 }
 
-// App is the replicated application.
-type App interface {
+// Proposer is the half of the application that runs inside the consensus loop.
+type Proposer interface {
 	// Propose is called inside the consensus loop, only while leading and able to take proposals:
 	// after Wake, after apply progress and on each tick. What it returns enters the log at once,
 	// in order, in this term. It must not block or call the Node. No entry may be empty.
 	Propose(term uint64, now clock.Instant) [][]byte
 	// Changed is called inside the loop whenever the View changes. It must not block or call the Node.
 	Changed(View)
+}
+
+// Applier is the half of the application that takes what is committed.
+type Applier interface {
 	// Apply is called on the apply goroutine for every index, in order. It may block. The slice is
 	// valid only during the call.
 	Apply([]Entry)
 	// Restore replaces the state by a snapshot. It is called on the apply goroutine, or by Start.
 	Restore(index uint64, state io.Reader) error
+}
+
+// App is the replicated application.
+type App interface {
+	Proposer
+	Applier
 	// FetchHistory is called off the loop, after a peer's snapshot has been fetched and before it
 	// is installed.
 	FetchHistory(ctx context.Context, from *pb.Member, through uint64) error
@@ -69,8 +80,20 @@ type Config struct {
 	FS disk.FS
 	// Witness is a folder in memory that outlives the process but not the machine.
 	Witness disk.FS
-	Net     Network
+	Net     *transport.Network
 	Clock   clock.Clock
 	Logger  *slog.Logger
 	App     App
+	Limits  Limits
+}
+
+// Limits bound the log. The zero value suits a server.
+type Limits struct {
+	// TailBytes bounds the synced entries that stay in memory (default 128 MiB).
+	TailBytes uint64
+	// KeepBytes is how much log is kept behind the snapshot for a member that is away (default
+	// 1 GiB). A sixteenth of it is always kept, and four times as much for a member that is catching up.
+	KeepBytes uint64
+	// SegmentBytes is the size of the log's files (default 64 MiB).
+	SegmentBytes int64
 }

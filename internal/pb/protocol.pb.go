@@ -1419,6 +1419,115 @@ func (x *Topology) GetDiskFull() bool {
 	return false
 }
 
+// Membership is the whole list of members, as one log entry set it.
+type Membership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry. Left out in the entry itself.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Only in a snapshot: a term in which the snapshot's last entry was known to be committed.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Sorted by id.
+	Members       []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Membership) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Membership) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Membership) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// Memberships lists the changes of membership that a log holds, oldest first.
+type Memberships struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*Membership          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Memberships) Reset() {
+	*x = Memberships{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Memberships) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Memberships) ProtoMessage() {}
+
+func (x *Memberships) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
+func (*Memberships) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Memberships) GetChanges() []*Membership {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
@@ -1512,7 +1621,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x15.driftproof.v1.MemberR\amembers\x12\x1a\n" +
 	"\bgateways\x18\x05 \x03(\tR\bgateways\x12\x18\n" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1b\n" +
-	"\tdisk_full\x18\a \x01(\bR\bdiskFullB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\tdisk_full\x18\a \x01(\bR\bdiskFull\"g\n" +
+	"\n" +
+	"Membership\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12/\n" +
+	"\amembers\x18\x03 \x03(\v2\x15.driftproof.v1.MemberR\amembers\"H\n" +
+	"\vMemberships\x129\n" +
+	"\achanges\x18\x01 \x03(\v2\x1f.driftproof.internal.MembershipR\achangesB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_protocol_proto_rawDescOnce sync.Once
@@ -1526,7 +1642,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -1541,96 +1657,100 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Genesis)(nil),               // 10: driftproof.internal.Genesis
 	(*LinkHello)(nil),             // 11: driftproof.internal.LinkHello
 	(*Topology)(nil),              // 12: driftproof.internal.Topology
-	(*OpenSessionRequest)(nil),    // 13: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 14: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 15: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 16: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 17: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 18: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 19: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 20: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 21: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 22: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 23: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 24: driftproof.v1.RevokeKeyRequest
-	(*ChangesRequest)(nil),        // 25: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 26: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 27: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 28: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 29: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 30: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 31: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 32: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 33: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 34: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 35: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 36: driftproof.v1.ActivityRequest
-	(*Error)(nil),                 // 37: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 38: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 39: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 40: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 41: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 42: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 43: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 44: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 45: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 46: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 47: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 48: driftproof.v1.ActivityResponse
-	(*Member)(nil),                // 49: driftproof.v1.Member
+	(*Membership)(nil),            // 13: driftproof.internal.Membership
+	(*Memberships)(nil),           // 14: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 15: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 16: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 17: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 18: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 19: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 20: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 21: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 22: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 23: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 24: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 25: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 26: driftproof.v1.RevokeKeyRequest
+	(*ChangesRequest)(nil),        // 27: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 28: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 29: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 30: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 31: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 32: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 33: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 34: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 35: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 36: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 37: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 38: driftproof.v1.ActivityRequest
+	(*Error)(nil),                 // 39: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 40: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 41: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 42: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 43: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 44: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 45: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 46: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 47: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 48: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 49: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 50: driftproof.v1.ActivityResponse
+	(*Member)(nil),                // 51: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	13, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	14, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	15, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	16, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	17, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	18, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	19, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	20, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	21, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	22, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	23, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	24, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	15, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	16, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	17, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	18, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	19, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	20, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	21, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	22, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	23, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	24, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	25, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	26, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
 	7,  // 12: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
 	9,  // 13: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	25, // 14: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	26, // 15: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	27, // 16: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	28, // 17: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	29, // 18: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	30, // 19: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	31, // 20: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	32, // 21: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	33, // 22: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	34, // 23: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	35, // 24: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	36, // 25: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	27, // 14: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	28, // 15: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	29, // 16: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	30, // 17: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	31, // 18: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	32, // 19: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	33, // 20: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	34, // 21: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	35, // 22: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	36, // 23: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	37, // 24: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	38, // 25: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
 	6,  // 26: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	34, // 27: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	37, // 28: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	38, // 29: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	39, // 30: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	40, // 31: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	41, // 32: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	42, // 33: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	43, // 34: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	44, // 35: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	45, // 36: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	23, // 37: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	46, // 38: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	47, // 39: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	48, // 40: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	36, // 27: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	39, // 28: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	40, // 29: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	41, // 30: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	42, // 31: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	43, // 32: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	44, // 33: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	45, // 34: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	46, // 35: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	47, // 36: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	25, // 37: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	48, // 38: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	49, // 39: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	50, // 40: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
 	2,  // 41: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
 	3,  // 42: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
 	8,  // 43: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	23, // 44: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	49, // 45: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	25, // 44: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	51, // 45: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	51, // 46: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	13, // 47: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -1690,7 +1810,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

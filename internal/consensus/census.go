@@ -1,0 +1,198 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	censusEvery = 50 * time.Millisecond
+	copyLimit   = time.Second // for one piece of the freshest log to arrive
+)
+
+// census lets an unsure server trust its disk while nobody leads, as after a power cut.
+//
+// It asks every voter for its term and last entry. A majority is not enough: the only one that
+// still holds a committed entry may be among the rest. A leader does not answer. The server
+// adopts the highest term, copies the freshest log, and asks again, until its own log is the
+// freshest. Raft's ordinary rule then keeps it from voting for a log that lacks anything committed.
+//
+// The deciding round must begin after every voter has answered an earlier one. Until then some
+// leader could still commit an entry on the strength of this server's lost acknowledgement and of
+// followers that had answered just before the entry reached them.
+type census struct {
+	round   uint64
+	askedAt time.Duration
+	reports map[uint64]Message // of this round
+	earlier map[uint64]bool    // who answered an earlier round
+	// source is the server being copied from, or zero. The copy has come as far as copied.
+	source, copied uint64
+	// obstacle says why the last full round did not suffice.
+	obstacle string
+}
+
+func (c *Core) censusRuns() bool { return c.doubting() && c.leader == 0 }
+
+func (c *Core) tickCensus() {
+	s := &c.census
+	switch {
+	case !c.censusRuns():
+		s.reports, s.source, s.obstacle = nil, 0, ""
+	case s.source != 0:
+		if c.since(s.askedAt) >= copyLimit && !c.snapshot.busy {
+			c.beginRound()
+		}
+	case c.since(s.askedAt) < censusEvery:
+	case s.reports == nil:
+		c.beginRound()
+	default:
+		c.ask()
+	}
+}
+
+func (c *Core) beginRound() {
+	s := &c.census
+	s.round++
+	s.reports, s.source = map[uint64]Message{}, 0
+	c.ask()
+	c.judge()
+}
+
+// ask asks those who have not answered, whether this server's log names them or a fresher one.
+func (c *Core) ask() {
+	s := &c.census
+	s.askedAt = c.time.age
+	for _, m := range union(c.knownMembers(), c.freshest().Members) {
+		if _, answered := s.reports[m.Id]; !answered && m.Id != c.id {
+			c.send(Message{Kind: KindCensus, To: m.Id, Echo: c.nonce, Round: s.round})
+		}
+	}
+}
+
+// report describes this server. It lists all who vote now, or will if its log is committed.
+func (c *Core) report() Message {
+	voters := votersOf(c.members.GetMembers())
+	for _, change := range c.log.membershipsAfter(c.settled) {
+		voters = union(voters, votersOf(change.Members))
+	}
+	last := c.usefulLast()
+	return Message{Kind: KindReport, From: c.id, Term: c.state.Term, Index: last.index, LogTerm: last.term, Lost: c.state.Lost, Members: voters}
+}
+
+func (c *Core) answerCensus(m *Message) {
+	if !c.leading() {
+		r := c.report()
+		r.To, r.Echo, r.Round = m.From, m.Echo, m.Round
+		c.send(r)
+	}
+}
+
+func (c *Core) takeReport(m *Message) {
+	if s := &c.census; c.censusRuns() && s.reports != nil && s.source == 0 && m.Echo == c.nonce && m.Round == s.round {
+		s.reports[m.From] = *m
+		c.meet(m.Members)
+		c.judge()
+	}
+}
+
+// freshest returns the report of the freshest log so far. This server's own wins a tie.
+func (c *Core) freshest() Message {
+	best := c.report()
+	for _, id := range slices.Sorted(maps.Keys(c.census.reports)) {
+		r := c.census.reports[id]
+		if r.position().fresherThan(best.position()) {
+			r.Members, best.Members = orElse(r.Members, best.Members), nil
+			best = r
+		}
+		best.Members = orElse(best.Members, r.Members) // a damaged snapshot may hide them
+	}
+	return best
+}
+
+// unheard returns the voters whom the census still waits for.
+func (c *Core) unheard() (ids []uint64) {
+	for _, m := range orElse(c.freshest().Members, c.seeds) {
+		if _, answered := c.census.reports[m.Id]; !answered && m.Id != c.id {
+			ids = append(ids, m.Id)
+		}
+	}
+	return ids
+}
+
+// judge acts on a round once it is complete.
+func (c *Core) judge() {
+	if len(c.unheard()) > 0 {
+		return
+	}
+	s, best := &c.census, c.freshest()
+	deciding, allLost, term := true, c.state.Lost, c.state.Term
+	for _, m := range best.Members {
+		if r := s.reports[m.Id]; m.Id != c.id {
+			deciding, allLost = deciding && s.earlier[m.Id], allLost && r.Lost
+			s.earlier[m.Id] = true
+		}
+	}
+	for _, r := range s.reports {
+		term = max(term, r.Term)
+	}
+	s.reports, s.obstacle = nil, ""
+	const remedy = ": bring back the right disk, restore a backup, or vouch for this disk and accept the loss"
+	switch {
+	case len(best.Members) == 0:
+		s.obstacle = "no server has any data, and an empty folder never founds a cluster: found one, or restore a backup"
+	case find(best.Members, c.id) == nil:
+		s.obstacle = "it is not a voter, so only a leader can admit it"
+	case !deciding:
+		c.beginRound()
+	case allLost:
+		s.obstacle = "every voter knows that its disk has lost writes" + remedy
+	case best.Index < c.state.FloorIndex:
+		s.obstacle = fmt.Sprintf("entry %d was committed, and the freshest log ends at %d", c.state.FloorIndex, best.Index) + remedy
+	case best.From != c.id:
+		c.adoptTerm(term)
+		s.source, s.copied = best.From, c.state.Commit
+		c.copyNext()
+	default:
+		c.adoptTerm(term)
+		c.trustDisk("nobody leads, every voter has answered, and none has a fresher log")
+	}
+}
+
+func (c *Core) copyNext() {
+	s := &c.census
+	s.askedAt = c.time.age
+	c.send(Message{Kind: KindWant, To: s.source, Index: s.copied, Hint: ^uint64(0), Echo: c.nonce, Round: s.round})
+}
+
+// takeCopy takes a piece of the freshest log. No leader vouches for these entries, but every prefix of
+// a valid log is valid, and what they replace is not committed, or the fresher log would hold it.
+func (c *Core) takeCopy(m *Message) {
+	s := &c.census
+	if !c.censusRuns() || m.From != s.source || m.Round != s.round || m.Index != s.copied {
+		return
+	}
+	c.adoptTerm(m.Term) // or an older leader could be told of a commit that it does not have
+	switch {
+	case m.Reject:
+		c.fetchSnapshot(m.From, m.Index+1)
+		s.askedAt = never
+	case len(m.Entries) == 0 || !c.log.holds(m.position()) || c.log.weightAfter(c.writer.synced) > maxBacklog:
+		s.source = 0 // the next round shows what is left
+	default:
+		m.Kind = KindAppend
+		c.stepFromPeer(m.toRaft())
+		s.copied += uint64(len(m.Entries))
+		c.copyNext()
+	}
+}
+
+func orElse(members, otherwise []*pb.Member) []*pb.Member {
+	if len(members) == 0 {
+		return otherwise
+	}
+	return members
+}

@@ -1,0 +1,15 @@
+// Package consensus replicates one log over a group of servers, with go.etcd.io/raft.
+//
+// It has three parts. A Core makes every decision, and has no goroutine, clock, disk or socket.
+// A Disk performs the jobs that a Core hands out, synchronously. A Node runs the two with
+// goroutines and connections. A simulation drives the first two directly.
+//
+// The Core adds to Raft what a service needs when its servers fall ill:
+//
+//	trust.go, census.go, witness.go   a server whose disk may have gone back neither votes nor counts
+//	repair.go                         damaged entries and snapshots are fetched from a peer
+//	election.go                       staggered elections, at once when the leader's connection closes
+//	handover.go                       a leader with a hung or full disk, or a stopped clock, hands over
+//	time.go                           timers that survive pauses, steps and frozen clocks
+//	membership.go                     members join as learners, and their addresses travel in the log
+package consensus

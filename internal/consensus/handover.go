@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	// No proposal is taken during a handover, so it is given up after handoverLimit.
+	handoverLimit = 300 * time.Millisecond
+	// A server waits between handovers for illness, twice as long each time, in case all are ill alike.
+	firstBackoff = 500 * time.Millisecond
+	maxBackoff   = 30 * time.Second
+	// With more than this to apply, a server would keep clients waiting if it led.
+	sickBacklog = 64 << 20
+)
+
+// handover passes leadership on. Raft alone lets a leader that cannot sync lead for ever.
+type handover struct {
+	to        uint64 // zero unless one is under way
+	startedAt time.Duration
+	nextAt    time.Duration
+	backoff   time.Duration
+	retiring  bool
+}
+
+// unfit reports whether a leader in this state should hand over.
+func (c *Core) unfit() bool { return c.diskStuck() || c.time.frozen || len(c.repair.damage) > 0 }
+
+// sick reports whether others should rather lead.
+func (c *Core) sick() bool {
+	return c.unfit() || c.handover.retiring || c.since(c.writer.stuckAt) < time.Second ||
+		c.log.end(c.settled) > c.log.end(c.applier.applied)+sickBacklog
+}
+
+func (c *Core) tickHandover() {
+	h := &c.handover
+	if h.to != 0 && c.since(h.startedAt) >= handoverLimit {
+		c.abortHandover()
+	}
+	if h.to != 0 || !c.unfit() || c.time.age < h.nextAt {
+		return
+	}
+	to := c.successor()
+	// A disk is only the trouble if another has synced what this one has not.
+	if to == 0 || c.diskStuck() && c.match(to) <= c.writer.synced {
+		return
+	}
+	if c.since(h.nextAt) > maxBackoff {
+		h.backoff = 0
+	}
+	h.backoff = min(max(2*h.backoff, firstBackoff), maxBackoff)
+	h.nextAt = c.time.age + h.backoff
+	c.logger.Warn("handing leadership over", "to", to, "because", c.problem())
+	c.startHandover(to)
+}
+
+// successor returns the healthy voter with the longest log, or zero.
+func (c *Core) successor() (best uint64) {
+	var longest uint64
+	for _, m := range c.members.GetMembers() {
+		if match := c.match(m.Id); !m.Learner && c.healthy(m.Id) && match > longest {
+			best, longest = m.Id, match
+		}
+	}
+	return best
+}
+
+func (c *Core) healthy(id uint64) bool {
+	return id != c.id && c.present(id) && !c.peer(id).unsure && !c.peer(id).sick
+}
+
+func (c *Core) startHandover(to uint64) {
+	c.handover.to, c.handover.startedAt = to, c.time.age
+	c.raft.TransferLeader(to)
+	c.drain()
+}
+
+func (c *Core) abortHandover() {
+	c.handover.to, c.woken = 0, true
+	c.raft.TransferLeader(c.id)
+	c.drain()
+}
+
+// Transfer starts to hand leadership to a member. TransferEnded says how it went.
+func (c *Core) Transfer(id uint64) error {
+	switch m := find(c.members.GetMembers(), id); {
+	case id == c.leader && id != 0:
+	case !c.leading():
+		return c.notLeader()
+	case m == nil:
+		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "server %d is not a member", id)
+	case m.Learner:
+		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is still a learner: wait until it has caught up and votes", id)
+	case !c.present(id) || c.peer(id).unsure:
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d cannot lead now: it is %s", id, c.absence(id))
+	case c.handover.to != id:
+		c.startHandover(id)
+	}
+	return nil
+}
+
+// TransferEnded reports whether the handover that Transfer or Retire began is over, and who leads.
+func (c *Core) TransferEnded() (leader uint64, ended bool) {
+	h := &c.handover
+	return c.leader, h.to == 0 && (c.leader != 0 || c.since(h.startedAt) >= 2*handoverLimit)
+}
+
+// Retire prepares the server to stop: it will not campaign again, and hands over if it leads and
+// can. It reports whether to wait for TransferEnded, since the successor may need this server's vote.
+func (c *Core) Retire() (wait bool) {
+	c.handover.retiring = true
+	if c.leading() && c.handover.to == 0 {
+		if to := c.successor(); to != 0 {
+			c.startHandover(to)
+		}
+	}
+	return c.handover.to != 0
+}
+
+func (c *Core) notLeader() error {
+	if c.leader == 0 {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d knows no leader: try again", c.id)
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d does not lead: ask server %d", c.id, c.leader)
+}

@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Kind says what a Message is. The comments name the fields that it uses beyond Raft's.
+type Kind uint8
+
+// Raft's messages.
+const (
+	// KindAppend with Reject set says that the sender has nothing before Index but a snapshot.
+	KindAppend Kind = 1 + iota
+	KindAppended
+	// KindHeartbeat has the term of entry Commit in LogTerm, and Beat and Matched. If it has Echo,
+	// then entry Index was proposed after the leader heard that nonce, and is committed.
+	KindHeartbeat
+	KindHeartbeatReply
+	KindPreVote
+	KindPreVoteReply
+	KindVote
+	KindVoteReply
+	KindTimeoutNow
+	// KindRead and its reply name the request by Echo and Round.
+	KindRead
+	KindReadReply
+)
+
+// The messages that Driftproof adds.
+const (
+	// KindHello starts a connection. Members holds the sender, whom the receiver may not know yet.
+	KindHello Kind = KindReadReply + 1 + iota
+	// KindNudge tells a leader that its heartbeats have stopped.
+	KindNudge
+	// KindResign says that the sender no longer leads in Term.
+	KindResign
+	// KindCensus asks for a KindReport with the same Echo and Round.
+	KindCensus
+	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members.
+	KindReport
+	// KindWant asks for the entries after Index, up to Hint.
+	KindWant
+	// KindSupply answers with the same Echo, Round and Index, and is otherwise like KindAppend.
+	// Hint is the term of the sender's entry after Index, if it has one, readable or not.
+	KindSupply
+	endOfKinds
+)
+
+var raftTypes = [...]raftpb.MessageType{
+	KindAppend: raftpb.MsgApp, KindAppended: raftpb.MsgAppResp,
+	KindHeartbeat: raftpb.MsgHeartbeat, KindHeartbeatReply: raftpb.MsgHeartbeatResp,
+	KindPreVote: raftpb.MsgPreVote, KindPreVoteReply: raftpb.MsgPreVoteResp,
+	KindVote: raftpb.MsgVote, KindVoteReply: raftpb.MsgVoteResp,
+	KindTimeoutNow: raftpb.MsgTimeoutNow,
+	KindRead:       raftpb.MsgReadIndex, KindReadReply: raftpb.MsgReadIndexResp,
+}
+
+// Message goes from one server to another. It may be lost, repeated or reordered. Nobody changes
+// what its slices hold.
+type Message struct {
+	Kind     Kind
+	From, To uint64
+
+	// Nonce is the sender's boot nonce while it is unsure, and zero once it is sure.
+	Nonce uint64
+	// Sick says that the sender would make a poor leader.
+	Sick bool
+	// Lost says that the sender knows that its disk has lost writes.
+	Lost bool
+
+	Term, Index, LogTerm, Commit, Hint uint64
+	// Reject refuses an append or a vote. In a KindVote it marks a handover, which no voter may ignore.
+	Reject bool
+	// Echo is the boot nonce of the server that asked, and Round its number for the question.
+	Echo, Round uint64
+	// Beat counts the leader's own ticks. Matched is the last index that every member has.
+	Beat, Matched uint64
+
+	// Entries follow Index. They may be placeholders until Disk.Load has seen the message.
+	Entries []*raftpb.Entry
+	Members []*pb.Member
+}
+
+// Bulk reports whether the message belongs on the connection for entries. The others never wait
+// behind those.
+func (m *Message) Bulk() bool { return m.Kind == KindAppend || m.Kind == KindSupply }
+
+func (m *Message) position() position { return position{m.Index, m.LogTerm} }
+
+var le = binary.LittleEndian
+
+// campaignTransfer is the context by which Raft marks the votes of a handover.
+const campaignTransfer = "CampaignTransfer"
+
+func readContext(nonce, round uint64) []byte {
+	return le.AppendUint64(le.AppendUint64(nil, nonce), round)
+}
+
+func splitReadContext(b []byte) (nonce, round uint64) { return le.Uint64(b), le.Uint64(b[8:]) }
+
+// toRaft converts one of Raft's kinds.
+func (m *Message) toRaft() *raftpb.Message {
+	f := &struct { // one allocation for the message and all that it points to
+		raftpb.Message
+		own Message
+		typ raftpb.MessageType
+	}{own: *m, typ: raftTypes[m.Kind]}
+	r, own := &f.Message, &f.own
+	r.Type, r.From, r.To, r.Term = &f.typ, &own.From, &own.To, &own.Term
+	r.Index, r.LogTerm, r.Commit, r.RejectHint = &own.Index, &own.LogTerm, &own.Commit, &own.Hint
+	r.Reject, r.Entries = &own.Reject, m.Entries[:len(m.Entries):len(m.Entries)]
+	switch m.Kind {
+	case KindHeartbeat, KindHeartbeatReply:
+		if m.Round != 0 {
+			r.Context = le.AppendUint64(nil, m.Round)
+		}
+	case KindVote:
+		if m.Reject {
+			r.Context = []byte(campaignTransfer)
+		}
+	case KindRead, KindReadReply:
+		r.Entries = []*raftpb.Entry{{Data: readContext(m.Echo, m.Round)}}
+	}
+	return r
+}
+
+// fromRaft undoes toRaft.
+func fromRaft(r *raftpb.Message) Message {
+	m := Message{
+		To: r.GetTo(), Term: r.GetTerm(), Index: r.GetIndex(), LogTerm: r.GetLogTerm(),
+		Commit: r.GetCommit(), Hint: r.GetRejectHint(), Reject: r.GetReject(),
+	}
+	for m.Kind = KindAppend; raftTypes[m.Kind] != r.GetType(); {
+		m.Kind++
+	}
+	switch m.Kind {
+	case KindAppend:
+		m.Entries = r.Entries
+	case KindHeartbeat, KindHeartbeatReply:
+		if len(r.Context) > 0 {
+			m.Round = le.Uint64(r.Context)
+		}
+	case KindVote:
+		m.Reject = string(r.Context) == campaignTransfer
+	case KindRead, KindReadReply:
+		m.Echo, m.Round = splitReadContext(r.Entries[0].Data)
+	}
+	return m
+}

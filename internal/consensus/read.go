@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const rereadAfter = 200 * time.Millisecond
+
+// ReadResult answers every round up to Round that was still open.
+type ReadResult struct {
+	Round uint64
+	// Index is at least the index of every entry that was committed before those rounds began.
+	Index uint64
+	Err   error
+}
+
+// reads keeps one round of ReadIndex under way, while the next collects those who come meanwhile.
+type reads struct {
+	done, asked, wanted uint64 // rounds; done <= asked <= wanted
+	askedAt             time.Duration
+}
+
+// Read asks for an index at which a read is linearizable, and returns the round that will give it.
+func (c *Core) Read() (round uint64) {
+	c.reads.wanted = c.reads.asked + 1
+	return c.reads.wanted
+}
+
+func (c *Core) startRead() {
+	r := &c.reads
+	switch {
+	case r.wanted == r.done:
+	case !c.sure() || c.leader == 0:
+		r.asked = r.wanted
+		c.endRead(ReadResult{Round: r.wanted, Err: c.unreadable()})
+	case c.leading() && !c.committedInTerm():
+	case r.asked == r.done || c.since(r.askedAt) >= rereadAfter: // Raft drops requests without a word
+		r.asked, r.askedAt = r.wanted, c.time.age
+		c.raft.ReadIndex(readContext(c.nonce, r.asked))
+		c.drain()
+	}
+}
+
+// committedInTerm reports whether a leader's commit index is up to date. Raft waits for that by
+// itself only if there are other voters.
+func (c *Core) committedInTerm() bool { return c.log.term(c.state.Commit) == c.state.Term }
+
+func (c *Core) serveRead(m *Message) {
+	if c.leading() && (c.committedInTerm() || len(c.conf.Voters) > 1) {
+		c.step(m.toRaft())
+	}
+}
+
+func (c *Core) finishRead(state raft.ReadState) {
+	nonce, round := splitReadContext(state.RequestCtx)
+	switch {
+	case nonce != c.nonce || round <= c.reads.done || round > c.reads.asked:
+	case state.Index > c.writer.synced && c.diskStuck(): // the reader would wait for this disk
+		c.endRead(ReadResult{Round: round, Err: c.unreadable()})
+	default:
+		c.endRead(ReadResult{Round: round, Index: state.Index})
+	}
+}
+
+func (c *Core) endRead(result ReadResult) {
+	c.reads.done = result.Round
+	c.out.Reads = append(c.out.Reads, result)
+}
+
+func (c *Core) unreadable() error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d cannot answer now: %s", c.id, c.problem())
+}

@@ -1,0 +1,263 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	redialPause = 100 * time.Millisecond
+	// Connections to a server that has answered nothing for this many ticks are dialled afresh.
+	// After a long partition, TCP would take up to minutes to try again.
+	deafTicks = int(3 * time.Second / TickEvery)
+	// A link drops what it cannot queue, and Raft sends that again.
+	maxQueued      = 4 * maxInflight
+	maxQueuedBytes = 2 * maxInflightBytes
+	maxBatch       = 64
+)
+
+// remote holds the connections to and from another server. Each carries messages one way. All but
+// the links is guarded by Node.mu.
+type remote struct {
+	control, bulk *link
+	cancel        context.CancelFunc
+	inbound       map[transport.Service]net.Conn
+	unanswered    int // ticks since the first message that nothing has followed; zero if there is none
+}
+
+// remote needs n.mu.
+func (n *Node) remote(id uint64) *remote {
+	r := n.remotes[id]
+	if r == nil {
+		ctx, cancel := context.WithCancel(n.ctx)
+		r = &remote{
+			control: n.startLink(ctx, id, transport.Raft), bulk: n.startLink(ctx, id, transport.RaftBulk),
+			cancel: cancel, inbound: map[transport.Service]net.Conn{},
+		}
+		n.remotes[id] = r
+	}
+	return r
+}
+
+func (r *remote) send(m *Message) {
+	r.unanswered = max(r.unanswered, 1)
+	if m.Bulk() {
+		r.bulk.send(m)
+	} else {
+		r.control.send(m)
+	}
+}
+
+// tendRemotes keeps connections open to all members, so that an election need not wait for a dial,
+// and lets go of other servers once they fall silent.
+func (n *Node) tendRemotes() {
+	members := n.core.knownMembers()
+	for _, m := range members {
+		if m.Id != n.config.ID {
+			n.remote(m.Id)
+		}
+	}
+	for id, r := range n.remotes {
+		member := find(members, id) != nil
+		if r.unanswered > 0 || !member && len(r.inbound) == 0 {
+			r.unanswered++
+		}
+		if r.unanswered < deafTicks {
+			continue
+		}
+		r.unanswered = 0
+		r.control.hangUp()
+		r.bulk.hangUp()
+		if !member && len(r.inbound) == 0 {
+			r.cancel()
+			delete(n.remotes, id)
+		}
+	}
+}
+
+// receiver returns the handler of a service's incoming connections.
+func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
+	return func(conn net.Conn, from uint64) {
+		defer conn.Close()
+		defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
+		var r *remote
+		var old net.Conn
+		if from == n.config.ID || !n.run(func(clock.Instant) {
+			r = n.remote(from)
+			old, r.inbound[service] = r.inbound[service], conn
+		}) {
+			return
+		}
+		if old != nil {
+			go old.Close() //nolint:errcheck // closing TLS may block
+		}
+		if err := n.receive(newDecoder(conn), from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
+			n.config.Logger.Warn("dropped a connection", "from", from, "err", err)
+		}
+		n.run(func(clock.Instant) {
+			if r.inbound[service] != conn {
+				return
+			}
+			if delete(r.inbound, service); service == transport.Raft {
+				n.core.Disconnected(from)
+			}
+		})
+	}
+}
+
+// receive steps all messages that have arrived at once, so that they share a write.
+func (n *Node) receive(d decoder, from uint64, r *remote) error {
+	var batch []Message
+	for {
+		m, err := d.decode()
+		if err != nil {
+			return err
+		}
+		m.From = from
+		if batch = append(batch, m); len(batch) < maxBatch && d.ready() {
+			continue
+		}
+		if !n.run(func(now clock.Instant) {
+			r.unanswered = 0
+			r.control.revive()
+			r.bulk.revive()
+			for i := range batch {
+				n.core.Step(batch[i], now)
+			}
+		}) {
+			return nil
+		}
+		clear(batch)
+		batch = batch[:0]
+	}
+}
+
+// link sends messages over one connection, which it keeps dialling.
+type link struct {
+	node    *Node
+	to      uint64
+	service transport.Service
+	wake    chan struct{}
+
+	mu    sync.Mutex
+	queue []Message
+	bytes int
+	down  bool               // between two dials; messages are dropped
+	end   context.CancelFunc // ends the present dial or connection
+}
+
+func (n *Node) startLink(ctx context.Context, to uint64, service transport.Service) *link {
+	l := &link{node: n, to: to, service: service, wake: make(chan struct{}, 1), end: func() {}}
+	n.group.Go(func() { l.run(ctx) })
+	return l
+}
+
+func (l *link) send(m *Message) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down || len(l.queue) >= maxQueued || l.bytes >= maxQueuedBytes {
+		return
+	}
+	l.queue = append(l.queue, *m)
+	for _, e := range m.Entries {
+		l.bytes += len(e.Data)
+	}
+	signal(l.wake)
+}
+
+// revive cuts a pause between dials short. The other server is evidently up, and this one's clock
+// may never end the pause.
+func (l *link) revive() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down {
+		l.down = false
+		signal(l.wake)
+	}
+}
+
+func (l *link) hangUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.end()
+}
+
+func (l *link) run(ctx context.Context) {
+	var refused string
+	for ctx.Err() == nil {
+		attempt, end := context.WithCancel(ctx)
+		l.mu.Lock()
+		l.down, l.end = false, end
+		l.mu.Unlock()
+		err := l.connect(attempt, end)
+		end()
+		if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code != pb.Code_CODE_UNAVAILABLE && refusal.Message != refused {
+			refused = refusal.Message
+			l.node.config.Logger.Warn("a server refuses connections", "server", l.to, "err", err)
+		}
+
+		l.mu.Lock()
+		l.down, l.queue, l.bytes = true, nil, 0
+		select {
+		case <-l.wake:
+		default:
+		}
+		l.mu.Unlock()
+		pause := l.node.config.Clock.AfterFunc(redialPause, l.revive)
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+		}
+		pause.Stop()
+	}
+}
+
+// connect dials, and sends until the connection or the context ends.
+func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
+	n := l.node
+	n.mu.Lock()
+	self, to := n.core.Member(n.config.ID), n.core.Member(l.to)
+	n.mu.Unlock()
+	conn, err := n.config.Net.Dial(ctx, to.PeerAddr, l.service)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	n.group.Go(func() { // nothing comes back, so this only notices the end
+		_, _ = conn.Read(make([]byte, 1))
+		end()
+	})
+
+	e := newEncoder(conn)
+	e.encode(&Message{Kind: KindHello, Members: []*pb.Member{self}})
+	var batch []Message
+	for {
+		if err := e.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return nil
+		}
+		l.mu.Lock()
+		batch, l.queue, l.bytes = l.queue, batch[:0], 0
+		l.mu.Unlock()
+		for i := range batch {
+			if err := n.disk.Load(&batch[i]); err == nil {
+				e.encode(&batch[i])
+			} else if !errors.Is(err, errReplaced) {
+				n.reportDamage()
+			}
+			batch[i] = Message{}
+		}
+	}
+}

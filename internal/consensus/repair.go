@@ -1,0 +1,142 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/wal"
+)
+
+const (
+	repairPause = 20 * time.Millisecond
+	repairLimit = 300 * time.Millisecond // for a peer to answer, before the next is asked
+)
+
+// repair mends the log and the snapshot from peers, with or without a leader.
+//
+// The log knows the term of a damaged entry, and an index and a term identify it. So Raft goes on as
+// if nothing were missing, and any server that has the entry can supply it. If that server has
+// compacted it, its snapshot takes the entry's place.
+type repair struct {
+	damage []wal.Damage // the snapshot's first, then by index
+	// sinceStart keeps a server that started damaged unsure until it is whole.
+	sinceStart bool
+	asked      uint64
+	askAt      time.Duration
+	// lacking holds the voters that have said, since there was last a leader, that they do not have
+	// the first damaged entry.
+	lacking []uint64
+}
+
+// Damaged tells the Core what Disk.Damage returns. Call it when Load or SendSnapshot has failed.
+func (c *Core) Damaged(damage []wal.Damage) {
+	r := &c.repair
+	if slices.Equal(damage, r.damage) {
+		return
+	}
+	switch {
+	case len(damage) == 0:
+		c.logger.Info("all damage is repaired")
+	case len(r.damage) == 0:
+		c.logger.Error("found damage on the disk", "err", &damage[0])
+	}
+	r.damage, r.lacking, r.askAt = damage, nil, c.time.age
+	r.sinceStart = r.sinceStart && len(damage) > 0
+}
+
+func (c *Core) snapshotDamaged() bool { return len(c.repair.damage) > 0 && c.repair.damage[0].Snapshot }
+
+// readableAfter returns how far the entries after an index can be read without meeting damage.
+func (c *Core) readableAfter(index uint64) uint64 {
+	last := c.log.last().index
+	for _, d := range c.repair.damage {
+		if !d.Snapshot && d.Last > index {
+			return min(last, max(index, d.First-1))
+		}
+	}
+	return last
+}
+
+// usefulLast returns the last entry, unless the log has a damaged one that a majority never had. That
+// one was not committed and cannot be repaired, so the others must not wait to copy it. They elect
+// a leader, who overwrites it.
+func (c *Core) usefulLast() position {
+	if r := &c.repair; majority(c.members.GetMembers(), func(id uint64) bool { return slices.Contains(r.lacking, id) }) {
+		if index := r.damage[0].First - 1; index >= c.state.Commit && index < c.log.last().index {
+			return position{index, c.log.term(index)}
+		}
+	}
+	return c.log.last()
+}
+
+func (c *Core) tickRepair() {
+	r := &c.repair
+	if c.leader != 0 {
+		r.lacking = nil
+	}
+	if len(r.damage) == 0 || c.time.age < r.askAt || c.snapshot.busy {
+		return
+	}
+	d := r.damage[0]
+	if !d.Snapshot && d.First <= c.snapshot.index { // the snapshot covers it, and compact drops it
+		return
+	}
+	if r.asked = c.memberAfter(r.asked); r.asked == 0 {
+		return
+	}
+	r.askAt = c.time.age + repairLimit
+	if d.Snapshot {
+		c.fetchSnapshot(r.asked, d.Last)
+	} else {
+		c.send(Message{Kind: KindWant, To: r.asked, Index: d.First - 1, Hint: d.Last, Echo: c.nonce})
+	}
+}
+
+// memberAfter returns the other members in turn, or zero if there is none.
+func (c *Core) memberAfter(id uint64) (next uint64) {
+	for _, m := range slices.Backward(c.knownMembers()) {
+		if m.Id != c.id && (m.Id > id || next <= id) {
+			next = m.Id
+		}
+	}
+	return next
+}
+
+// supply answers a server that repairs its log or copies ours.
+func (c *Core) supply(want *Message) {
+	m := Message{
+		Kind: KindSupply, To: want.From, Echo: want.Echo, Round: want.Round, Term: c.state.Term, Commit: c.state.Commit,
+		Index: want.Index, LogTerm: c.log.term(want.Index), Hint: c.log.term(want.Index + 1), Reject: want.Index < c.log.base.index,
+	}
+	if !m.Reject && m.Hint != 0 {
+		m.Entries = c.log.entries(m.Index+1, min(want.Hint, c.readableAfter(m.Index))+1, appendBytes)
+	}
+	c.send(m)
+}
+
+func (c *Core) takeSupply(m *Message) {
+	r := &c.repair
+	switch {
+	case m.Echo != c.nonce:
+		return
+	case m.Round != 0:
+		c.takeCopy(m)
+		return
+	case len(r.damage) == 0 || r.damage[0].Snapshot || r.damage[0].First != m.Index+1:
+		return
+	}
+	r.askAt = c.time.age + repairPause
+	switch same := c.log.holds(position{m.Index + 1, m.Hint}); {
+	case m.Reject:
+		c.fetchSnapshot(m.From, m.Index+1)
+	case same && len(m.Entries) > 0:
+		c.writer.next.repairs = slices.DeleteFunc(slices.Clone(m.Entries), func(e *raftpb.Entry) bool {
+			return !c.log.holds(position{e.GetIndex(), e.GetTerm()})
+		})
+		r.asked, r.askAt = m.From-1, c.time.age+repairLimit // the same peer again, once this is written
+	case !same && !m.Lost && !slices.Contains(r.lacking, m.From):
+		r.lacking = append(r.lacking, m.From)
+	}
+}

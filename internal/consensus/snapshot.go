@@ -1,0 +1,148 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wal"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const fetchPause = 200 * time.Millisecond
+
+// Fetch is a job to copy a peer's snapshot: pipe the peer's Disk.SendSnapshot into
+// Disk.ReceiveSnapshot, fetch the history through Index, and call Core.Fetched.
+type Fetch struct {
+	From *pb.Member
+	// AtLeast is the index that the snapshot must reach to be of use.
+	AtLeast uint64
+
+	received   *wal.Received
+	membership *pb.Membership
+}
+
+// Index returns the index of the snapshot, once it has been received.
+func (f *Fetch) Index() uint64 { return f.received.Index }
+
+type snapshots struct {
+	index uint64 // of the newest one on disk
+	// busy is set from the start of fetch until its file is installed or given up.
+	busy    bool
+	fetch   *Fetch
+	retryAt time.Duration
+	failure error // of the last fetch
+}
+
+// offerSnapshot tells a follower that the log begins too late for it. The follower fetches the
+// file in its own time, so the leader has no transfer to keep track of: it just offers again at
+// each heartbeat.
+func (c *Core) offerSnapshot(to uint64) {
+	base := c.log.base
+	c.send(Message{Kind: KindAppend, To: to, Term: c.state.Term, Index: base.index, LogTerm: base.term, Commit: base.index, Reject: true})
+	c.raft.ReportSnapshot(to, raft.SnapshotFailure)
+}
+
+func (c *Core) fetchSnapshot(from, atLeast uint64) {
+	if s := &c.snapshot; !s.busy && c.time.age >= s.retryAt {
+		s.busy, s.fetch = true, &Fetch{From: c.Member(from), AtLeast: atLeast}
+		c.out.Fetch = s.fetch
+	}
+}
+
+// Fetched ends a Fetch with the first error of its steps.
+func (c *Core) Fetched(job *Fetch, err error) {
+	s := &c.snapshot
+	if c.out.Err != nil {
+		return
+	}
+	if err != nil && s.failure == nil {
+		c.logger.Warn("could not copy a snapshot, and will try again", "from", job.From.Id, "err", err)
+	}
+	if s.failure = err; err == nil {
+		p := position{job.received.Index, job.received.Term}
+		// A server that knows of a commit must not follow a leader from before it.
+		c.adoptTerm(job.membership.Term)
+		// Raft commits up to there if the log holds that entry, and otherwise calls for resetLog.
+		c.stepFromPeer(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), Snapshot: raftSnapshot(p, confOf(job.membership.Members, c.id))})
+		if p.index <= c.state.Commit && c.log.holds(p) {
+			c.writer.next.install, c.writer.next.installs = job.received, true
+			return
+		}
+	}
+	if job.received != nil {
+		c.writer.next.discard = job.received
+	}
+	s.busy, s.retryAt = false, c.time.age+fetchPause
+}
+
+// resetLog lets the log start anew after the snapshot just fetched.
+func (c *Core) resetLog(snap *raftpb.Snapshot) {
+	base := position{snap.Metadata.GetIndex(), snap.Metadata.GetTerm()}
+	c.writer.unsync(0)
+	c.writer.next.reset = base
+	c.log = logView{base: base, cold: base.index, memberships: []*pb.Membership{c.snapshot.fetch.membership}}
+	c.conf = snap.Metadata.ConfState
+	c.settle(base.index)
+}
+
+func (c *Core) installed() {
+	s := &c.snapshot
+	c.logger.Info("installed a snapshot", "from", s.fetch.From.Id, "index", s.fetch.Index())
+	s.busy, s.index = false, max(s.index, s.fetch.Index())
+	c.log.learn(s.fetch.membership) // news only if it was damaged in our own
+	c.settle(c.settled)
+	c.drain()
+}
+
+// DescribeSnapshot returns what Disk.SaveSnapshot needs for the state after an applied entry. It
+// reports false if there is a snapshot as new already. Afterward, call SnapshotSaved.
+func (c *Core) DescribeSnapshot(index uint64) (wal.Snapshot, bool) {
+	m := c.log.membershipAt(index)
+	if index <= c.snapshot.index || index < c.log.base.index || index > c.state.Commit || m == nil {
+		return wal.Snapshot{}, false
+	}
+	meta := &pb.Membership{Index: m.Index, Term: c.state.Term, Members: m.Members}
+	return wal.Snapshot{Index: index, Term: c.log.term(index), Meta: wire.AppendMessage(nil, meta)}, true
+}
+
+// SnapshotSaved says that a snapshot is on disk, so that the log before it may go.
+func (c *Core) SnapshotSaved(index uint64) {
+	c.snapshot.index = max(c.snapshot.index, index)
+	if c.snapshotDamaged() && index >= c.repair.damage[0].Last {
+		c.Damaged(c.repair.damage[1:])
+	}
+	c.compact()
+}
+
+// compact drops the entries that the snapshot covers and no member is likely to want.
+func (c *Core) compact() {
+	covered := min(c.snapshot.index, c.applier.applied, c.writer.synced)
+	if covered <= c.log.base.index || c.snapshotDamaged() {
+		return
+	}
+	keep := c.limits.KeepBytes
+	through := max(min(c.matched, c.log.before(covered, keep/16)), c.log.before(covered, keep))
+	if c.leading() {
+		// A member that copies history under load must find the log that follows it still there.
+		for _, m := range c.members.GetMembers() {
+			if m.Id != c.id && c.since(c.peer(m.Id).heardAt) < quorumLimit {
+				through = min(through, max(c.match(m.Id), c.log.before(covered, 4*keep)))
+			}
+		}
+	}
+	for _, d := range c.repair.damage {
+		if d.First <= covered {
+			through = max(through, min(d.Last, covered))
+		}
+	}
+	if c.writer.full != nil {
+		through = covered
+	}
+	if through > c.log.base.index {
+		c.log.compact(through)
+		c.writer.next.compact = through
+	}
+}

@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+)
+
+// View returns what the server believes now.
+func (c *Core) View() View {
+	return View{Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(), Members: c.knownMembers()}
+}
+
+func (c *Core) publishView() {
+	v, old := c.View(), c.view
+	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure || !slices.Equal(v.Members, old.Members) {
+		c.view = v
+		c.proposer.Changed(v)
+	}
+}
+
+// Status describes the server.
+func (c *Core) Status() Status {
+	s := Status{View: c.View(), Role: "follower", Last: c.log.last().index, Commit: c.state.Commit, Applied: c.applier.applied, Problem: c.problem()}
+	switch self := find(c.members.GetMembers(), c.id); {
+	case c.leading():
+		s.Role, s.Match = "leader", map[uint64]uint64{}
+		for _, m := range s.Members {
+			s.Match[m.Id] = c.match(m.Id)
+		}
+	case !s.Sure:
+		s.Role = "unsure"
+	case self == nil || self.Learner:
+		s.Role = "learner"
+	case c.role != raft.StateFollower:
+		s.Role = "candidate"
+	}
+	return s
+}
+
+// problem says what is wrong or what the server waits for, the gravest first.
+func (c *Core) problem() string {
+	switch s := &c.snapshot; {
+	case c.out.Err != nil:
+		return "it has stopped: " + c.out.Err.Error()
+	case c.writer.full != nil:
+		return "its disk is full: it writes again as soon as there is space"
+	case c.diskStuck():
+		return fmt.Sprintf("its disk has not finished a write for %v", c.since(c.writer.startedAt).Round(TickEvery))
+	case len(c.repair.damage) > 0:
+		return c.damageProblem()
+	case s.busy && s.failure == nil:
+		return fmt.Sprintf("it is copying a snapshot and history from server %d", s.fetch.From.Id)
+	case s.failure != nil && c.state.Commit < s.fetch.AtLeast:
+		return fmt.Sprintf("it needs a snapshot from server %d, and tries again: %v", s.fetch.From.Id, s.failure)
+	case !c.sure():
+		return "it is unsure of its disk (" + c.trust.doubt + "), " + c.trustProblem()
+	case c.members == nil:
+		return "it has no data, and waits for a leader to send some"
+	case find(c.members.Members, c.id) == nil:
+		return "it is not a member: add it to the cluster, or stop it"
+	case c.leader == 0:
+		return c.electionProblem()
+	case c.time.frozen:
+		return "its clock stands still"
+	}
+	return ""
+}
+
+func (c *Core) damageProblem() string {
+	d := c.repair.damage[0]
+	what := fmt.Sprintf("entries %d to %d in %s are damaged: it waits for a server that has them", d.First, d.Last, d.File)
+	if d.Snapshot {
+		what = fmt.Sprintf("%s is damaged: it waits for a server with a snapshot that reaches entry %d", d.File, d.Last)
+	}
+	if c.memberAfter(0) == 0 {
+		what += ", but it is the only member: restore a backup"
+	}
+	return what
+}
+
+func (c *Core) trustProblem() string {
+	switch s := &c.census; {
+	case c.trust.pending:
+		return "and is recording that it can trust it again"
+	case c.leader != 0:
+		return fmt.Sprintf("and waits to catch up with an entry that server %d commits without it", c.leader)
+	case s.source != 0:
+		return fmt.Sprintf("and with no leader is copying the freshest log from server %d", s.source)
+	case s.obstacle != "":
+		return "and " + s.obstacle
+	case s.reports != nil && len(c.unheard()) > 0:
+		return fmt.Sprintf("and with no leader must hear from every voter: it waits for %s. "+
+			"If a server is gone for good, an operator can vouch for this disk", servers(c.unheard()))
+	}
+	return "and is looking for a leader"
+}
+
+func (c *Core) electionProblem() string {
+	voters := votersOf(c.members.Members)
+	problem := fmt.Sprintf("there is no leader: an election needs %d of the %d voters to be up and sure", len(voters)/2+1, len(voters))
+	for _, m := range voters {
+		if m.Id != c.id && (!c.present(m.Id) || c.peer(m.Id).unsure) {
+			problem += fmt.Sprintf("; server %d is %s", m.Id, c.absence(m.Id))
+		}
+	}
+	return problem
+}
+
+func (c *Core) absence(id uint64) string {
+	if c.present(id) {
+		return "unsure of its disk"
+	}
+	return "not answering"
+}
+
+func servers(ids []uint64) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = fmt.Sprint("server ", id)
+	}
+	return strings.Join(names, " and ")
+}
