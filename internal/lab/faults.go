@@ -167,7 +167,8 @@ func (p *process) damage(o *occurrence, then clock.Instant) (err error) {
 	if p.role != serverRole {
 		return nil
 	}
-	h, changes := p.host, 0
+	var changes int
+	h := p.host
 	undo, random := h.undo(p.name), draw(h.scenario, "damage", o.number, p.name)
 	switch o.Do {
 	case scenario.PowerLoss:

@@ -1,0 +1,93 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/lab/scenario"
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+// freePorts reserves a block of ports for the length of a test.
+func freePorts(t *testing.T) int {
+	cluster, err := local.Open(local.Config{Dir: t.TempDir(), Servers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cluster.Close() })
+	return int(netip.MustParseAddrPort(cluster.Servers[0].Door).Port())
+}
+
+// Five hosts, told apart by their loopback addresses, share nothing but the file and the flags. One
+// of them is cut down and started again, and the merge has only their records and a read-back.
+func TestAcrossHosts(t *testing.T) {
+	if testing.Short() || runtime.GOOS != "linux" {
+		t.Skip("runs a cluster for half a minute, on several loopback addresses")
+	}
+	t.Parallel()
+	s := load(t, "ci/paused-holders.toml", "duration=10s",
+		"fault=[{at='1s', do='kill', target='machines:40%', for='6s'}, {at='2s', do='kill', target='leader', for='1s'}]")
+	s.Expect = nil
+	dir := t.TempDir()
+	shared := Part{
+		Servers: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, Gateways: []string{"127.0.0.4"}, Fleet: []string{"127.0.0.4", "127.0.0.5"},
+		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour,
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var running, recorded sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	var records []string
+	for _, host := range slices.Concat(shared.Servers, shared.Fleet) {
+		part := shared
+		part.Self, part.Record = host, filepath.Join(dir, host, "record")
+		records = append(records, part.Record)
+		recorded.Add(1)
+		done := sync.OnceFunc(recorded.Done)
+		o := Options{Dir: filepath.Join(dir, host), Progress: io.MultiWriter(t.Output(), onLine{"the record is in", done})}
+		running.Go(func() {
+			defer done()
+			if host == "127.0.0.3" {
+				cut, cancel := context.WithDeadline(ctx, part.Start.Add(8*time.Second))
+				defer cancel()
+				_ = RunPart(cut, s, part, o)
+			}
+			if err := RunPart(ctx, s, part, o); err != nil {
+				t.Errorf("%s: %v", host, err)
+			}
+		})
+	}
+	recorded.Wait()
+
+	back, err := os.Create(filepath.Join(dir, "read-back"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer back.Close()
+	if err := ReadBack(ctx, s, []string{fmt.Sprint("127.0.0.1:", shared.Port)}, back); err != nil {
+		t.Fatal(err)
+	}
+	stop()
+	running.Wait()
+	r, err := Merge(t.Context(), s, MergeOptions{Records: records, ReadBack: back.Name()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantSafe(t, r, 3)
+	var hit []int
+	for _, f := range r.Faults {
+		hit = append(hit, len(f.Hit))
+	}
+	if !slices.Equal(hit, []int{2, 1, 1}) || r.Faults[2].Do != string(scenario.PowerLoss) || r.Setup.Hosts != 5 {
+		t.Errorf("%d hosts saw the faults %+v", r.Setup.Hosts, r.Faults)
+	}
+}
