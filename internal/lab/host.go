@@ -34,9 +34,11 @@ type host struct {
 	scenario *scenario.Scenario
 	name     string
 	began    time.Time
-	// memory is a folder in memory, for control files and witnesses. The fleet writes to records.
-	memory, records string
-	access          access
+	// memory is a folder in memory, for control files and witnesses.
+	memory string
+	// record holds the journal, and in fleetRecords what the fleet writes.
+	record string
+	access access
 
 	// processes lists those of every host, so that all hosts choose targets alike.
 	processes []*process
@@ -63,10 +65,10 @@ func newHost(s *scenario.Scenario, o Options) (h *host, err error) {
 	}
 	h = &host{Options: o, scenario: s, began: time.Now()}
 	h.memory = memoryDir(o.Dir)
-	h.records = filepath.Join(h.memory, "record")
+	h.record = filepath.Join(h.memory, "record")
 	// What is left in memory is from before a power cut, or from a kill that stands for one.
 	errs := []error{os.RemoveAll(h.memory), os.RemoveAll(h.undo(""))}
-	for _, dir := range []string{h.records, h.data(), h.logs(), o.Profiles} {
+	for _, dir := range []string{h.data(), h.logs(), o.Profiles} {
 		if dir != "" {
 			errs = append(errs, os.MkdirAll(dir, 0o700))
 		}
@@ -78,6 +80,7 @@ func newHost(s *scenario.Scenario, o Options) (h *host, err error) {
 func (h *host) data() string            { return filepath.Join(h.Dir, "data") }
 func (h *host) logs() string            { return filepath.Join(h.Dir, "logs") }
 func (h *host) undo(name string) string { return filepath.Join(h.data(), "undo", name) }
+func (h *host) fleetRecords() string    { return filepath.Join(h.record, rawDir) }
 func (h *host) scenarioFile() string    { return filepath.Join(h.Dir, "scenario.toml") }
 
 // start and end bound the timed part.
@@ -102,7 +105,10 @@ func (h *host) own(roles ...role) []*process {
 
 // run takes the host through the scenario. It ends the fleet and leaves the nodes up, healed, to be read from.
 func (h *host) run(ctx context.Context) (err error) {
-	if h.journal, err = openJournal(h.records); err != nil {
+	if err := os.MkdirAll(h.fleetRecords(), 0o700); err != nil {
+		return err
+	}
+	if h.journal, err = openJournal(h.record); err != nil {
 		return err
 	}
 	h.closers = append(h.closers, h.journal)
@@ -195,7 +201,7 @@ func (h *host) startFleet(ctx context.Context) error {
 		h.epoch = time.Now().Add(400 * time.Millisecond).Round(0) // the fleet looks for it every 100 ms
 		h.say("%d workers hold %d shards; warming up", h.scenario.Fleet.Workers, h.scenario.Fleet.Shards)
 	}
-	return record.SetEpoch(h.records, h.epoch)
+	return record.SetEpoch(h.fleetRecords(), h.epoch)
 }
 
 // fleetReady also waits for the pool to even out, or its own moves would count as the scenario's.
@@ -248,7 +254,7 @@ func (h *host) fleet(roles ...role) record.Status {
 		}
 	}
 	sum := record.Status{At: time.Now()}
-	statuses, _ := record.Statuses(h.records) // the checker reports a record that cannot be read
+	statuses, _ := record.Statuses(h.fleetRecords()) // the checker reports a record that cannot be read
 	for _, s := range statuses {
 		sum.Confirmed += s.Confirmed
 		if awake[s.PID] {

@@ -10,10 +10,44 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/lab/record"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 )
 
-const journalFile = "host.jsonl"
+// A host's record is a folder with its journal and its fleet's records. Those are raw while they are
+// written, and packed once the host is done, if they must travel.
+const (
+	journalFile = "host.jsonl"
+	rawDir      = "raw"
+	packedDir   = "packed"
+)
+
+// packRecord leaves the raw records in place until the packed ones are whole.
+func packRecord(s *scenario.Scenario, dir string) error {
+	raw, packed := filepath.Join(dir, rawDir), filepath.Join(dir, packedDir)
+	if _, err := os.Stat(packed); err != nil {
+		if err := errors.Join(os.RemoveAll(packed+".new"), record.Pack(s, raw, packed+".new")); err != nil {
+			return err
+		}
+		if err := os.Rename(packed+".new", packed); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(raw)
+}
+
+// fleetRecordsIn returns the folders that hold the fleet's records. Copying may have dropped empty ones.
+func fleetRecordsIn(records []string) (dirs []string) {
+	for _, dir := range records {
+		for _, form := range []string{packedDir, rawDir} {
+			if _, err := os.Stat(filepath.Join(dir, form)); err == nil {
+				dirs = append(dirs, filepath.Join(dir, form))
+				break
+			}
+		}
+	}
+	return dirs
+}
 
 // entry is one line of a host's journal. Besides At, one field is set.
 type entry struct {
@@ -60,9 +94,6 @@ type journal struct {
 }
 
 func openJournal(dir string) (*journal, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
 	f, err := os.OpenFile(filepath.Join(dir, journalFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	return &journal{file: f}, err
 }

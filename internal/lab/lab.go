@@ -65,7 +65,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o RunOptions) (r *report.Rep
 		return nil, err
 	}
 	h.say("reading everything back")
-	if r, err = merge(ctx, s, MergeOptions{Records: []string{h.records}}, h.access); err != nil {
+	if r, err = merge(ctx, s, MergeOptions{Records: []string{h.record}}, h.access); err != nil {
 		return nil, errors.Join(err, h.crashed())
 	}
 	h.killAll(h.processes)
@@ -82,7 +82,7 @@ func (h *host) tidy(keep, failed, violated bool) error {
 	h.killAll(h.processes)
 	var errs []error
 	if keep || violated {
-		errs = append(errs, os.CopyFS(filepath.Join(h.Dir, "record"), os.DirFS(h.records)))
+		errs = append(errs, os.CopyFS(filepath.Join(h.Dir, "record"), os.DirFS(h.record)))
 	}
 	errs = append(errs, h.close())
 	switch {

@@ -81,7 +81,7 @@ func (h *host) addFleet(hosts []string) error {
 
 // prepare gives a process its clock and, if the scenario has faults for it, its injector.
 func (h *host) prepare(p *process) (err error) {
-	p.child = child{Role: p.role, Index: p.index, Scenario: h.scenarioFile(), Records: h.records, Doors: h.doors(), Access: h.access}
+	p.child = child{Role: p.role, Index: p.index, Scenario: h.scenarioFile(), Records: h.fleetRecords(), Doors: h.doors(), Access: h.access}
 	if h.Profiles != "" {
 		p.child.Profile = filepath.Join(h.Profiles, p.name)
 	}

@@ -69,7 +69,7 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) 
 		}
 	}
 	in := check.Input{
-		Scenario: s, Dirs: o.Records, Epoch: run.epoch, End: run.ended, Faults: run.faultsToCheck(), Skew: o.Skew,
+		Scenario: s, Dirs: fleetRecordsIn(o.Records), Epoch: run.epoch, End: run.ended, Faults: run.faultsToCheck(), Skew: o.Skew,
 		Servers: run.doors, Key: a.Key, ReadBack: o.ReadBack,
 	}
 	if in.TLS, err = a.tls(); err != nil {

@@ -56,7 +56,7 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 		err = errors.Join(err, h.close())
 	}()
 	h.name, h.shared, h.epoch = part.Self, &part, part.Start
-	if h.records, err = filepath.Abs(part.Record); err != nil {
+	if h.record, err = filepath.Abs(part.Record); err != nil {
 		return err
 	}
 	if err := h.layOutAcross(&part); err != nil {
@@ -65,7 +65,10 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 	if err := h.run(ctx); err != nil {
 		return err
 	}
-	h.say("the record is in %s", h.records)
+	if err := packRecord(s, h.record); err != nil {
+		return err
+	}
+	h.say("the record is in %s", h.record)
 	if len(h.own(serverRole)) > 0 {
 		h.say("staying up to be read from, for %v or until interrupted", part.Linger)
 		sleep(ctx, part.Linger)
