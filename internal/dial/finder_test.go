@@ -1,0 +1,143 @@
+package dial
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+type behaviour int
+
+const (
+	down behaviour = iota
+	well
+	paused
+	leaderless
+	foreign
+)
+
+// fakeCluster has the gateways g1:1 to g3:1 and the server s:1, reached through pipes.
+type fakeCluster struct {
+	mu    sync.Mutex
+	doors map[string]behaviour
+	dials int
+}
+
+func (c *fakeCluster) set(addr string, b behaviour) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.doors[addr] = b
+}
+
+func (c *fakeCluster) dial(_ context.Context, addr string) (net.Conn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dials++
+	if c.doors[addr] == down {
+		return nil, errors.New("connection refused")
+	}
+	near, far := net.Pipe()
+	go serve(far, addr, c.doors[addr])
+	return near, nil
+}
+
+func serve(conn net.Conn, addr string, b behaviour) {
+	defer conn.Close()
+	if b == paused {
+		_, _ = io.Copy(io.Discard, conn)
+		return
+	}
+	in, out := wire.NewReader(conn), wire.NewOutbox(conn, 1<<20)
+	for {
+		switch t, _, err := in.Next(); {
+		case err != nil:
+			return
+		case b == foreign:
+			out.SendMessage(wire.TypeError, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "this is another cluster"))
+		case t == wire.TypeHello:
+			out.SendMessage(wire.TypeWelcome, &pb.Welcome{Cluster: "c", Self: addr, Doors: []string{"g1:1", "g2:1", "g3:1"}, Servers: []string{"s:1"}})
+		case b == well:
+			out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, 1) })
+		default:
+			out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, 0) })
+		}
+	}
+}
+
+func connect(t *testing.T, noDiscovery bool) (*fakeCluster, *Finder, string) {
+	t.Helper()
+	c := &fakeCluster{doors: map[string]behaviour{"s:1": well, "g1:1": well, "g2:1": well, "g3:1": well}}
+	f := NewFinder(Config{Addrs: []string{"s:1"}, NoDiscovery: noDiscovery, Dialer: c.dial, Clock: clock.System{}})
+	conn, err := f.First(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
+	return c, f, conn.Addr
+}
+
+func TestClientsOfOneAddressSpreadOverTheGateways(t *testing.T) {
+	at := map[string]int{}
+	for range 300 {
+		_, _, addr := connect(t, false)
+		at[addr]++
+	}
+	if at["s:1"] > 0 || min(at["g1:1"], at["g2:1"], at["g3:1"]) < 50 {
+		t.Fatalf("the clients are at %v", at)
+	}
+	if _, _, addr := connect(t, true); addr != "s:1" {
+		t.Fatalf("without discovery the client is at %s", addr)
+	}
+}
+
+func TestAnotherPassesOverDoorsThatAreNoBetter(t *testing.T) {
+	for why, bad := range map[Reason]behaviour{Dead: foreign, Silent: paused, CutOff: leaderless, Unlisted: leaderless} {
+		t.Run(string(why), func(t *testing.T) {
+			t.Parallel()
+			c, f, _ := connect(t, false)
+			c.set("g1:1", bad)
+			c.set("g2:1", bad)
+			conn, err := f.Another(t.Context(), "s:1", why)
+			if err != nil || conn.Addr != "g3:1" {
+				t.Fatalf("got %+v, %v", conn, err)
+			}
+			conn.Close()
+		})
+	}
+}
+
+func TestAnOutageIsWaitedOutQuietly(t *testing.T) {
+	t.Parallel()
+	c, f, from := connect(t, false)
+	for addr := range c.doors {
+		c.set(addr, leaderless)
+	}
+	c.dials = 0
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := f.Another(ctx, from, CutOff)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !errors.Is(err, context.DeadlineExceeded) || c.dials > 5 {
+		t.Fatalf("got %v after %d attempts", err, c.dials)
+	}
+}
+
+func TestAReplacedClusterEndsTheSearch(t *testing.T) {
+	c, f, from := connect(t, false)
+	for addr := range c.doors {
+		c.set(addr, down)
+	}
+	c.set("s:1", foreign)
+	if _, err := f.Another(t.Context(), from, Dead); pb.CodeOf(err) != pb.Code_CODE_WRONG_CLUSTER {
+		t.Fatalf("got %v", err)
+	}
+}

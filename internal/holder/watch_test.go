@@ -1,0 +1,66 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// passAnswering lets time pass while the door answers each probe at once.
+func (h *harness) passAnswering(d time.Duration, hasLeader bool) (worst Door) {
+	for end := h.boot.Add(d); h.boot < end; worst = max(worst, h.core.Door()) {
+		probes := h.probes
+		if h.pass(time.Millisecond); h.probes > probes {
+			h.core.Probed(hasLeader)
+		}
+	}
+	return worst
+}
+
+func TestADoorThatAnswersInTimeIsNotProbed(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	renewal, _ := h.core.Wake()
+	for range 20 {
+		copies := h.send(l, 1)
+		h.pass(100 * time.Millisecond)
+		h.ack(wire.Stored, copies...)
+	}
+	next, _ := h.core.Wake()
+	h.want("no probe, and no timer but the renewal's", h.probes == 0 && next == renewal)
+}
+
+func TestASilentDoorIsNoticed(t *testing.T) {
+	h := newHarness(t)
+	copies := h.send(h.acquire("a"), 1)
+	h.pass(overdueAfter + silentAfter)
+	h.want("silent", h.core.Door() == DoorSilent && h.probes == 1)
+	h.ack(wire.Stored, copies...)
+	h.want("well again", h.core.Door() == DoorWell)
+}
+
+func TestASlowDoorIsGivenLonger(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.pass(overdueAfter + 180*time.Millisecond)
+	h.core.Probed(true)
+	h.pass(600 * time.Millisecond)
+	h.want("not silent", h.core.Door() == DoorWell && h.probes == 2)
+}
+
+func TestAnElectionIsSatOutAndALongerWaitIsNot(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.want("an election", h.passAnswering(500*time.Millisecond, false) == DoorWell)
+	h.want("a longer wait", h.passAnswering(200*time.Millisecond, false) == DoorCutOff)
+	h.passAnswering(15*time.Second, false)
+	h.want("few probes in an outage", h.probes < 25, h.probes)
+}
+
+func TestADoorThatClaimsALeaderAndAnswersNothingIsLeft(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.want("at first", h.passAnswering(stuckAfter, true) == DoorWell)
+	h.want("later", h.passAnswering(2*time.Second, true) == DoorCutOff)
+}
