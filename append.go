@@ -2,6 +2,7 @@ package driftproof
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/holder"
@@ -56,7 +57,7 @@ func (l *Lease) send(ctx context.Context, cursor []byte, events [][]byte, f *flu
 	for ctx.Err() == nil {
 		l.lock()
 		err := l.core.Append(0, cursor, events)
-		if err != holder.ErrSuspended && err != holder.ErrWindowFull { //nolint:errorlint // the core never wraps them
+		if !errors.Is(err, holder.ErrSuspended) && !errors.Is(err, holder.ErrWindowFull) {
 			if err == nil && f != nil {
 				l.enlist(f)
 			}
@@ -76,14 +77,14 @@ func (l *Lease) send(ctx context.Context, cursor []byte, events [][]byte, f *flu
 
 // refuse returns the error for an append that was given no number, or nil for nil.
 func (l *Lease) refuse(cause error) error {
-	switch cause { //nolint:errorlint // the core never wraps them
-	case nil:
+	switch {
+	case cause == nil:
 		return nil
-	case holder.ErrSuspended:
+	case errors.Is(cause, holder.ErrSuspended):
 		return ErrSuspended
-	case holder.ErrWindowFull:
+	case errors.Is(cause, holder.ErrWindowFull):
 		return ErrWindowFull
-	case holder.ErrCursorRequired:
+	case errors.Is(cause, holder.ErrCursorRequired) && !errors.Is(cause, ErrLost):
 		cause = invalid(cause)
 	}
 	return &AppendError{Shard: l.Shard(), Token: l.Token(), Err: public(cause)}

@@ -125,10 +125,11 @@ func (s *Session) Abandon() {
 
 // Abort ends the session and its appends without the service's word. The service lets it run out.
 func (s *Session) Abort(cause error) {
-	leases := s.Leases()
 	s.end(cause)
-	for _, l := range leases {
-		s.core.answerUnsettled(l, cause)
+	for _, l := range s.core.settling.leases {
+		if l.session == s {
+			s.core.answerUnsettled(l, cause)
+		}
 	}
 }
 
