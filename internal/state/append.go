@@ -1,12 +1,16 @@
 package state
 
-import "github.com/driftproof/driftproof/internal/wire"
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
 
 // applyBundle fences and numbers a bundle's appends.
 //
-// Nearly every append misses the cache on its shard's record. The first loop does little besides
-// that load, so the processor has many misses in flight at once, and the second finds the records
-// at hand. Appends change no grant, so checking all the fences first gives the same answers.
+// Nearly every append misses the cache on its shard's record. The first loop does nothing but that
+// load and has no branch on its result, so the processor has many misses in flight at once, and the
+// second finds the records at hand. Appends change no token, so comparing them all first is sound.
 func (m *Machine) applyBundle(body []byte) {
 	out := m.out
 	if out.Bundle.Parse(body) != nil {
@@ -14,25 +18,29 @@ func (m *Machine) applyBundle(body []byte) {
 		return
 	}
 	appends := out.Bundle.Appends
+	statuses := slices.Grow(out.Statuses, len(appends))[:len(appends)]
 	for i := range appends {
-		a, status := &appends[i], wire.Fenced
-		if sh := m.shard(a.Shard); sh.token == a.Token && m.live(sh) && m.writers[sh.holder] == a.Secret {
+		status := wire.Fenced
+		if m.shard(appends[i].Shard).token == appends[i].Token {
 			status = wire.Stored
 		}
-		out.Statuses = append(out.Statuses, status)
+		statuses[i] = status
 	}
 	for i := range appends {
-		if out.Statuses[i] == wire.Fenced {
-			m.totals.Fenced++
+		a := &appends[i]
+		if sh := m.shard(a.Shard); statuses[i] == wire.Stored && m.live(sh) && m.writers[sh.holder] == a.Secret {
+			statuses[i] = m.number(a, sh)
 		} else {
-			out.Statuses[i] = m.number(&appends[i])
+			statuses[i] = wire.Fenced
+			m.totals.Fenced++
 		}
 	}
+	out.Statuses = statuses
 }
 
 // number decides an append that has passed the fence.
-func (m *Machine) number(a *wire.Append) wire.Status {
-	sh, count := m.shard(a.Shard), wire.Seq(a.Count)
+func (m *Machine) number(a *wire.Append, sh *shard) wire.Status {
+	count := wire.Seq(a.Count)
 	switch {
 	case count == 0 || count > wire.MaxAppendEvents || len(a.Cursor) > wire.MaxCursorBytes:
 		return wire.Conflict // doors let no such append through

@@ -17,21 +17,26 @@ type table[T any] struct {
 
 // peek returns an element that must not be written to.
 func (t *table[T]) peek(i uint32) *T {
-	if c := int(i / chunkSize); c < len(t.chunks) && t.chunks[c] != nil {
-		return &t.chunks[c][i%chunkSize]
+	if c := int(i / chunkSize); c < len(t.chunks) {
+		// Testing the pointer that is then indexed spares the compiler's own nil check, which
+		// would load the chunk's first byte: a second cache miss.
+		if chunk := t.chunks[c]; chunk != nil {
+			return &chunk[i%chunkSize]
+		}
 	}
 	return &t.zero
 }
 
 func (t *table[T]) at(i uint32) *T {
-	c := int(i / chunkSize)
+	if element := t.peek(i); element != &t.zero {
+		return element
+	}
+	chunk, c := new([chunkSize]T), int(i/chunkSize)
 	for len(t.chunks) <= c {
 		t.chunks = append(t.chunks, nil)
 	}
-	if t.chunks[c] == nil {
-		t.chunks[c] = new([chunkSize]T)
-	}
-	return &t.chunks[c][i%chunkSize]
+	t.chunks[c] = chunk
+	return &chunk[i%chunkSize]
 }
 
 // bitmap is a set of numbers that can find the lowest one that it lacks.

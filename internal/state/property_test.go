@@ -273,7 +273,11 @@ func (w *world) appendUnder(h *holder, lease *pb.Change) {
 	if w.IntN(10) > 0 {
 		a.Cursor = []byte(strings.Repeat(string(rune('a'+w.IntN(26))), 1+w.IntN(wire.MaxCursorBytes)))
 	}
-	lease.Next += uint64(a.Count)
+	if w.IntN(20) == 0 {
+		a.Secret = wire.Secret(w.holders[w.IntN(len(w.holders))].secret)
+	} else {
+		lease.Next += uint64(a.Count)
+	}
 	w.fly(h, func() {
 		w.apply(bundleEntry(a))
 		w.model.append(a, w.out.Statuses[0])

@@ -12,7 +12,7 @@ import (
 const (
 	stepBudget  = 8192
 	sweepCost   = 1  // freeing a pool's shard
-	grantCost   = 2  // granting one
+	grantCost   = 3  // granting one
 	recallCost  = 4  // recalling one, or handing a named shard on
 	sessionCost = 16 // editing and indexing a session
 )
