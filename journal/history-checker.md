@@ -50,8 +50,9 @@ revokes. Porcupine checks each second's history against a model of one fence and
 clock, so it allows a grant or a refusal at any moment: promise 5 is what bounds those.
 
 **Promise 5 is sampled.** Asking 2 million leases often would cost more than the load. A session's leases share
-its deadline, so each worker's is asked 50 times in a lease's duration, and at every pace (0.25 to 4 ms) once
-the deadline is near. Every lease is also asked when it is granted, recalled, released or lost. A sample is bracketed by
+its deadline, so each worker's is asked 50 times in a lease's duration, and 40 times as often (each 5 ms of a 10 s lease) once
+the deadline is near. Asking those at every pass of the generator took 13% of the fleet's CPU in a stall.
+Every lease is also asked when it is granted, recalled, released or lost. A sample is bracketed by
 two readings of the true clock, and the checker uses the less accusing one. The only exemption is a clock outside the
 bound, on that machine or on a server, until two lease durations after it is back.
 

@@ -28,6 +28,8 @@ type Config struct {
 	Index    int      // of the machine
 	Addrs    []string // doors
 	Dir      string   // for the record; record.SetEpoch there starts the traffic
+	// HostMachines is how many machines share this host's cores. The default is all of them.
+	HostMachines int
 
 	// These go to the client, and may be left out.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)

@@ -1,8 +1,10 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,7 +16,7 @@ import (
 
 const (
 	// A machine looks for due events once in each pace. Its share of wakeUps sets that, within bounds.
-	wakeUps          = 80_000 // a second, for the whole fleet
+	wakeUps          = 2500 // a second for each core, by all machines of a host
 	minPace, maxPace = 250 * time.Microsecond, 4 * time.Millisecond
 	// idlePaces is how many paces a machine with nothing due may sleep. A new grant waits this long.
 	idlePaces = 10
@@ -58,7 +60,8 @@ type generator struct {
 }
 
 func newGenerator(m *machine) *generator {
-	pace := min(max(time.Second*time.Duration(m.Scenario.Fleet.Machines)/wakeUps, minPace), maxPace)
+	machines := cmp.Or(m.HostMachines, m.Scenario.Fleet.Machines)
+	pace := min(max(time.Second*time.Duration(machines)/time.Duration(wakeUps*runtime.NumCPU()), minPace), maxPace)
 	return &generator{machine: m, pace: pace, wheel: newWheel(pace), sampler: newSampler(m)}
 }
 

@@ -11,12 +11,14 @@ const (
 	// samplesPerLease is how often in a lease's duration each worker is asked. The drift margin
 	// is a tenth of it.
 	samplesPerLease = 50
+	// nearSamplesPerLease is the same for a worker whose deadline is near.
+	nearSamplesPerLease = 2000
 	// recordsPerLease is how often in that time a sample is recorded while nothing changes.
 	recordsPerLease = 4
 )
 
 // sampler finds out until when each worker's Held() is true. It asks the workers in turn, and asks
-// one whose deadline is near at every pace.
+// one whose deadline is near far more often.
 type sampler struct {
 	record  *record.Writer
 	lease   time.Duration
@@ -24,6 +26,7 @@ type sampler struct {
 	turn    int
 	due     record.Time // of the watch whose turn it is
 	near    []*watch
+	nearDue record.Time
 }
 
 type watch struct {
@@ -32,6 +35,7 @@ type watch struct {
 	seen     record.Time // just before that; 0 once it is recorded
 	recorded record.Time
 	near     bool
+	looks    record.Time // when to look at its deadline again
 }
 
 func newSampler(m *machine) sampler {
@@ -44,10 +48,13 @@ func newSampler(m *machine) sampler {
 
 // sample takes the samples that are due. The time is from before the call.
 func (s *sampler) sample(now record.Time) {
-	s.near = slices.DeleteFunc(s.near, func(w *watch) bool {
-		w.near = s.ask(w, now)
-		return !w.near
-	})
+	if now >= s.nearDue {
+		s.nearDue = now.Add(s.lease / nearSamplesPerLease)
+		s.near = slices.DeleteFunc(s.near, func(w *watch) bool {
+			w.near = s.ask(w, now)
+			return !w.near
+		})
+	}
 	period := s.lease / samplesPerLease
 	step := max(period/time.Duration(len(s.watches)), 1)
 	for s.due = max(s.due, now.Add(-period)); s.due < now; s.due = s.due.Add(step) {
@@ -71,5 +78,14 @@ func (s *sampler) ask(w *watch, now record.Time) (near bool) {
 		return false
 	}
 	w.holding, w.seen = h, now
-	return h.lease.Remaining() < 2*s.lease/samplesPerLease
+	if now >= w.looks {
+		spare := h.lease.Remaining() - 2*s.lease/samplesPerLease
+		if spare <= 0 {
+			w.looks = now.Add(s.lease / samplesPerLease)
+		} else {
+			w.looks = now.Add(spare / 2) // the worker's clock may run fast
+		}
+		return spare <= 0
+	}
+	return w.near
 }
