@@ -13,7 +13,6 @@ import (
 // Read yields a stream's events with numbers from `from` up to, not including, end, until yield
 // returns false. They must be visible. It never skips one: a hole is an error.
 func (s *Store) Read(ctx context.Context, id wire.ShardID, from, end wire.Seq, yield func(Event) bool) error {
-	// The tail comes first: a window leaves it only after its run has been published.
 	if from = s.tail.Read(id, from, end, yield); from >= end {
 		return nil
 	}
@@ -30,18 +29,25 @@ type streamRead struct {
 	yield     func(Event) bool
 }
 
+// fromTail reports whether events are left after those that the tail has.
+func (r *streamRead) fromTail() bool {
+	r.from = r.tail.Read(r.id, r.from, r.end, r.yield)
+	return r.from < r.end
+}
+
+// fromRuns looks in the tail before each listing of the runs. A window leaves the tail only after its
+// run has been published, so an event that neither has is really missing. An older listing proves
+// nothing: windows are sealed in parallel, and it may have a hole that has been filled since.
 func (r *streamRead) fromRuns() error {
-	for r.from < r.end {
+	for r.fromTail() {
 		runs := r.catalog.Runs()
 		i, err := r.locate(runs)
+		for more := err == nil; more; i++ {
+			err = r.fromRun(runs[i])
+			more = err == nil && r.fromTail() && i+1 < len(runs) && runs[i+1].After == runs[i].Through
+		}
 		if err != nil {
 			return err
-		}
-		for ; i < len(runs) && r.from < r.end; i++ {
-			if err := r.fromRun(runs[i]); err != nil {
-				return err
-			}
-			r.from = r.tail.Read(r.id, r.from, r.end, r.yield)
 		}
 	}
 	return nil
