@@ -68,7 +68,7 @@ func newHost(s *scenario.Scenario, o Options) (h *host, err error) {
 	h.record = filepath.Join(h.memory, "record")
 	// What is left in memory is from before a power cut, or from a kill that stands for one.
 	errs := []error{os.RemoveAll(h.memory), os.RemoveAll(h.undo(""))}
-	for _, dir := range []string{h.data(), h.logs(), o.Profiles} {
+	for _, dir := range []string{h.memory, h.data(), h.logs(), o.Profiles} {
 		if dir != "" {
 			errs = append(errs, os.MkdirAll(dir, 0o700))
 		}

@@ -47,6 +47,10 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 	if err := part.validate(s); err != nil {
 		return err
 	}
+	earlier, _ := readJournal(part.Record) // there is none at the first start
+	if slices.ContainsFunc(earlier, func(e entry) bool { return !e.Epoch.IsZero() && !e.Epoch.Equal(part.Start) }) {
+		return fmt.Errorf("%s holds the record of a run with another --start: give each run a fresh --record", part.Record)
+	}
 	h, err := newHost(s, o)
 	if err != nil {
 		return err
