@@ -12,12 +12,20 @@
  * -DROLLBACKS  how many times a disk goes back or is wiped
  * -DREBOOTS    how many more times a server loses only its witness
  * -DRULE       CHOSEN, or one of the rejected rules
+ * -DFALLIBLE   a bit for each server that these can happen to; by default all
+ * -DWIPES      a disk that goes back goes all the way
+ * -DNO_NONCE   leave out rule 2
+ * -DIN_ORDER   a census hears the members from the last to the first, which saves many states
  * -DONLY_LEADERS  check only that no term has two leaders
  */
 #define CHOSEN   0
 #define MAJORITY 1 /* the census ends once a majority of the others has answered */
 #define PLUS_ONE 2 /* abstain up to the highest term heard from a quorum, plus one */
 #define TRUSTING 3 /* plain Raft: a disk is always believed */
+
+#ifndef FALLIBLE
+#define FALLIBLE 31
+#endif
 
 #define QUORUM   (N / 2 + 1)
 #define TERM(l)  ((l) / 4)
@@ -61,7 +69,7 @@ inline stepDown(i) {
 
 inline adopt(i, t) {
 	if
-	:: t > term[i] -> term[i] = t; stepDown(i)
+	:: t > term[i] -> term[i] = t; voted[i] = MAX(voted[i], t - 1); stepDown(i)
 	:: else
 	fi
 }
@@ -121,7 +129,11 @@ inline replicate(j, t) {
 	term[c] >= term[me] && term[c] > voted[me] && log[c] >= MAX(log[me], floor[me]))
 inline vote(c) { adopt(me, term[c]); voted[me] = term[c]; votes[c % CANDIDATES] = votes[c % CANDIDATES] | BIT(me) }
 
+#ifdef IN_ORDER
+#define ASKS(o) (o < N && o != me && !SURE(me) && heard[me] == ((BIT(N) - BIT(o + 1)) & ~BIT(me)))
+#else
 #define ASKS(o) (o < N && o != me && !SURE(me) && !(heard[me] & BIT(o)))
+#endif
 inline hear(o) {
 	heard[me] = heard[me] | BIT(o);
 	topTerm[me] = MAX(topTerm[me], term[o % N]); topLog[me] = MAX(topLog[me], log[o % N])
@@ -150,19 +162,23 @@ end:	do
 
 	/* Rule 1: after a restart with an agreeing witness, a server only loses its office. */
 	:: d_step { me < CANDIDATES && (LEADS(me) || votes[me % CANDIDATES] != 0) -> stepDown(me) }
-	:: d_step { reboots < REBOOTS -> reboots++; stepDown(me); setUnsure(me, RULE != TRUSTING) }
+	:: d_step { reboots < REBOOTS && (FALLIBLE & BIT(me)) -> reboots++; stepDown(me); setUnsure(me, RULE != TRUSTING) }
 	:: atomic { /* the disk goes back to the start of any term, or to an entry before its last */
-		rollbacks < ROLLBACKS && term[me] > 0 -> rollbacks++;
+		rollbacks < ROLLBACKS && (FALLIBLE & BIT(me)) && term[me] > 0 -> rollbacks++;
+#ifdef WIPES
+		term[me] = 0; log[me] = 0;
+#else
 		do
 		:: term[me] > 0 -> term[me]--
 		:: log[me] > 0 -> log[me] = (log[me] % 4 > 1 -> log[me] - 1 : base[TERM(log[me])])
 		:: TERM(log[me]) <= term[me] -> break
 		od;
+#endif
 		d_step {
 			voted[me] = (term[me] > 0 -> term[me] - 1 : 0); floor[me] = 0;
 			stepDown(me); setUnsure(me, RULE != TRUSTING) } }
 
-#if RULE == CHOSEN
+#if RULE == CHOSEN && !defined(NO_NONCE)
 	/* Rule 2: the others commit its boot nonce without it, and it holds that entry. */
 	:: d_step { PROPOSES(0) -> propose(0) }
 	:: d_step { PROPOSES(1) -> propose(1) }
