@@ -18,10 +18,13 @@
  * -DIN_ORDER   a census hears the members from the last to the first, which saves many states
  * -DONLY_LEADERS  check only that no term has two leaders
  */
-#define CHOSEN   0
-#define MAJORITY 1 /* the census ends once a majority of the others has answered */
-#define PLUS_ONE 2 /* abstain up to the highest term heard from a quorum, plus one */
-#define TRUSTING 3 /* plain Raft: a disk is always believed */
+#define CHOSEN    0 /* two rounds of every member; a leader does not answer */
+#define MAJORITY  1 /* one round, which ends once a majority of the others has answered */
+#define PLUS_ONE  2 /* abstain up to the highest term heard from a quorum, plus one */
+#define TRUSTING  3 /* plain Raft: a disk is always believed */
+#define ONE_ROUND 4 /* every member answers once */
+#define FORGETFUL 5 /* two rounds, but the terms heard in the first are dropped */
+#define TWO_ROUNDS (RULE == CHOSEN || RULE == FORGETFUL)
 
 #ifndef FALLIBLE
 #define FALLIBLE 31
@@ -45,7 +48,7 @@
 byte term[N], voted[N], log[N], floor[N];
 
 /* In memory. */
-byte unsure;                               /* a bit for each server */
+byte unsure, secondRound;                  /* a bit for each server */
 byte heard[N], topTerm[N], topLog[N];      /* an unsure server's census */
 byte nonce[N];                             /* the entry that holds its boot nonce */
 byte votes[CANDIDATES];                    /* not zero while it is a candidate */
@@ -76,7 +79,7 @@ inline adopt(i, t) {
 
 inline setUnsure(i, is) {
 	unsure = (is -> unsure | BIT(i) : unsure & ~BIT(i));
-	heard[i] = 0; topTerm[i] = 0; topLog[i] = 0; nonce[i] = 0
+	secondRound = secondRound & ~BIT(i); heard[i] = 0; topTerm[i] = 0; topLog[i] = 0; nonce[i] = 0
 }
 
 /* Every leader holds every entry committed in an earlier term. */
@@ -130,13 +133,22 @@ inline replicate(j, t) {
 inline vote(c) { adopt(me, term[c]); voted[me] = term[c]; votes[c % CANDIDATES] = votes[c % CANDIDATES] | BIT(me) }
 
 #ifdef IN_ORDER
-#define ASKS(o) (o < N && o != me && !SURE(me) && heard[me] == ((BIT(N) - BIT(o + 1)) & ~BIT(me)))
+#define ASKS(o) (o < N && o != me && !LEADS(o) && !SURE(me) && heard[me] == ((BIT(N) - BIT(o + 1)) & ~BIT(me)))
 #else
-#define ASKS(o) (o < N && o != me && !SURE(me) && !(heard[me] & BIT(o)))
+#define ASKS(o) (o < N && o != me && !LEADS(o) && !SURE(me) && !(heard[me] & BIT(o)))
 #endif
 inline hear(o) {
 	heard[me] = heard[me] | BIT(o);
-	topTerm[me] = MAX(topTerm[me], term[o % N]); topLog[me] = MAX(topLog[me], log[o % N])
+	topTerm[me] = MAX(topTerm[me], term[o % N]); topLog[me] = MAX(topLog[me], log[o % N]);
+	if
+	:: TWO_ROUNDS && !(secondRound & BIT(me)) ->
+		topLog[me] = 0; topTerm[me] = (RULE == FORGETFUL -> 0 : topTerm[me]);
+		if
+		:: COUNT(heard[me]) == ENOUGH -> heard[me] = 0; secondRound = secondRound | BIT(me)
+		:: else
+		fi
+	:: else
+	fi
 }
 
 #define PROPOSES(c) (c < CANDIDATES && LEADS(c) && !SURE(me) && TERM(nonce[me]) < term[c] && log[c] % 4 < 3)
@@ -187,7 +199,8 @@ end:	do
 		voted[me] = MAX(voted[me], term[me]); setUnsure(me, false) }
 #endif
 
-	/* Rule 3: every member tells its term and last entry, one at a time. */
+	/* Rule 3: every member tells its term and last entry, one at a time. The floor stands for
+	 * copying the freshest log, which refuses the same candidates. */
 	:: d_step { ASKS(0) -> hear(0) }
 	:: d_step { ASKS(1) -> hear(1) }
 	:: d_step { ASKS(2) -> hear(2) }
