@@ -110,6 +110,13 @@ func (m *Mem) StopAfter(n int) {
 	m.budget = n
 }
 
+// Stopped reports whether the changes that StopAfter allowed are used up.
+func (m *Mem) Stopped() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.budget == 0
+}
+
 // SetFull makes writes that would grow a file fail with ENOSPC, after the part that fits.
 func (m *Mem) SetFull(full bool) {
 	m.mu.Lock()

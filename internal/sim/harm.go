@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/wal"
+)
+
+// harm marks a server whose disk may lack something that it acknowledged. No system survives the
+// loss of every copy, so only a minority is harmed at a time.
+type harm struct {
+	// through is the last entry that any log held when the server next started, and 0 before.
+	through uint64
+}
+
+func (h *harm) started(w *world) {
+	if h == nil || h.through != 0 {
+		return
+	}
+	h.through = w.ledger.last()
+	for _, s := range w.servers {
+		if s.up {
+			h.through = max(h.through, s.core.Status().Last)
+		}
+	}
+}
+
+// mayHarm reports whether s can be harmed now, and if so marks it.
+func (w *world) mayHarm(s *server) bool {
+	others := 0
+	for _, o := range w.servers {
+		if h := o.harm; h != nil && h.through != 0 && o.up && o.view.Sure && o.applied > h.through && len(o.jobs.Damage()) == 0 {
+			o.harm = nil
+		}
+		if o != s && o.harm != nil {
+			others++
+		}
+	}
+	if others >= w.setup.servers/2 {
+		return false
+	}
+	s.harm = &harm{}
+	return true
+}
+
+// backUp copies the disk as it is, perhaps in the middle of a write.
+func (s *server) backUp() {
+	backup := s.disk.Clone()
+	backup.Crash()
+	s.backups = append(s.backups, backup)
+}
+
+// damage changes or removes a part of one file.
+func (s *server) damage() {
+	w, files := s.w, s.disk.Files()
+	if len(files) == 0 {
+		return
+	}
+	name := pick(w, files...)
+	f, err := s.disk.Open(name)
+	w.check(err, "damaging a disk")
+	size, err := f.Size()
+	w.check(err, "damaging a disk")
+	offset := w.rand.Int64N(size + 1)
+	switch w.rand.IntN(6) {
+	case 0:
+		err = s.disk.Remove(name)
+	case 1:
+		err = f.Truncate(offset)
+	case 2:
+		_, err = f.WriteAt(make([]byte, min(size-offset, 8*disk.SectorSize)), offset/disk.SectorSize*disk.SectorSize)
+	default:
+		err = s.disk.Corrupt(name, offset, pick(w, 1, 600, 5000))
+	}
+	if err = errors.Join(err, f.Close()); !errors.Is(err, disk.ErrStopped) {
+		w.check(err, "damaging a disk")
+	}
+}
+
+// wouldKeep reports whether the server would have an entry after a power cut now.
+func (s *server) wouldKeep(id entryID) bool {
+	after := s.disk.Clone()
+	after.Crash()
+	log, err := wal.Open(after, wal.Options{})
+	s.w.check(err, "opening a copy of a log")
+	if id.index <= log.Snapshot().Index {
+		return true
+	}
+	entries, err := log.Entries(id.index, id.index+1, 0)
+	return err == nil && entries[0].Term == id.term
+}
+
+// crash ends the process, most often in the middle of its next jobs on the disk.
+func (s *server) crash(end func(), then func()) {
+	w := s.w
+	doom := func() {
+		end()
+		then()
+	}
+	if !s.up || s.doom != nil || w.chance(0.3) {
+		doom()
+		return
+	}
+	s.doom = doom
+	s.disk.StopAfter(1 + w.rand.IntN(6))
+	life := s.life
+	w.after(200*time.Millisecond, func() {
+		if s.life == life {
+			doom()
+		}
+	})
+}
