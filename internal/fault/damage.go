@@ -72,7 +72,10 @@ func (r *record) undoName() error {
 		case created:
 			err = os.Remove(r.path)
 		case renamed:
-			err = os.Rename(r.path, string(r.data))
+			var from []byte
+			if from, err = r.data(); err == nil {
+				err = os.Rename(r.path, string(from))
+			}
 		}
 		if err != nil {
 			return err
@@ -91,7 +94,11 @@ func (r *record) undoData(f interface {
 	io.WriterAt
 	Truncate(int64) error
 }) error {
-	_, err := f.WriteAt(r.data, r.Offset)
+	old, err := r.data()
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(old, r.Offset)
 	return errors.Join(err, f.Truncate(r.OldSize))
 }
 

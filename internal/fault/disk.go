@@ -215,6 +215,8 @@ func (f *loggedFile) Sync() error {
 
 // dropUnsynced undoes the unsynced writes, by writes that are logged like any others.
 func (f *loggedFile) dropUnsynced() error {
+	f.log.pruning.Lock()
+	defer f.log.pruning.Unlock()
 	steps, err := readSteps(f.log.dir)
 	for _, s := range unsynced(steps) {
 		if s.changesData() && s.Inode == f.inode {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -143,38 +144,59 @@ func (l *undoLog) prune(before string) {
 	}
 }
 
-// record is a step as it was read back.
+// record is a step as it was read back. Its data stays in the log, since few steps are ever undone.
 type record struct {
 	step
 	folder, path string
-	data         []byte
+	dataAt       int64
 }
 
-// readSteps returns the log, newest step first. A step that its writer did not live to finish is
-// left out: its change was never made.
-func readSteps(dir string) ([]record, error) {
-	files, err := filepath.Glob(filepath.Join(dir, "*", stepsFile))
+func (r *record) data() ([]byte, error) {
+	f, err := os.Open(filepath.Join(r.folder, stepsFile))
 	if err != nil {
 		return nil, err
 	}
-	var records []record
-	for _, name := range files {
-		rest, err := os.ReadFile(name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		for {
-			r := record{folder: filepath.Dir(name)}
-			n, err := binary.Decode(rest, binary.LittleEndian, &r.step)
-			if rest = rest[n:]; err != nil || int64(len(rest)) < r.PathSize+r.DataSize {
-				break
-			}
-			r.path, r.data, rest = string(rest[:r.PathSize]), rest[r.PathSize:][:r.DataSize], rest[r.PathSize+r.DataSize:]
+	defer f.Close()
+	data := make([]byte, r.DataSize)
+	_, err = f.ReadAt(data, r.dataAt)
+	return data, err
+}
+
+// readSteps returns the log, newest step first.
+func readSteps(dir string) (records []record, err error) {
+	folders, err := os.ReadDir(dir)
+	for i := 0; err == nil && i < len(folders); i++ {
+		records, err = appendSteps(records, filepath.Join(dir, folders[i].Name()))
+	}
+	if errors.Is(err, fs.ErrNotExist) { // nothing has been logged
+		err = nil
+	}
+	slices.Reverse(records)
+	return records, err
+}
+
+// appendSteps leaves out a step that its writer did not live to finish: that change was never made.
+func appendSteps(records []record, folder string) ([]record, error) {
+	f, err := os.Open(filepath.Join(folder, stepsFile))
+	if errors.Is(err, fs.ErrNotExist) { // it is only half made, or half pruned
+		return records, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Seek(0, io.SeekEnd)
+	for at, headSize := int64(0), int64(binary.Size(step{})); err == nil && at+headSize <= size; {
+		r, rest := record{folder: folder}, io.NewSectionReader(f, at, size-at)
+		err = binary.Read(rest, binary.LittleEndian, &r.step)
+		r.dataAt = at + headSize + r.PathSize
+		if at = r.dataAt + r.DataSize; err == nil && at <= size {
+			path := make([]byte, r.PathSize)
+			_, err = io.ReadFull(rest, path)
+			r.path = string(path)
 			records = append(records, r)
 		}
 	}
-	slices.Reverse(records)
-	return records, nil
+	return records, err
 }
 
 // unsynced picks the changes that no finished sync covers. Both lists have the newest first.

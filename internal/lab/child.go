@@ -29,12 +29,12 @@ const childEnv = "DRIFTLAB_CHILD"
 
 // child tells a process that a host has started what it is to be.
 type child struct {
-	Role              role
-	Index             int
-	Scenario, Records string // paths
-	Doors             []string
-	Access            access
-	Profile           string // the start of its profiles' paths
+	Role                role
+	Index, HostMachines int
+	Scenario, Records   string // paths
+	Doors               []string
+	Access              access
+	Profile             string // the start of its profiles' paths
 }
 
 // RunIfChild does not return in a process that a run has started. Call it first in main or TestMain.
@@ -73,7 +73,7 @@ func (c *child) run() error {
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	config := fleet.Config{Scenario: s, Index: c.Index, Addrs: c.Doors, Dir: c.Records, Key: c.Access.Key}
+	config := fleet.Config{Scenario: s, Index: c.Index, HostMachines: c.HostMachines, Addrs: c.Doors, Dir: c.Records, Key: c.Access.Key}
 	if config.TLS, err = c.Access.tls(); err != nil {
 		return err
 	}

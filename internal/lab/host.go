@@ -153,7 +153,6 @@ func (h *host) startCluster(ctx context.Context) error {
 			}
 		}
 	}
-	var gateways int
 	err := h.await(ctx, "a leader and every gateway", func(ctx context.Context) (progress any, done bool, err error) {
 		if h.client == nil {
 			if h.client, err = h.access.dial(ctx, h.doors(), false); err != nil {
@@ -165,11 +164,11 @@ func (h *host) startCluster(ctx context.Context) error {
 			return nil, true, nil
 		}
 		status, err := h.client.Admin().Status(ctx)
-		if gateways = len(status.Gateways); err != nil || status.Health != driftproof.Healthy {
+		if err != nil || status.Health != driftproof.Healthy {
 			return status.Reasons, false, err
 		}
 		err = h.client.Admin().PutPool(ctx, driftproof.Pool{Name: source.Pool, Shards: h.scenario.Fleet.Shards})
-		return fmt.Sprintf("%d gateways", gateways), err == nil && gateways >= len(h.with(gatewayRole)), err
+		return status.Gateways, err == nil && len(status.Gateways) >= len(h.with(gatewayRole)), err
 	})
 	if err == nil {
 		h.say("the cluster is up")
@@ -287,20 +286,15 @@ func (h *host) drain(ctx context.Context) {
 }
 
 func (h *host) showProgress(ctx context.Context) {
-	last := h.fleet(machineRole)
-	for at := h.start().Add(progressEvery); sleepUntil(ctx, at); at = at.Add(progressEvery) {
-		if time.Since(at) > progressEvery {
-			continue
+	sleepUntil(ctx, h.start())
+	for last := h.fleet(machineRole); sleep(ctx, progressEvery); {
+		now, line := h.fleet(machineRole), fmt.Sprintf("%v of %v", time.Since(h.start()).Round(time.Second), h.scenario.Duration)
+		if time.Since(h.end()) > time.Second {
+			line = "draining"
 		}
-		now, when := h.fleet(machineRole), fmt.Sprintf("%v of %v", at.Sub(h.start()), h.scenario.Duration)
-		if at.After(h.end()) {
-			when = "draining"
+		if len(h.own(machineRole)) > 0 {
+			line += fmt.Sprintf(", %.0f events/s, %d under way, %d shards held", float64(now.Confirmed-last.Confirmed)/progressEvery.Seconds(), now.Busy, now.Held)
 		}
-		span := progressEvery
-		if at.Sub(h.start()) == progressEvery {
-			span += h.scenario.Warmup.Duration
-		}
-		line := fmt.Sprintf("%s: %.0f events/s, %d under way, %d shards held", when, float64(now.Confirmed-last.Confirmed)/span.Seconds(), now.Busy, now.Held)
 		if leader := h.view.leader(); leader != 0 {
 			line += fmt.Sprintf(", server-%d leads", leader)
 		}

@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -81,7 +80,11 @@ func (h *host) addFleet(hosts []string) error {
 
 // prepare gives a process its clock and, if the scenario has faults for it, its injector.
 func (h *host) prepare(p *process) (err error) {
-	p.child = child{Role: p.role, Index: p.index, Scenario: h.scenarioFile(), Records: h.fleetRecords(), Doors: h.doors(), Access: h.access}
+	machines := len(h.own(machineRole))
+	p.child = child{
+		Role: p.role, Index: p.index, HostMachines: machines,
+		Scenario: h.scenarioFile(), Records: h.fleetRecords(), Doors: h.doors(), Access: h.access,
+	}
 	if h.Profiles != "" {
 		p.child.Profile = filepath.Join(h.Profiles, p.name)
 	}
@@ -89,7 +92,7 @@ func (h *host) prepare(p *process) (err error) {
 		return nil
 	}
 	if p.role == machineRole {
-		p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", machineThreads(len(h.own(machineRole)))))
+		p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", machineThreads(machines)))
 	}
 
 	path := filepath.Join(h.memory, p.name+".clock")
@@ -108,7 +111,7 @@ func (h *host) prepare(p *process) (err error) {
 	}
 	path = filepath.Join(h.memory, p.name+".faults")
 	if p.injector, err = fault.CreateControl(path, options); err != nil {
-		return errors.Join(errors.New("cannot make a fault control file"), err)
+		return err
 	}
 	h.closers, p.env = append(h.closers, p.injector), append(p.env, fault.Env+"="+path)
 	return nil
