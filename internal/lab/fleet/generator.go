@@ -51,6 +51,9 @@ type generator struct {
 
 	lag     record.Histogram
 	flushed record.Time
+	// woken says that the machine has just slept through a whole lease. What it now sends late is
+	// another worker's by now, and part of no wait.
+	woken bool
 
 	// The append being built.
 	data, cursor []byte
@@ -67,8 +70,10 @@ func newGenerator(m *machine) *generator {
 
 func (g *generator) run(ctx context.Context) {
 	defer g.flush()
-	for ctx.Err() == nil {
-		start := record.Now()
+	for start := record.Now(); ctx.Err() == nil; {
+		previous := start
+		start = record.Now()
+		g.woken = start.Sub(previous) > g.Scenario.Fleet.Lease.Duration
 		now := g.elapsed(start)
 		held := g.held.Load() // read first: each lease that it counts is then in busy, or needs nothing
 
@@ -223,7 +228,7 @@ func (g *generator) send(h *holding, now time.Duration) bool {
 	if backlog > 0 {
 		g.backlog.Add(int64(backlog))
 	}
-	if h.timely {
+	if h.timely && !g.woken {
 		handed := g.elapsed(record.Now())
 		for _, due := range g.dues {
 			if g.source.Timed(due) {
