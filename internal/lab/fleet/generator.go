@@ -70,10 +70,10 @@ func newGenerator(m *machine) *generator {
 
 func (g *generator) run(ctx context.Context) {
 	defer g.flush()
-	for start := record.Now(); ctx.Err() == nil; {
-		previous := start
-		start = record.Now()
-		g.woken = start.Sub(previous) > g.Scenario.Fleet.Lease.Duration
+	defer g.passed.Store(0)
+	for ctx.Err() == nil {
+		start := record.Now()
+		g.woken = g.overslept(start)
 		now := g.elapsed(start)
 		held := g.held.Load() // read first: each lease that it counts is then in busy, or needs nothing
 
@@ -82,6 +82,7 @@ func (g *generator) run(ctx context.Context) {
 		g.wheel.expire(now, func(h *holding) { g.offer(h, now) })
 		g.admit(now)
 		g.catchUp(now)
+		g.passed.Store(int64(start))
 
 		waiting := len(g.fresh) + g.behind.length
 		for _, gate := range g.gates {

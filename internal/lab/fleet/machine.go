@@ -24,6 +24,9 @@ func RunMachine(ctx context.Context, cfg Config) error {
 	return runProcess(ctx, cfg, cfg.Index, func(ctx context.Context, p *process) {
 		fleet := p.Scenario.Fleet
 		m := &machine{process: p, dials: make(chan struct{}, max(1, fleetDials/fleet.Machines))}
+		if pausesMachines(p.Scenario) {
+			m.writeFirstOnWaking()
+		}
 		var conn *connection
 		var conns []*connection
 		for i := cfg.Index; i < fleet.Workers; i += fleet.Machines {
@@ -57,6 +60,7 @@ type machine struct {
 	confirmed  atomic.Int64 // events
 	unanswered atomic.Int64 // appends
 	backlog    atomic.Int64 // bytes of the unanswered appends that work off a backlog
+	passed     atomic.Int64 // the record.Time at which the generator began its last whole pass; 0 if it is not running
 
 	mu      sync.Mutex
 	granted []*holding // not yet taken by the generator
