@@ -118,14 +118,25 @@ type FeedOptions struct {
 	Share, Shares int
 	// Follow waits for new events instead of stopping once the feed has caught up.
 	Follow bool
+	// SkipTrimmed goes on past events that were deleted before the feed reached them, and lists them
+	// in FeedPage.Missed. Without it, the feed then ends with a *TrimmedError. A feed that starts at
+	// the oldest event while retention is deleting needs it.
+	SkipTrimmed bool
+}
+
+// Missed says that a feed passed over deleted events of a stream, all with numbers below Before.
+type Missed struct {
+	Shard  string
+	Before Seq
 }
 
 // FeedPage is one step of a feed. It may hold no events and still move the position.
 type FeedPage struct {
 	// Events of one stream come in order, with no gap or repeat, within and across pages.
 	Events []Event
-	// Position is valid on any server, for as long as the events after it are kept. Save it once
-	// the page's events are handled.
+	// Missed has the only exceptions, and is empty without FeedOptions.SkipTrimmed.
+	Missed []Missed
+	// Position is valid on any server. Save it once the page's events are handled.
 	Position []byte
 	// CaughtUp says that the page reached every append confirmed before it was asked for.
 	CaughtUp bool
@@ -153,6 +164,9 @@ func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, er
 				return err
 			}
 			page := feedPageOf(reply.GetFeed())
+			if len(page.Missed) > 0 && !o.SkipTrimmed {
+				return missed(page.Missed[0])
+			}
 			position = append([]byte(nil), page.Position...) // the caller owns the page's copy
 			if !yield(page) || (page.CaughtUp && !o.Follow) {
 				return nil
@@ -165,6 +179,11 @@ func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, er
 	})
 }
 
+func missed(m Missed) error {
+	return &TrimmedError{First: m.Before, message: fmt.Sprintf(
+		"events of %q below %d were trimmed before the feed reached them: to go on without them, skip trimmed events", m.Shard, m.Before)}
+}
+
 func feedPageOf(r *pb.FeedResponse) FeedPage {
 	count := 0
 	for _, s := range r.GetStreams() {
@@ -175,6 +194,9 @@ func feedPageOf(r *pb.FeedResponse) FeedPage {
 		for _, e := range s.Events {
 			page.Events = append(page.Events, eventOf(s.Shard, e))
 		}
+	}
+	for _, m := range r.GetMissed() {
+		page.Missed = append(page.Missed, Missed{Shard: m.Shard, Before: Seq(m.Before)})
 	}
 	return page
 }

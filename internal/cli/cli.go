@@ -33,6 +33,7 @@ type commands struct {
 	Shards   shardsCmd   `cmd:"" group:"use" help:"List shards."`
 
 	Status    statusCmd    `cmd:"" group:"operate" help:"Show whether the cluster is healthy, and why not."`
+	Verify    verifyCmd    `cmd:"" group:"operate" help:"Check that all servers have the same state and history."`
 	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`
 	Revoke    revokeCmd    `cmd:"" group:"operate" help:"End a shard's lease."`
 	Trim      trimCmd      `cmd:"" group:"operate" help:"Delete a stream's oldest events."`

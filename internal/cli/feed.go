@@ -21,12 +21,13 @@ type feedCmd struct {
 	PositionFile string `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
 	Share        int    `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
 	Shares       int    `placeholder:"N" help:"How many shares there are."`
+	SkipTrimmed  bool   `help:"Go on, with a warning, past events that were deleted before the feed reached them."`
 	Progress     bool   `help:"Report the lag on standard error each second."`
 	format
 }
 
 func (feedCmd) Help() string {
-	return `Prints shard, number and payload with tabs between them. Each stream comes in order, with no gap or repeat.
+	return `Prints shard, number and payload with tabs between them. Each stream comes in order, with no gap or repeat. If events were deleted before the feed reached them, it fails, unless --skip-trimmed is given.
 
 The position is saved each second and at the end, and only after the events before it were written. After a crash up to a second's events come again, which their numbers show.
 
@@ -43,7 +44,8 @@ func (c feedCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	options := driftproof.FeedOptions{Prefix: c.Prefix, Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow}
+	options := driftproof.FeedOptions{Prefix: c.Prefix, Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow,
+		SkipTrimmed: c.SkipTrimmed}
 	printer := eventPrinter{out: a.out, format: c.format, labelled: true}
 	checkpoint := a.clock.Now().Add(-checkpointEvery)
 	err = a.withClient(func(client *driftproof.Client) error {
@@ -54,6 +56,9 @@ func (c feedCmd) Run(a *app) error {
 				if err := printer.print(e); err != nil {
 					return err
 				}
+			}
+			if n := len(page.Missed); n > 0 {
+				notef("skipped trimmed events of %d streams, such as those of %s below %d", n, page.Missed[0].Shard, page.Missed[0].Before)
 			}
 			position = page.Position
 			if a.clock.Now().Sub(checkpoint).Abs() < checkpointEvery {

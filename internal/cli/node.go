@@ -70,6 +70,7 @@ func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
 type serverCmd struct {
 	nodeFlags
 	folderFlags
+	archiveFlags
 	Listen     string `env:"DRIFTPROOF_LISTEN" placeholder:"ADDR" help:"Where to listen for clients, if not on this member's door address."`
 	PeerListen string `env:"DRIFTPROOF_PEER_LISTEN" placeholder:"ADDR" help:"Where to listen for nodes, if not on this member's peer address."`
 	WitnessDir string `file:"" env:"DRIFTPROOF_WITNESS_DIR" placeholder:"DIR" help:"A folder in memory (tmpfs) that outlives the process. The default is under /dev/shm."`
@@ -90,7 +91,11 @@ func (c serverCmd) Run(a *app) error {
 		return err
 	}
 	node.Listen, node.PeerListen = c.Listen, c.PeerListen
-	s, err := server.Start(server.Config{Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
+	history, err := c.storeOptions(c.Cluster)
+	if err != nil {
+		return err
+	}
+	s, err := server.Start(server.Config{Store: history, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err
 	}

@@ -169,6 +169,8 @@ func (d *Door) routeFor(req *pb.Request) route {
 		return route{server: req.GetMember().GetMember().GetId()}
 	case req.GetMember() != nil, req.GetChanges() != nil:
 		return route{leader: true}
+	case req.GetDigest() != nil:
+		return route{server: req.GetDigest().GetServer()}
 	case req.GetLocal():
 		return route{server: d.cfg.Server}
 	}

@@ -288,7 +288,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type Error struct {
@@ -2452,7 +2452,9 @@ type FeedResponse struct {
 	// The page reached every append confirmed before the request began.
 	CaughtUp bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// How far the position is behind, in service time.
-	LagMs         uint64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs uint64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// Streams with events that were trimmed before the feed reached them. Only these can have a gap.
+	Missed        []*MissedEvents `protobuf:"bytes,5,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2515,6 +2517,66 @@ func (x *FeedResponse) GetLagMs() uint64 {
 	return 0
 }
 
+func (x *FeedResponse) GetMissed() []*MissedEvents {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+// MissedEvents says that a feed passed over trimmed events of a stream, all with numbers below `before`.
+type MissedEvents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissedEvents) Reset() {
+	*x = MissedEvents{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissedEvents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissedEvents) ProtoMessage() {}
+
+func (x *MissedEvents) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
+func (*MissedEvents) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *MissedEvents) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *MissedEvents) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type TrimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2526,7 +2588,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2600,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2613,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -2583,7 +2645,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2657,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2670,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -2647,7 +2709,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2721,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2734,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 type ListRetentionResponse struct {
@@ -2684,7 +2746,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2758,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2771,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -2735,7 +2797,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2809,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2822,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Key) GetId() uint64 {
@@ -2807,7 +2869,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2881,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2894,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -2850,7 +2912,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2924,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2937,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 type ListKeysResponse struct {
@@ -2887,7 +2949,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2961,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2974,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2934,7 +2996,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3008,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3021,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Member) GetId() uint64 {
@@ -3000,7 +3062,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3074,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3087,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -3050,7 +3112,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3124,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3137,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 type ActivityRequest struct {
@@ -3086,7 +3148,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3160,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3173,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -3129,7 +3191,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3203,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3216,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -3207,7 +3269,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3281,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3294,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -3332,7 +3394,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3406,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3419,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -3448,7 +3510,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3522,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3535,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -3501,7 +3563,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3575,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3588,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -3712,12 +3774,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\"R\n" +
 	"\fStreamEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12,\n" +
-	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\x95\x01\n" +
+	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\xca\x01\n" +
 	"\fFeedResponse\x125\n" +
 	"\astreams\x18\x01 \x03(\v2\x1b.driftproof.v1.StreamEventsR\astreams\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x15\n" +
-	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\";\n" +
+	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x123\n" +
+	"\x06missed\x18\x05 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x06missed\"<\n" +
+	"\fMissedEvents\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\";\n" +
 	"\vTrimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\"{\n" +
@@ -3862,7 +3928,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(Role)(0),                         // 1: driftproof.v1.Role
@@ -3901,23 +3967,24 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*FeedRequest)(nil),               // 34: driftproof.v1.FeedRequest
 	(*StreamEvents)(nil),              // 35: driftproof.v1.StreamEvents
 	(*FeedResponse)(nil),              // 36: driftproof.v1.FeedResponse
-	(*TrimRequest)(nil),               // 37: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 38: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 39: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 40: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 41: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 42: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 43: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 44: driftproof.v1.ListKeysResponse
-	(*Member)(nil),                    // 45: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 46: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),             // 47: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 48: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 49: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 50: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 51: driftproof.v1.ClusterStatus
-	(*ActivityResponse_HotShard)(nil), // 52: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 53: driftproof.v1.ActivityResponse.OddClock
+	(*MissedEvents)(nil),              // 37: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 38: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 39: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 40: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 41: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 42: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 43: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 44: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 45: driftproof.v1.ListKeysResponse
+	(*Member)(nil),                    // 46: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 47: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),             // 48: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 49: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 50: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 51: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 52: driftproof.v1.ClusterStatus
+	(*ActivityResponse_HotShard)(nil), // 53: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 54: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -3941,64 +4008,65 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	31, // 18: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
 	31, // 19: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
 	35, // 20: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	38, // 21: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	1,  // 22: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	41, // 23: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	3,  // 24: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	45, // 25: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	52, // 26: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	53, // 27: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	45, // 28: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	50, // 29: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	7,  // 30: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	8,  // 31: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	9,  // 32: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	10, // 33: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	12, // 34: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	13, // 35: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	14, // 36: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	17, // 37: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	19, // 38: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	32, // 39: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	32, // 40: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	34, // 41: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	23, // 42: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	25, // 43: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	28, // 44: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	47, // 45: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	48, // 46: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	27, // 47: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	22, // 48: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	37, // 49: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	38, // 50: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	39, // 51: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	16, // 52: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	16, // 53: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	5,  // 54: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	16, // 55: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	16, // 56: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	16, // 57: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	16, // 58: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	18, // 59: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	21, // 60: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	33, // 61: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	33, // 62: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	36, // 63: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	24, // 64: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	26, // 65: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	30, // 66: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	51, // 67: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	49, // 68: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	30, // 69: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	5,  // 70: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	24, // 71: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	5,  // 72: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	40, // 73: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	52, // [52:74] is the sub-list for method output_type
-	30, // [30:52] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	37, // 21: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	39, // 22: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	1,  // 23: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	42, // 24: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	3,  // 25: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	46, // 26: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	53, // 27: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	54, // 28: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	46, // 29: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	51, // 30: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	7,  // 31: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	8,  // 32: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	9,  // 33: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	10, // 34: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	12, // 35: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	13, // 36: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	14, // 37: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	17, // 38: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	19, // 39: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	32, // 40: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	32, // 41: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	34, // 42: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	23, // 43: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	25, // 44: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	28, // 45: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	48, // 46: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	49, // 47: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	27, // 48: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	22, // 49: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	38, // 50: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	39, // 51: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	40, // 52: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	16, // 53: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	16, // 54: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	5,  // 55: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	16, // 56: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	16, // 57: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	16, // 58: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	16, // 59: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	18, // 60: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	21, // 61: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	33, // 62: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	33, // 63: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	36, // 64: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	24, // 65: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	26, // 66: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	30, // 67: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	52, // 68: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	50, // 69: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	30, // 70: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	5,  // 71: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	24, // 72: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	5,  // 73: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	41, // 74: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	53, // [53:75] is the sub-list for method output_type
+	31, // [31:53] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -4012,7 +4080,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

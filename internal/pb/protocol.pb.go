@@ -170,6 +170,7 @@ type Request struct {
 	//	*Request_PutRetention
 	//	*Request_CreateKey
 	//	*Request_RevokeKey
+	//	*Request_Verify
 	//	*Request_TrimMany
 	//	*Request_Archive
 	//	*Request_Changes
@@ -183,6 +184,7 @@ type Request struct {
 	//	*Request_ListKeys
 	//	*Request_Status
 	//	*Request_Member
+	//	*Request_Digest
 	//	*Request_Activity
 	//	*Request_Authenticate
 	//	*Request_MemberStatus
@@ -350,6 +352,15 @@ func (x *Request) GetRevokeKey() *RevokeKeyRequest {
 	return nil
 }
 
+func (x *Request) GetVerify() *VerifyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Verify); ok {
+			return x.Verify
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTrimMany() *TrimMany {
 	if x != nil {
 		if x, ok := x.Body.(*Request_TrimMany); ok {
@@ -467,6 +478,15 @@ func (x *Request) GetMember() *MemberRequest {
 	return nil
 }
 
+func (x *Request) GetDigest() *DigestRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Digest); ok {
+			return x.Digest
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetActivity() *ActivityRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Activity); ok {
@@ -547,6 +567,10 @@ type Request_RevokeKey struct {
 	RevokeKey *RevokeKeyRequest `protobuf:"bytes,14,opt,name=revoke_key,json=revokeKey,proto3,oneof"` // no body
 }
 
+type Request_Verify struct {
+	Verify *VerifyRequest `protobuf:"bytes,19,opt,name=verify,proto3,oneof"` // digest, with only its index
+}
+
 type Request_TrimMany struct {
 	// Commands that only a server proposes.
 	TrimMany *TrimMany `protobuf:"bytes,20,opt,name=trim_many,json=trimMany,proto3,oneof"` // no body
@@ -601,6 +625,10 @@ type Request_Member struct {
 	Member *MemberRequest `protobuf:"bytes,40,opt,name=member,proto3,oneof"` // no body
 }
 
+type Request_Digest struct {
+	Digest *DigestRequest `protobuf:"bytes,49,opt,name=digest,proto3,oneof"` // digest
+}
+
 type Request_Activity struct {
 	Activity *ActivityRequest `protobuf:"bytes,45,opt,name=activity,proto3,oneof"` // activity
 }
@@ -638,6 +666,8 @@ func (*Request_CreateKey) isRequest_Body() {}
 
 func (*Request_RevokeKey) isRequest_Body() {}
 
+func (*Request_Verify) isRequest_Body() {}
+
 func (*Request_TrimMany) isRequest_Body() {}
 
 func (*Request_Archive) isRequest_Body() {}
@@ -664,6 +694,8 @@ func (*Request_Status) isRequest_Body() {}
 
 func (*Request_Member) isRequest_Body() {}
 
+func (*Request_Digest) isRequest_Body() {}
+
 func (*Request_Activity) isRequest_Body() {}
 
 func (*Request_Authenticate) isRequest_Body() {}
@@ -686,6 +718,7 @@ type Response struct {
 	//	*Response_Key
 	//	*Response_Keys
 	//	*Response_Status
+	//	*Response_Digest
 	//	*Response_Activity
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -837,6 +870,15 @@ func (x *Response) GetStatus() *ClusterStatus {
 	return nil
 }
 
+func (x *Response) GetDigest() *Digest {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Digest); ok {
+			return x.Digest
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetActivity() *ActivityResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Activity); ok {
@@ -898,6 +940,10 @@ type Response_Status struct {
 	Status *ClusterStatus `protobuf:"bytes,12,opt,name=status,proto3,oneof"`
 }
 
+type Response_Digest struct {
+	Digest *Digest `protobuf:"bytes,19,opt,name=digest,proto3,oneof"`
+}
+
 type Response_Activity struct {
 	Activity *ActivityResponse `protobuf:"bytes,25,opt,name=activity,proto3,oneof"`
 }
@@ -925,6 +971,8 @@ func (*Response_Key) isResponse_Body() {}
 func (*Response_Keys) isResponse_Body() {}
 
 func (*Response_Status) isResponse_Body() {}
+
+func (*Response_Digest) isResponse_Body() {}
 
 func (*Response_Activity) isResponse_Body() {}
 
@@ -1222,6 +1270,192 @@ func (x *ArchiveChange) GetRemove() []string {
 	return nil
 }
 
+// VerifyRequest has every server begin a Digest at the log index that the request gets.
+type VerifyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyRequest) Reset() {
+	*x = VerifyRequest{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyRequest) ProtoMessage() {}
+
+func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
+func (*VerifyRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+}
+
+// DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
+type DigestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        uint64                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestRequest) Reset() {
+	*x = DigestRequest{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestRequest) ProtoMessage() {}
+
+func (x *DigestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
+func (*DigestRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DigestRequest) GetServer() uint64 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
+func (x *DigestRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Digest sums up a server's state and history at one log index.
+type Digest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The rest is not ready. Ask again.
+	Pending bool   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	State   []byte `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// History through this index is in object storage, which all servers share, and is left out.
+	Archived uint64 `protobuf:"varint,4,opt,name=archived,proto3" json:"archived,omitempty"`
+	Events   uint64 `protobuf:"varint,5,opt,name=events,proto3" json:"events,omitempty"`
+	// Of the events of each of some equal stretches of the log, from `archived` to `index`.
+	Stretches     []uint64 `protobuf:"fixed64,6,rep,packed,name=stretches,proto3" json:"stretches,omitempty"`
+	EndedRanges   uint64   `protobuf:"fixed64,7,opt,name=ended_ranges,json=endedRanges,proto3" json:"ended_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digest) Reset() {
+	*x = Digest{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest) ProtoMessage() {}
+
+func (x *Digest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
+func (*Digest) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Digest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Digest) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *Digest) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Digest) GetArchived() uint64 {
+	if x != nil {
+		return x.Archived
+	}
+	return 0
+}
+
+func (x *Digest) GetEvents() uint64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
+func (x *Digest) GetStretches() []uint64 {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+func (x *Digest) GetEndedRanges() uint64 {
+	if x != nil {
+		return x.EndedRanges
+	}
+	return 0
+}
+
 // Genesis holds the settings that a cluster is founded with.
 type Genesis struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1235,7 +1469,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1481,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1494,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -1288,7 +1522,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1534,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1547,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -1342,7 +1576,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1588,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1601,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Topology) GetServer() uint64 {
@@ -1434,7 +1668,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1680,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1693,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1493,7 +1727,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1739,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1752,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -1540,7 +1774,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
-	"\x04self\x18\x04 \x01(\tR\x04self\"\x81\x0e\n" +
+	"\x04self\x18\x04 \x01(\tR\x04self\"\xfd\x0e\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12F\n" +
@@ -1559,6 +1793,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"create_key\x18\r \x01(\v2\x12.driftproof.v1.KeyH\x00R\tcreateKey\x12@\n" +
 	"\n" +
 	"revoke_key\x18\x0e \x01(\v2\x1f.driftproof.v1.RevokeKeyRequestH\x00R\trevokeKey\x12<\n" +
+	"\x06verify\x18\x13 \x01(\v2\".driftproof.internal.VerifyRequestH\x00R\x06verify\x12<\n" +
 	"\ttrim_many\x18\x14 \x01(\v2\x1d.driftproof.internal.TrimManyH\x00R\btrimMany\x12>\n" +
 	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
@@ -1574,10 +1809,11 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tlist_keys\x18& \x01(\v2\x1e.driftproof.v1.ListKeysRequestH\x00R\blistKeys\x126\n" +
 	"\x06status\x18' \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\x06status\x126\n" +
 	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12<\n" +
+	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
 	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatusB\x06\n" +
-	"\x04body\"\xdc\x05\n" +
+	"\x04body\"\x93\x06\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -1591,7 +1827,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x03key\x18\n" +
 	" \x01(\v2\x12.driftproof.v1.KeyH\x00R\x03key\x125\n" +
 	"\x04keys\x18\v \x01(\v2\x1f.driftproof.v1.ListKeysResponseH\x00R\x04keys\x126\n" +
-	"\x06status\x18\f \x01(\v2\x1c.driftproof.v1.ClusterStatusH\x00R\x06status\x12=\n" +
+	"\x06status\x18\f \x01(\v2\x1c.driftproof.v1.ClusterStatusH\x00R\x06status\x125\n" +
+	"\x06digest\x18\x13 \x01(\v2\x1b.driftproof.internal.DigestH\x00R\x06digest\x12=\n" +
 	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivityB\x06\n" +
 	"\x04body\"D\n" +
 	"\bCommands\x128\n" +
@@ -1608,7 +1845,19 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04meta\x18\x02 \x01(\fR\x04meta\"[\n" +
 	"\rArchiveChange\x122\n" +
 	"\x03add\x18\x01 \x03(\v2 .driftproof.internal.ArchivedRunR\x03add\x12\x16\n" +
-	"\x06remove\x18\x02 \x03(\tR\x06remove\"N\n" +
+	"\x06remove\x18\x02 \x03(\tR\x06remove\"\x0f\n" +
+	"\rVerifyRequest\"=\n" +
+	"\rDigestRequest\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc3\x01\n" +
+	"\x06Digest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
+	"\apending\x18\x02 \x01(\bR\apending\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\x12\x1a\n" +
+	"\barchived\x18\x04 \x01(\x04R\barchived\x12\x16\n" +
+	"\x06events\x18\x05 \x01(\x04R\x06events\x12\x1c\n" +
+	"\tstretches\x18\x06 \x03(\x06R\tstretches\x12!\n" +
+	"\fended_ranges\x18\a \x01(\x06R\vendedRanges\"N\n" +
 	"\aGenesis\x12\x1b\n" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
@@ -1642,7 +1891,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -1654,103 +1903,109 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*TrimMany)(nil),              // 7: driftproof.internal.TrimMany
 	(*ArchivedRun)(nil),           // 8: driftproof.internal.ArchivedRun
 	(*ArchiveChange)(nil),         // 9: driftproof.internal.ArchiveChange
-	(*Genesis)(nil),               // 10: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 11: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 12: driftproof.internal.Topology
-	(*Membership)(nil),            // 13: driftproof.internal.Membership
-	(*Memberships)(nil),           // 14: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 15: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 16: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 17: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 18: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 19: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 20: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 21: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 22: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 23: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 24: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 25: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 26: driftproof.v1.RevokeKeyRequest
-	(*ChangesRequest)(nil),        // 27: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 28: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 29: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 30: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 31: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 32: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 33: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 34: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 35: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 36: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 37: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 38: driftproof.v1.ActivityRequest
-	(*Error)(nil),                 // 39: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 40: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 41: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 42: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 43: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 44: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 45: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 46: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 47: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 48: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 49: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 50: driftproof.v1.ActivityResponse
-	(*Member)(nil),                // 51: driftproof.v1.Member
+	(*VerifyRequest)(nil),         // 10: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 11: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 12: driftproof.internal.Digest
+	(*Genesis)(nil),               // 13: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 14: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 15: driftproof.internal.Topology
+	(*Membership)(nil),            // 16: driftproof.internal.Membership
+	(*Memberships)(nil),           // 17: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 18: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 19: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 20: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 21: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 22: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 23: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 24: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 25: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 26: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 27: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 28: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 29: driftproof.v1.RevokeKeyRequest
+	(*ChangesRequest)(nil),        // 30: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 31: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 32: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 33: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 34: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 35: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 36: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 37: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 38: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 39: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 40: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 41: driftproof.v1.ActivityRequest
+	(*Error)(nil),                 // 42: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 43: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 44: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 45: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 46: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 47: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 48: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 49: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 50: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 51: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 52: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 53: driftproof.v1.ActivityResponse
+	(*Member)(nil),                // 54: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	15, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	16, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	17, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	18, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	19, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	20, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	21, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	22, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	23, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	24, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	25, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	26, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	7,  // 12: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	9,  // 13: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	27, // 14: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	28, // 15: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	29, // 16: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	30, // 17: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	31, // 18: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	32, // 19: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	33, // 20: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	34, // 21: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	35, // 22: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	36, // 23: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	37, // 24: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	38, // 25: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	6,  // 26: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	36, // 27: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	39, // 28: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	40, // 29: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	41, // 30: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	42, // 31: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	43, // 32: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	44, // 33: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	45, // 34: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	46, // 35: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	47, // 36: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	25, // 37: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	48, // 38: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	49, // 39: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	50, // 40: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	2,  // 41: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 42: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	8,  // 43: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	25, // 44: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	51, // 45: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	51, // 46: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	13, // 47: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	18, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	19, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	20, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	21, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	22, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	23, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	24, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	25, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	26, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	27, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	28, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	29, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	10, // 12: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	7,  // 13: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	9,  // 14: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	30, // 15: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	31, // 16: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	32, // 17: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	33, // 18: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	34, // 19: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	35, // 20: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	36, // 21: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	37, // 22: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	38, // 23: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	39, // 24: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	40, // 25: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	11, // 26: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	41, // 27: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	6,  // 28: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	39, // 29: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	42, // 30: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	43, // 31: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	44, // 32: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	45, // 33: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	46, // 34: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	47, // 35: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	48, // 36: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	49, // 37: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	50, // 38: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	28, // 39: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	51, // 40: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	52, // 41: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	12, // 42: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	53, // 43: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	2,  // 44: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 45: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	8,  // 46: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	28, // 47: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	54, // 48: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	54, // 49: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	16, // 50: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -1772,6 +2027,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_PutRetention)(nil),
 		(*Request_CreateKey)(nil),
 		(*Request_RevokeKey)(nil),
+		(*Request_Verify)(nil),
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
 		(*Request_Changes)(nil),
@@ -1785,6 +2041,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_ListKeys)(nil),
 		(*Request_Status)(nil),
 		(*Request_Member)(nil),
+		(*Request_Digest)(nil),
 		(*Request_Activity)(nil),
 		(*Request_Authenticate)(nil),
 		(*Request_MemberStatus)(nil),
@@ -1802,6 +2059,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Key)(nil),
 		(*Response_Keys)(nil),
 		(*Response_Status)(nil),
+		(*Response_Digest)(nil),
 		(*Response_Activity)(nil),
 	}
 	type x struct{}
@@ -1810,7 +2068,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,10 @@ func (r *Replica) apply(e consensus.Entry) error {
 	}
 	r.index, batch.ServiceTime = e.Index, r.machine.ServiceTime()
 	r.leader.dealing.Store(r.machine.HasWork())
+	r.lastTrim.Store(r.machine.LastTrim())
+	if len(e.Data) > 0 && out.Verify {
+		r.beginVerification()
+	}
 	r.mu.Unlock()
 
 	if mine {
@@ -64,6 +68,7 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	}
 	a.mu.Lock()
 	a.machine, a.index = machine, index
+	a.lastTrim.Store(machine.LastTrim())
 	a.mu.Unlock()
 	a.store.Resume(index)
 	a.applied.fire()

@@ -52,7 +52,11 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 		return err
 	}
 	endStream()
-	a.send(id, responseFeed, p, &pb.FeedResponse{Position: result.Position, CaughtUp: result.CaughtUp, LagMs: uint64(result.Lag.Milliseconds())})
+	rest := &pb.FeedResponse{Position: result.Position, CaughtUp: result.CaughtUp, LagMs: uint64(result.Lag.Milliseconds())}
+	for _, m := range result.Missed {
+		rest.Missed = append(rest.Missed, &pb.MissedEvents{Shard: string(a.appendName(p.name[:0], m.Shard)), Before: uint64(m.Before)})
+	}
+	a.send(id, responseFeed, p, rest)
 	return nil
 }
 

@@ -54,6 +54,9 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
 		m.Gauge("sealed_bytes", "Size of the sealed history.", float64(stored.SealedBytes))
 		m.Gauge("sealed_events", "Events in the sealed history.", float64(stored.SealedEvents))
+		m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(stored.ArchivedBytes))
+		m.Gauge("runs", "Files that the sealed history is in.", float64(stored.Runs))
+		m.Gauge("unsealed_windows", "Full windows of the log that wait to be sealed. At 6, applying the log waits.", float64(stored.Unsealed))
 
 		free, untilFull := float64(r.free.Load()), math.Inf(1)
 		if rate := r.fillRate.Load(); rate > 0 || r.diskFull() {

@@ -87,6 +87,8 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 			return a.askMachine(req)
 		}
 		return resp, err
+	case *pb.Request_Digest:
+		return a.digest(body.Digest.GetIndex())
 	case *pb.Request_MemberStatus:
 		return a.status(), nil
 	case *pb.Request_Activity:

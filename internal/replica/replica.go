@@ -58,6 +58,8 @@ type Replica struct {
 	owners  signal // a shard's holder or a session's holdings changed
 
 	outcome   state.Outcome // the apply goroutine's
+	lastTrim  atomic.Uint64 // the machine's
+	verifying atomic.Pointer[verification]
 	snapshots snapshots
 	leader    leader
 	doors     doors
@@ -76,7 +78,7 @@ func Start(cfg Config) (*Replica, error) {
 
 	var err error
 	r.store, err = store.Open(store.Config{Cluster: cfg.Cluster, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net,
-		Peers: r.peers, Bounds: r.bounds, Options: cfg.Store})
+		Peers: r.peers, Bounds: r.bounds, LastTrim: r.lastTrim.Load, Options: cfg.Store})
 	if err != nil {
 		r.fail(err)
 		return nil, err
@@ -98,6 +100,7 @@ func Start(cfg Config) (*Replica, error) {
 		})
 	})
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, watchEvery, r.watcher()) })
+	r.startUpkeep()
 	r.tasks.Go(func() {
 		<-r.node.Done()
 		r.fail(r.node.Err())
@@ -118,9 +121,12 @@ func (r *Replica) Err() error {
 
 // Stop hands over leadership, if the replica has it, and closes its files.
 func (r *Replica) Stop() error {
+	// The node waits for the apply goroutine, and on a full disk that waits for the store.
+	closed := make(chan error, 1)
+	go func() { closed <- r.store.Close() }()
 	err := r.node.Stop()
 	r.fail(nil)
-	if closing := r.store.Close(); err == nil {
+	if closing := <-closed; err == nil {
 		err = closing
 	}
 	r.tasks.Wait()

@@ -55,6 +55,8 @@ type Machine struct {
 	rules   []*pb.RetentionRule // sorted by compareRules; the messages are immutable
 	archive []*pb.ArchivedRun   // sorted by name; the messages are immutable
 
+	lastTrim uint64 // see LastTrim; snapshots leave it out
+
 	snapshots []*Snapshot
 	hasWork   bool
 
@@ -80,6 +82,8 @@ type Outcome struct {
 	Ended []wire.Range
 	// Owners says that some shard's holder changed.
 	Owners bool
+	// Verify says that an operator wants the servers compared at this index.
+	Verify bool
 }
 
 const (
@@ -208,6 +212,10 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return m.createKey(key, b.CreateKey)
 	case *pb.Request_RevokeKey:
 		return nil, m.revokeKey(key, b.RevokeKey.GetId())
+	case *pb.Request_Verify:
+		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
+		m.out.Verify = m.out.Verify || err == nil
+		return &pb.Response{Body: &pb.Response_Digest{Digest: &pb.Digest{Index: m.index}}}, err
 	// Doors refuse the last two from clients (see wire.Lane), so they need no key.
 	case *pb.Request_TrimMany:
 		return nil, m.trimMany(b.TrimMany)

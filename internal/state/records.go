@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -71,6 +72,17 @@ func (m *Machine) appendShard(b []byte, sh *shard) []byte {
 	return appendBytes(append(b, byte(sh.phase), sh.strikes), m.cursors.get(sh))
 }
 
+// peekShard reads the start of what appendShard wrote.
+func peekShard(record []byte) (token wire.Token, first wire.Seq) {
+	var v [4]uint64
+	for i := 0; i < len(v) && len(record) > 0; i++ {
+		var n int
+		v[i], n = binary.Uvarint(record)
+		record = record[n:]
+	}
+	return wire.Token(v[0]), wire.Seq(v[3]) + 1
+}
+
 func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	token := d.token()
 	if token == 0 {
@@ -78,6 +90,9 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	}
 	sh, last := m.editShard(id), d.count()
 	sh.token, sh.last, sh.before, sh.trimmed = token, wire.Seq(last), wire.Seq(d.upTo(last)), wire.Seq(d.upTo(last))
+	if sh.trimmed > 0 {
+		m.lastTrim = m.index
+	}
 	sh.holder, sh.pos, sh.granted = slot(d.uint32()), d.uint32(), d.uint32()
 	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(maxStrikes))
 	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))

@@ -38,8 +38,16 @@ func (m *Machine) trimMany(r *pb.TrimMany) error {
 func (m *Machine) trim(id wire.ShardID, before wire.Seq) {
 	if first, next := m.Bounds(id); first < before && before <= next {
 		m.editShard(id).trimmed = before - 1
+		m.lastTrim = m.index
 	}
 }
+
+// LastTrim returns the log index of the last trim, or zero if there never was one. After Load it
+// may be too high: the snapshot's index stands in for it.
+func (m *Machine) LastTrim() uint64 { return m.lastTrim }
+
+// Rules returns the retention rules. The caller must not change them.
+func (m *Machine) Rules() []*pb.RetentionRule { return slices.Clone(m.rules) }
 
 // compareRules puts exact names before prefixes.
 func compareRules(a, b *pb.RetentionRule) int {

@@ -29,6 +29,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // being applied. Before a record that it has yet to write changes for the first time, it saves the old
 // one. It writes records in a fixed order, so its bytes do not depend on what happens meanwhile.
 type Snapshot struct {
+	// OnShard, if set, is told each shard's token and first kept number as they are written, in the order of the ids.
+	OnShard func(token wire.Token, first wire.Seq)
+
 	m        *Machine // nil once it is finished
 	head     []byte
 	messages []proto.Message
@@ -133,10 +136,14 @@ func (s *Snapshot) appendChunk(b []byte) []byte {
 		if m.extentOf(id) == nil {
 			b = appendBytes(b, m.names.of(id))
 		}
+		start := len(b)
 		if at := savedAt[id%chunkSize]; at != 0 {
 			b = append(b, records[at+1:][:records[at]]...)
 		} else {
 			b = m.appendShard(b, m.shard(id))
+		}
+		if s.OnShard != nil {
+			s.OnShard(peekShard(b[start:]))
 		}
 	}
 	return b

@@ -37,9 +37,7 @@ func (s *Store) Archive(ctx context.Context, ledger Ledger) (uploaded bool, err 
 	}
 	archived, superseded := sortLedger(ledger.Runs)
 	for _, a := range archived {
-		if err = s.adopt(ctx, a.Info, ledger.Commit != nil); err != nil {
-			break
-		}
+		err = cmp.Or(err, s.adopt(ctx, a.Info, ledger.Commit != nil))
 	}
 	if ledger.Commit != nil {
 		var failed error

@@ -39,7 +39,8 @@ type FeedPage struct {
 	CaughtUp bool
 	// Lag is how far Position is behind, in service time.
 	Lag time.Duration
-	// Missed lists the streams with events that were trimmed before the feed reached them.
+	// Missed lists the streams with events that were trimmed before the feed reached them. Those that
+	// were gone before the feed began are left out as long as nothing has been trimmed since.
 	Missed []Missed
 }
 
@@ -67,6 +68,9 @@ func (s *Store) Feed(ctx context.Context, q FeedQuery, yield func(wire.ShardID, 
 	} else if q.FromNow {
 		f.at.Fresh = false
 		f.at.pass(max(visible, f.at.After), s.serviceMilli.Load())
+	}
+	if f.at.Fresh {
+		f.at.Began = visible
 	}
 	err := s.serve(ctx, f.advance)
 	if err == nil && f.idle() && q.Wait > 0 {
@@ -101,8 +105,8 @@ type feed struct {
 	// What is known of the stream looked at last.
 	shard          wire.ShardID
 	known, matches bool
-	named          bool // its name has been counted
-	first          wire.Seq
+	named          bool     // its name has been counted
+	kept           wire.Seq // its first kept number
 }
 
 func (f *feed) full() bool { return f.bytes >= pageBytes || f.work >= pageWork }
@@ -110,13 +114,13 @@ func (f *feed) full() bool { return f.bytes >= pageBytes || f.work >= pageWork }
 // idle reports, after advance, whether the feed has caught up and found nothing.
 func (f *feed) idle() bool { return f.bytes == 0 && !f.full() }
 
-// look reports whether a stream matches, and if so sets f.first.
+// look reports whether a stream matches, and if so sets f.kept.
 func (f *feed) look(shard wire.ShardID) bool {
 	f.work++
 	if !f.known || shard != f.shard {
 		f.shard, f.known, f.named = shard, true, false
 		if f.matches = f.match == nil || f.match(shard); f.matches {
-			f.first, _ = f.cfg.Bounds(shard)
+			f.kept = f.first(shard)
 		}
 	}
 	return f.matches
@@ -132,7 +136,7 @@ func (f *feed) deliver(e Event) {
 
 // miss notes that the current stream's events below a number are passed over.
 func (f *feed) miss(before wire.Seq) {
-	if f.at.Fresh {
+	if f.at.Fresh || before <= f.kept && f.cfg.LastTrim() <= f.at.Began {
 		return
 	}
 	if n := len(f.missed) - 1; n >= 0 && f.missed[n].Shard == f.shard {
@@ -179,7 +183,7 @@ func (f *feed) inLogOrder(w *tail.Window, through uint64) {
 		for shard, e := range entry.Events {
 			switch {
 			case !f.look(shard):
-			case e.Seq < f.first:
+			case e.Seq < f.kept:
 				f.miss(e.Seq + 1)
 			default:
 				f.deliver(e)
@@ -201,16 +205,16 @@ func (f *feed) inRunOrder() error {
 	var parts []run.Cursor
 	var endMilli int64
 	for i := range ss.list {
-		c, h, err := f.open(f.ctx, ss, i, f.at.Shard, f.at.Seq)
+		c, err := f.open(f.ctx, ss, i, f.at.Shard, f.at.Seq)
 		if err != nil {
 			run.Merge(parts...).Close()
 			return err
 		}
-		if parts = append(parts, c); i == 0 {
-			f.at.Milli = max(f.at.Milli, h.StartMilli)
+		if parts = append(parts, c.Spans); i == 0 {
+			f.at.Milli = max(f.at.Milli, c.StartMilli)
 		}
-		if h.Through <= f.at.Through {
-			endMilli = h.EndMilli
+		if c.Through <= f.at.Through {
+			endMilli = c.EndMilli
 		}
 	}
 	spans := run.Merge(parts...)
@@ -232,7 +236,7 @@ func (f *feed) takeSpan(spans run.Cursor) error {
 		f.at.Shard, f.at.Seq = span.Shard, span.First
 	}
 	if f.work++; span.LastIndex > f.at.After && f.look(span.Shard) {
-		if span.Trimmed || span.End <= f.first {
+		if span.Trimmed || span.End <= f.kept {
 			f.miss(span.End)
 		} else if events, err := spans.Events(); err != nil {
 			return err
@@ -249,7 +253,7 @@ func (f *feed) takeEvents(events []Event) {
 	for _, e := range events {
 		switch {
 		case e.Seq < f.at.Seq || e.Index <= f.at.After || e.Index > f.at.Through:
-		case e.Seq < f.first:
+		case e.Seq < f.kept:
 			f.miss(e.Seq + 1)
 		default:
 			f.deliver(e)

@@ -98,7 +98,7 @@ func TestFeedTellsOfTrimmedEventsThatItNeverDelivered(t *testing.T) {
 		h.trim(2, next-1)
 		h.trim(3, 1<<40)
 		if reclaim {
-			must(t, n.Reclaim(t.Context(), h.trims, false))
+			must(t, n.Reclaim(t.Context(), false))
 		}
 		c.drain(n)
 		c.checkDone(t)

@@ -30,7 +30,7 @@ type history struct {
 
 	mu      sync.RWMutex
 	streams []modelStream
-	trims   uint64
+	trimmed uint64 // the index of the last trim
 }
 
 type modelStream struct {
@@ -69,7 +69,14 @@ func (h *history) trim(id wire.ShardID, before wire.Seq) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s := &h.streams[id]
-	s.first, h.trims = max(s.first, min(before, s.next())), h.trims+1
+	h.add(Batch{})
+	s.first, h.trimmed = max(s.first, min(before, s.next())), h.last()
+}
+
+func (h *history) lastTrim() uint64 {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.trimmed
 }
 
 func (h *history) trimAll() {
@@ -196,7 +203,7 @@ func (n *node) open() {
 	var err error
 	peers := n.peers
 	n.Store, err = Open(Config{Cluster: "test", FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net,
-		Peers: func() []*pb.Member { return peers }, Bounds: n.history.bounds, Options: n.options})
+		Peers: func() []*pb.Member { return peers }, Bounds: n.history.bounds, LastTrim: n.history.lastTrim, Options: n.options})
 	must(n.t, err)
 	n.resume(n.snapshot)
 }
@@ -291,6 +298,9 @@ func (n *node) check() {
 	c := newConsumer(n.history)
 	c.drain(n)
 	c.checkDone(n.t)
+	if len(c.missed) > 0 {
+		n.t.Errorf("a new feed missed %v", c.missed)
+	}
 }
 
 // consumer checks a feed against the model.

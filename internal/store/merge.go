@@ -112,7 +112,7 @@ func (s *Store) rewrite(ctx context.Context, parts catalog.Runs, level uint8) er
 		h, last := readers[0].Header(), readers[len(readers)-1].Header()
 		h.Through, h.EndMilli, h.Level = last.Through, last.EndMilli, level
 		draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
-			info, err := run.Write(ctx, yielding{s, dst}, run.Contents{Header: h, Spans: run.Merge(cursors...), Ended: run.MergeEnded(readers...), First: s.first})
+			info, err := run.Write(ctx, yielding{s, dst}, run.Contents{Header: h, Spans: run.Merge(cursors...), Ended: run.MergeEnded(readers...), First: s.firstToKeep})
 			return catalog.Run{Info: info}, err
 		})
 		if err != nil {
@@ -122,9 +122,12 @@ func (s *Store) rewrite(ctx context.Context, parts catalog.Runs, level uint8) er
 	})
 }
 
-func (s *Store) first(id wire.ShardID) wire.Seq {
-	first, _ := s.cfg.Bounds(id)
-	return first
+func (s *Store) firstToKeep(id wire.ShardID) wire.Seq {
+	// In this order, a trim that follows a call of KeepTrimmed is never acted on.
+	if first := s.first(id); s.keepTrimmed.Load() == 0 {
+		return first
+	}
+	return 1
 }
 
 // yielding is a writer that leaves the disk and the cores to sealing while that is nearly too far behind.

@@ -24,6 +24,8 @@ type position struct {
 	Seq     wire.Seq
 	// Fresh says that the feed began at the oldest kept event and has delivered nothing yet.
 	Fresh bool
+	// Began is the log index at which it stopped being fresh. What was trimmed by then, it never missed.
+	Began uint64
 }
 
 const positionVersion = 1

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // job is a kind of background work. Those that matter more come first.
@@ -38,7 +40,8 @@ type problems struct {
 
 // report notes how a job went, and returns err.
 func (p *problems) report(j job, err error) error {
-	if errors.Is(err, context.Canceled) {
+	// Shutting down or losing the leadership is nothing that is wrong with the store.
+	if errors.Is(err, context.Canceled) || pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE {
 		return err
 	}
 	p.mu.Lock()

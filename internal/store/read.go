@@ -70,8 +70,7 @@ func (r *streamRead) fromRun(run catalog.Run) error {
 		}
 		if span.Trimmed {
 			trimmed := pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", r.from)
-			first, _ := r.cfg.Bounds(r.id)
-			trimmed.First = uint64(max(first, span.End))
+			trimmed.First = uint64(max(r.first(r.id), span.End))
 			return trimmed
 		}
 		events, err := c.Events()

@@ -12,7 +12,7 @@ import (
 
 // survey is what a walk through a run's index found.
 type survey struct {
-	trims uint64 // as given to Reclaim at the time
+	lastTrim uint64 // as it was then
 	// kept and dead estimate the bytes of the events in the run that are wanted and that are not.
 	kept, dead uint64
 	marks      uint64 // spans whose events have been left out
@@ -22,21 +22,23 @@ type survey struct {
 // all the rewrites of a run together write less than the run had. Fully merged runs that are left with
 // little but the marks of trimmed spans are merged further, so that those do not pile up.
 //
-// trims is any count that changes with each trim. Only the leader rewrites archived runs.
-// One goroutine calls Reclaim.
-func (s *Store) Reclaim(ctx context.Context, trims uint64, leading bool) error {
-	mine := func(r catalog.Run) bool { return r.Through <= s.visible.index.Load() && (leading || !r.Archived) }
+// Only the leader rewrites archived runs. One goroutine calls Reclaim.
+func (s *Store) Reclaim(ctx context.Context, leading bool) error {
+	mine := func(r catalog.Run) bool {
+		return r.Through <= s.visible.index.Load() && (leading || !r.Archived) && s.keepTrimmed.Load() == 0
+	}
+	lastTrim := s.cfg.LastTrim()
 	surveys := map[run.Info]survey{}
 	var failure error
 	for _, r := range s.catalog.Runs() {
 		v, known := s.surveys[r.Info]
-		if !mine(r) || r.Events == 0 || trims == 0 {
+		if !mine(r) || r.Events == 0 || lastTrim == 0 {
 			continue
 		}
 		var err error
-		if !known || v.trims != trims {
+		if !known || v.lastTrim != lastTrim {
 			v, err = s.survey(ctx, r)
-			v.trims = trims
+			v.lastTrim = lastTrim
 		}
 		if err == nil {
 			surveys[r.Info] = v

@@ -36,9 +36,11 @@ type Retention struct {
 // Expire works out what is past its limits. It changes nothing, and remembers nothing between calls.
 // It reads the runs' indexes from the newest back, and blocks only where a limit falls inside one.
 func (s *Store) Expire(ctx context.Context, rules Retention) error {
+	if rules.MinAge == 0 && !rules.BySize {
+		return s.problems.report(expiring, nil)
+	}
 	return s.problems.report(expiring, s.attempt(ctx, func() error {
 		e := expiry{Store: s, Retention: rules, ctx: ctx}
-		// A run may reach beyond what is visible after a restart, but all of it is committed.
 		ss, err := s.sources(catalog.Origin, s.visible.index.Load())
 		if err != nil {
 			return err
@@ -78,7 +80,7 @@ func (e *expiry) dropYoung(ss *sources) (err error) {
 		} else if err == nil {
 			h, err = e.header(s.run)
 		}
-		if e.MinAge > 0 && h.StartMilli <= cutoff {
+		if h.StartMilli <= cutoff {
 			return -1
 		}
 		return 1
@@ -92,22 +94,23 @@ func (e *expiry) dropYoung(ss *sources) (err error) {
 // walk goes through the newest source. One cursor adds up each stream, and a second one follows it
 // to find the event at which a limit falls.
 func (e *expiry) walk(ss *sources) error {
-	ahead, h, err := e.open(e.ctx, ss, len(ss.list)-1, 0, 0)
+	source, err := e.open(e.ctx, ss, len(ss.list)-1, 0, 0)
 	if err != nil {
 		return err
 	}
+	ahead := source.Spans
 	defer ahead.Close()
-	behind, _, err := e.open(e.ctx, ss, len(ss.list)-1, 0, 0)
+	behind, err := e.open(e.ctx, ss, len(ss.list)-1, 0, 0)
 	if err != nil {
 		return err
 	}
-	defer behind.Close()
+	defer behind.Spans.Close()
 	for more := ahead.Next(); more && e.ctx.Err() == nil; {
 		stream := ahead.Span()
 		for more = ahead.Next(); more && ahead.Span().Shard == stream.Shard; more = ahead.Next() {
 			stream.End, stream.Bytes = ahead.Span().End, stream.Bytes+ahead.Span().Bytes
 		}
-		if err := e.judge(h, stream, behind); err != nil {
+		if err := e.judge(source.Header, stream, behind.Spans); err != nil {
 			return err
 		}
 	}

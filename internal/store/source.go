@@ -110,16 +110,21 @@ func (ss *sources) release() {
 	}
 }
 
-// open returns a cursor over source i from an event on, and what the source covers.
-func (s *Store) open(ctx context.Context, ss *sources, i int, shard wire.ShardID, seq wire.Seq) (run.Cursor, run.Header, error) {
+// open opens source i from an event on. The caller closes its Spans.
+func (s *Store) open(ctx context.Context, ss *sources, i int, shard wire.ShardID, seq wire.Seq) (run.Contents, error) {
 	if w := ss.list[i].window; w != nil {
-		return w.Sorted(ss.after, ss.through, shard, seq), w.Header(), nil
+		return run.Contents{Header: w.Header(), Spans: w.Sorted(ss.after, ss.through, shard, seq), Ended: w.Ended}, nil
 	}
-	c, err := s.seek(ctx, ss.list[i].run, scan, shard, seq)
+	// In a long job, the run may have been archived or rewritten since it was listed.
+	r := ss.list[i].run
+	if current, _ := s.catalog.Runs().Next(r.After); current.Extent == r.Extent {
+		r = current
+	}
+	c, err := s.seek(ctx, r, scan, shard, seq)
 	if err != nil {
-		return nil, run.Header{}, err
+		return run.Contents{}, err
 	}
-	return c, c.handle.Header(), nil
+	return run.Contents{Header: c.handle.Header(), Spans: c, Ended: c.handle.Ended()}, nil
 }
 
 // attempt runs a job that reads runs. A merge may remove a run between the job's listing it and

@@ -44,6 +44,8 @@ type Config struct {
 	// Bounds returns the state machine's first kept and next number of a stream. The store holds
 	// no lock when it calls this, and Add never waits for a call of it.
 	Bounds func(wire.ShardID) (first, next wire.Seq)
+	// LastTrim returns a log index at or after the last trim that Bounds shows, or zero if there never was one.
+	LastTrim func() uint64
 	Options
 }
 
@@ -86,6 +88,9 @@ type Store struct {
 	// and what is missing there is being repaired.
 	resumed atomic.Uint64
 	sealed  watermark
+
+	// While keepTrimmed is above zero, no trimmed event is dropped.
+	keepTrimmed atomic.Int32
 
 	followers followers
 	merges    merges
@@ -179,4 +184,13 @@ func (s *Store) runsChanged() {
 	s.tail.Sealed(sealed)
 	s.sealed.raise(sealed)
 	s.merges.wake.ring()
+}
+
+// first returns a stream's first kept number. It spares the state machine's lock where it can.
+func (s *Store) first(id wire.ShardID) wire.Seq {
+	if s.cfg.LastTrim() == 0 {
+		return 1
+	}
+	first, _ := s.cfg.Bounds(id)
+	return first
 }

@@ -213,7 +213,7 @@ func TestMergingStopsAtThreeWrites(t *testing.T) {
 	n := newNode(t, h, fs, Options{WindowBytes: 64 << 10, FanIn: 2})
 	h.grow(4000)
 	n.settle()
-	must(t, n.Reclaim(t.Context(), 0, true))
+	must(t, n.Reclaim(t.Context(), true))
 	runs := n.catalog.Runs()
 	if len(runs) < 8 || slices.ContainsFunc(runs, func(r catalog.Run) bool { return r.Level > topLevel }) {
 		t.Errorf("the runs are %v", runs)

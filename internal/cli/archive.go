@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/store/archive"
+)
+
+// archiveFlags set up a server's object storage.
+type archiveFlags struct {
+	Archive      string `env:"DRIFTPROOF_ARCHIVE" placeholder:"URL" help:"Move old history to s3://BUCKET/PREFIX?endpoint=URL&region=REGION, or to a folder that all servers share. The same on every server."`
+	ArchiveAfter age    `env:"DRIFTPROOF_ARCHIVE_AFTER" default:"1h" placeholder:"AGE" help:"Keep history on the local disk for this long, such as 6h or 2d. The default is 1h."`
+}
+
+func (f archiveFlags) storeOptions(cluster string) (o store.Options, err error) {
+	if f.Archive != "" {
+		o.KeepLocal = time.Duration(f.ArchiveAfter)
+		o.Bucket, err = archive.OpenBucket(f.Archive, cluster)
+	}
+	return o, err
+}
