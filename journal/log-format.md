@@ -14,7 +14,7 @@ the same and must never be dropped: it may hold a vote or a committed entry. Con
 | A checksum for each record; the first bad one ends the log | Silently truncates at damage. |
 | The same, but a good record further on means damage | Sectors land out of order, so a torn write can look damaged; damage in the last write always looks torn. Event bytes in a recycled segment can imitate a record. |
 | Identities in a second file (as we recall Protocol-Aware Recovery) | A second write and sync for each commit, and the last write stays ambiguous. |
-| **A checksum and the write's number in each sector; the term table twice in each write** | Chosen. Costs 28 bytes in 512 (5.5%), and at least 1 KiB a write. |
+| **A checksum and the write's number in each sector; the term table twice in each write** | Chosen. Costs 32 bytes in 512 (6.3%), and at least 1 KiB a write. |
 
 A disk writes a sector whole or not at all. So a torn write has *holes* (zeros, or good sectors of an
 older write), and damage has *broken* sectors, even in the last write. Payloads never reach a trailer, so
@@ -41,6 +41,8 @@ for the entries that it names. A missing segment, a flipped bit and a repair all
   reads data that is not on the disk, and a sync does nothing. `disk.Mem` models this; `TestAFailedSyncIsFinal` checks it.
 - **Failed attempts use up a write number.** Otherwise the sectors of a write cut short by a full disk and those of
   its retry could add up to one "whole" write after a crash.
+- **A sector also carries the checksum of its write's header.** The number alone was thought enough until the
+  simulation had a disk forget a write and later mix it with the next one of that number (see `simulation.md`).
 - **Segments double from 1 MiB to 64 MiB** and are written before use, which halved the sync time in the early
   experiments (`fallocate` alone did not). Up to 16 dropped ones are kept for reuse. If the next one is not ready, the
   write grows a new file instead of waiting. A segment with a broken sector is never reused.

@@ -64,9 +64,11 @@ func (s *server) damage() {
 	size, err := f.Size()
 	w.check(err, "damaging a disk")
 	offset := w.rand.Int64N(size + 1)
-	switch w.rand.IntN(6) {
+	how := w.rand.IntN(6)
+	w.tracef("%v: damage of kind %d to %s at %d of %d bytes", s, how, name, offset, size)
+	switch how {
 	case 0:
-		err = s.disk.Remove(name)
+		s.robbed, err = s.life, s.disk.Remove(name)
 	case 1:
 		err = f.Truncate(offset)
 	case 2:

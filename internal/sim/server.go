@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,7 @@ type server struct {
 	disk, memory *disk.Mem // the data folder and the witness's
 	backups      []*disk.Mem
 	harm         *harm
+	robbed       int // the life from under which a file was removed
 	// hungUntil delays the disk's jobs, and slowUntil the application's.
 	hungUntil, slowUntil time.Duration
 	// doom, if set, is how the process ends once its disk has stopped.
@@ -156,7 +158,8 @@ func (s *server) died() bool {
 
 // exit is a server that stops by itself, which only a failing disk excuses. A supervisor starts it again.
 func (s *server) exit(err error) {
-	if text := err.Error(); !strings.Contains(text, syscall.EIO.Error()) && !strings.Contains(text, syscall.ENOSPC.Error()) {
+	says := func(cause error) bool { return strings.Contains(err.Error(), cause.Error()) }
+	if !says(syscall.EIO) && !says(syscall.ENOSPC) && (!says(fs.ErrNotExist) || s.robbed != s.life) {
 		s.w.failf("%v stops: %v", s, err)
 	}
 	s.w.note("exits", s)
@@ -301,14 +304,14 @@ type witnessFile struct {
 	data *disk.Mem
 }
 
-func (fs witnessFS) Open(name string) (disk.File, error) {
-	f, err := fs.FS.Open(name)
-	return witnessFile{f, fs.data}, err
+func (w witnessFS) Open(name string) (disk.File, error) {
+	f, err := w.FS.Open(name)
+	return witnessFile{f, w.data}, err
 }
 
-func (fs witnessFS) Create(name string) (disk.File, error) {
-	f, err := fs.FS.Create(name)
-	return witnessFile{f, fs.data}, err
+func (w witnessFS) Create(name string) (disk.File, error) {
+	f, err := w.FS.Create(name)
+	return witnessFile{f, w.data}, err
 }
 
 func (f witnessFile) WriteAt(p []byte, offset int64) (int, error) {

@@ -152,6 +152,20 @@ func TestALostOverwrite(t *testing.T) {
 	mend(t, l, want)
 }
 
+// A disk forgets a write, takes another with its number and place, and then mixes the two.
+func TestTwoWritesWithOneNumber(t *testing.T) {
+	var disks [2]*disk.Mem
+	for i := range disks {
+		disks[i] = newDisk(1)
+		e := Entry{Index: 1, Term: uint64(i + 1), Data: []byte(strings.Repeat(string(rune('a'+i)), 2000))}
+		check(t, open(t, disks[i], Options{}).Save(State{}, []Entry{e}))
+	}
+	forgotten, err := disk.ReadFile(disks[0], segmentName(1))
+	check(t, err)
+	overwrite(t, disks[1], segmentName(1), sectorSize, forgotten[sectorSize:2*sectorSize])
+	wantLog(t, open(t, disks[1], Options{}), nil)
+}
+
 func TestDamageWhileRunning(t *testing.T) {
 	mem := newDisk(1)
 	l := open(t, mem, Options{})

@@ -11,9 +11,10 @@ import (
 
 // A segment is a row of sectors, and a write fills a whole number of them. Integers are little-endian.
 //
-//	sector:  payload (484 bytes), trailer (28 bytes)
+//	sector:  payload (480 bytes), trailer (32 bytes)
 //	trailer: write number u64, segment u32, write's first sector u32, write's sectors u32,
-//	         header's bytes u24, version u8, CRC-32C u32 seeded with the sector's position
+//	         header's bytes u24, version u8, header's CRC-32C u32,
+//	         sector's CRC-32C u32, seeded with its position
 //
 // The payloads of a write's sectors, put together, are:
 //
@@ -24,7 +25,7 @@ import (
 const (
 	formatVersion = 1
 	sectorSize    = disk.SectorSize
-	payloadSize   = sectorSize - 28
+	payloadSize   = sectorSize - 32
 	maxHeader     = 1<<24 - 1
 	// maxSectors bounds a write and a segment, so that an offset in the two together fits 32 bits.
 	maxSectors = 1 << 21
@@ -41,6 +42,9 @@ type trailer struct {
 	number                        uint64
 	segment, start, count, header uint32
 	version                       uint8
+	// digest keeps two writes apart even if a disk that forgot the first let the second take its
+	// number and place. Writes with equal headers have equal entries.
+	digest uint32
 }
 
 func sectorsFor(bytes int) uint32 { return uint32((bytes + payloadSize - 1) / payloadSize) }
@@ -58,7 +62,8 @@ func (t trailer) put(sector []byte, position uint32) {
 	le.PutUint32(b[12:], t.start)
 	le.PutUint32(b[16:], t.count)
 	le.PutUint32(b[20:], t.header|uint32(t.version)<<24)
-	le.PutUint32(b[24:], checksum(sector, position))
+	le.PutUint32(b[24:], t.digest)
+	le.PutUint32(b[28:], checksum(sector, position))
 }
 
 func intact(sector []byte, position uint32) bool {
@@ -67,7 +72,7 @@ func intact(sector []byte, position uint32) bool {
 
 func trailerOf(sector []byte) trailer {
 	b := sector[payloadSize:sectorSize]
-	return trailer{le.Uint64(b), le.Uint32(b[8:]), le.Uint32(b[12:]), le.Uint32(b[16:]), le.Uint32(b[20:]) & maxHeader, b[23]}
+	return trailer{le.Uint64(b), le.Uint32(b[8:]), le.Uint32(b[12:]), le.Uint32(b[16:]), le.Uint32(b[20:]) & maxHeader, b[23], le.Uint32(b[24:])}
 }
 
 // scatter copies p to an offset in the payloads of sectors, and returns the offset after it.

@@ -281,7 +281,7 @@ func TestALaterVersionIsRefused(t *testing.T) {
 	mem := newDisk(1)
 	fill(t, open(t, mem, tiny), 3)
 	sector := make([]byte, sectorSize)
-	trailer{1, 1, 0, 2, 10, formatVersion + 1}.put(sector, 0)
+	trailer{1, 1, 0, 2, 10, formatVersion + 1, 0}.put(sector, 0)
 	overwrite(t, mem, segmentName(1), 0, sector)
 	if _, err := Open(mem, tiny); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Fatal(err)

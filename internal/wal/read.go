@@ -12,13 +12,13 @@ type place struct {
 	segment uint32
 	offset  uint32 // in the segment's payloads
 	size    uint32
-	write   uint16 // the low bits of the write's number, to tell it from a failed attempt at the same spot
+	write   uint16 // the low bits of the write's digest, to tell it from a failed attempt at the same spot
 	kind    uint8  // Entry.Type
 	missing bool   // the entry is damaged, and segment and offset say where
 }
 
 func (t trailer) beforeEntries() place {
-	return place{segment: t.segment, offset: t.start*payloadSize + t.header, write: uint16(t.number)}
+	return place{segment: t.segment, offset: t.start*payloadSize + t.header, write: uint16(t.digest)}
 }
 
 // next returns the place of an entry that follows directly.
@@ -215,7 +215,7 @@ func readSectors(file io.ReaderAt, buffer []byte, from uint32) error {
 func (p place) verify(buffer []byte, first uint32) (bad uint32, ok bool) {
 	for i, to := p.sectors(); i < to; i++ {
 		sector := buffer[sectorOffset(i-first):]
-		if t := trailerOf(sector); !intact(sector, i) || t.segment != p.segment || uint16(t.number) != p.write {
+		if t := trailerOf(sector); !intact(sector, i) || t.segment != p.segment || uint16(t.digest) != p.write {
 			return i, false
 		}
 	}

@@ -3,14 +3,17 @@ package wal
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 )
 
-// What a sector holds, if not a part of a write to this segment.
+// content says what a sector holds.
+type content uint8
+
 const (
-	blank  = 0              // zeros, or a sector from the file's life as another segment
-	broken = math.MaxUint64 // a bad checksum
+	blank    content = iota // zeros, or a sector from the file's life as another segment
+	broken                  // a bad checksum
+	written                 // a part of a write to this segment
+	examined                // the same, once that write has been looked at
 )
 
 // foundWrite is a write of which at least one sector is there.
@@ -39,8 +42,7 @@ type scanner struct {
 	garbled map[place]bool
 
 	data, header []byte
-	numbers      []uint64 // for each sector of data: blank, broken or the write's number
-	seen         []bool
+	contents     []content // for each sector of data
 }
 
 var zeroSector [sectorSize]byte
@@ -51,9 +53,9 @@ func (sc *scanner) scan(s *segment) error {
 		return err
 	}
 	var end uint32
-	sc.garbled[at(s.id, 0)] = sc.is(broken, 0)
+	sc.garbled[at(s.id, 0)] = sc.broken(0)
 	for i := range count {
-		if sc.seen[i] || sc.numbers[i] == blank || sc.numbers[i] == broken {
+		if sc.contents[i] != written {
 			continue
 		}
 		t := trailerOf(sc.data[sectorOffset(i):])
@@ -67,14 +69,14 @@ func (sc *scanner) scan(s *segment) error {
 			return fmt.Errorf("%s at offset %d: %w", segmentName(s.id), sectorOffset(t.start), err)
 		}
 		end = max(end, t.start+t.count)
-		if sc.is(broken, t.start+t.count) {
+		if sc.broken(t.start + t.count) {
 			sc.garbled[at(s.id, t.start+t.count)] = true
 		}
 	}
-	if sc.is(broken, end) {
+	if sc.broken(end) {
 		sc.gaps = append(sc.gaps, at(s.id, end))
 	}
-	for sc.is(broken, end) {
+	for sc.broken(end) {
 		end++
 	}
 	sc.ends[s.id] = end
@@ -85,8 +87,7 @@ func (sc *scanner) scan(s *segment) error {
 func (sc *scanner) classify(s *segment, count uint32) error {
 	const piece = 512
 	sc.data = slices.Grow(sc.data[:0], int(sectorOffset(count)))[:sectorOffset(count)]
-	sc.seen = append(sc.seen[:0], make([]bool, count)...)
-	sc.numbers = sc.numbers[:0]
+	sc.contents = sc.contents[:0]
 	for i := range count {
 		if i%piece == 0 {
 			if err := readSectors(s.file, sc.data[sectorOffset(i):sectorOffset(min(i+piece, count))], i); err != nil {
@@ -94,29 +95,33 @@ func (sc *scanner) classify(s *segment, count uint32) error {
 			}
 		}
 		sector := sc.data[sectorOffset(i):][:sectorSize]
-		number := uint64(blank)
+		c := blank
 		switch t := trailerOf(sector); {
 		case bytes.Equal(sector, zeroSector[:]):
 		case !intact(sector, i):
-			number, s.tainted = broken, true
+			c, s.tainted = broken, true
 		case t.version != formatVersion:
 			return fmt.Errorf("wal: %s has format version %d, and this program reads %d: run the release that wrote it",
 				segmentName(s.id), t.version, formatVersion)
 		case t.segment == s.id:
-			number = t.number
+			c = written
 		}
-		sc.numbers = append(sc.numbers, number)
+		sc.contents = append(sc.contents, c)
 	}
 	return nil
 }
 
-func (sc *scanner) is(number uint64, sector uint32) bool {
-	return int(sector) < len(sc.numbers) && sc.numbers[sector] == number
+func (sc *scanner) broken(sector uint32) bool {
+	return int(sector) < len(sc.contents) && sc.contents[sector] == broken
+}
+
+func (sc *scanner) partOf(t trailer, sector uint32) bool {
+	return int(sector) < len(sc.contents) && sc.contents[sector] >= written && trailerOf(sc.data[sectorOffset(sector):]) == t
 }
 
 // firstOther returns the first sector in [from, to) that is not of the write, or to.
-func (sc *scanner) firstOther(number uint64, from, to uint32) uint32 {
-	for from < to && sc.is(number, from) {
+func (sc *scanner) firstOther(t trailer, from, to uint32) uint32 {
+	for from < to && sc.partOf(t, from) {
 		from++
 	}
 	return from
@@ -125,15 +130,15 @@ func (sc *scanner) firstOther(number uint64, from, to uint32) uint32 {
 func (sc *scanner) examine(t trailer) error {
 	w, end := foundWrite{trailer: t, whole: true}, t.start+t.count
 	for i := t.start; i < end; i++ {
-		if sc.is(t.number, i) {
-			sc.seen[i] = true
+		if sc.partOf(t, i) {
+			sc.contents[i] = examined
 		} else {
-			w.whole, w.holes = false, w.holes || !sc.is(broken, i)
+			w.whole, w.holes = false, w.holes || !sc.broken(i)
 		}
 	}
 	sectors := sectorsFor(int(t.header))
 	for _, from := range []uint32{t.start, end - sectors} {
-		if sc.firstOther(t.number, from, from+sectors) < from+sectors {
+		if sc.firstOther(t, from, from+sectors) < from+sectors {
 			continue
 		}
 		sc.header = gather(sc.header[:0], sc.data, int(from)*payloadSize, int(t.header))
@@ -171,7 +176,7 @@ func (sc *scanner) list(w foundWrite, directory []byte) error {
 		p = p.next(uint8(kind), int(size))
 		e := foundEntry{index, term, p}
 		if from, to := p.sectors(); !w.whole {
-			if bad := sc.firstOther(w.number, from, to); bad < to {
+			if bad := sc.firstOther(w.trailer, from, to); bad < to {
 				e.place = p.failedAt(bad)
 			}
 		}

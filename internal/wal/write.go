@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"syscall"
 )
 
@@ -141,7 +142,10 @@ func (l *Log) write(s summary, entries []Entry, publish func(place)) error {
 	l.attempt++
 	s.previous = l.writes
 	l.header = appendHeader(l.header[:0], s, entries)
-	t := trailer{l.attempt, l.active.id, l.tail, sectorsOfWrite(l.header, entries), uint32(len(l.header)), formatVersion}
+	t := trailer{
+		number: l.attempt, segment: l.active.id, start: l.tail, count: sectorsOfWrite(l.header, entries),
+		header: uint32(len(l.header)), version: formatVersion, digest: crc32.Checksum(l.header, castagnoli),
+	}
 	l.buffer = encodeWrite(l.buffer, t, l.header, entries)
 	if _, err := l.active.file.WriteAt(l.buffer, sectorOffset(l.tail)); errors.Is(err, syscall.ENOSPC) {
 		return fmt.Errorf("wal: free some space on the disk: %w", err)
