@@ -43,7 +43,7 @@ func (l *Lease) TrySend(tag uint64, cursor []byte, events ...[]byte) error {
 	if err := wire.CheckAppend(cursor, events); err != nil {
 		return l.refuse(invalid(err))
 	}
-	l.lock()
+	l.session.client.lockToAppend()
 	err := l.core.Append(tag, cursor, events)
 	l.unlock()
 	return l.refuse(err)
@@ -55,7 +55,7 @@ func (l *Lease) send(ctx context.Context, cursor []byte, events [][]byte, f *flu
 		return l.refuse(invalid(err))
 	}
 	for ctx.Err() == nil {
-		l.lock()
+		l.session.client.lockToAppend()
 		err := l.core.Append(0, cursor, events)
 		if !errors.Is(err, holder.ErrSuspended) && !errors.Is(err, holder.ErrWindowFull) {
 			if err == nil && f != nil {

@@ -43,7 +43,9 @@ type Client struct {
 	timer  clock.Timer
 	wakeAt clock.Instant
 	armed  bool
-	hooks  hookQueue
+	// burstAt is the monotonic time at which an append last read the boot clock.
+	burstAt clock.Instant
+	hooks   hookQueue
 	// session is the default one, or nil.
 	session *Session
 }

@@ -2,6 +2,7 @@ package driftproof
 
 import (
 	"context"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/dial"
 	"github.com/driftproof/driftproof/internal/holder"
@@ -12,6 +13,8 @@ import (
 // This file joins the core to the clock and the network. Whoever has an input for the core takes
 // the lock, which reads the clock, and on unlocking starts whatever the core now needs: a timer, a
 // search for another door, or hooks. So an idle client has one goroutine, which reads.
+
+const burst = 20 * time.Microsecond
 
 type link struct {
 	conn   *dial.Conn // nil while there is none
@@ -25,6 +28,17 @@ type link struct {
 func (c *Client) lock() {
 	c.mu.Lock()
 	c.core.Advance(c.clock.Boot())
+}
+
+// lockToAppend is lock, except that appends in a burst share one reading of the boot clock, which
+// costs a system call. It only delays a suspension by less than a write to the socket can take
+// anyway. Whether an append is stored depends on no clock, and Held never comes this way.
+func (c *Client) lockToAppend() {
+	c.mu.Lock()
+	if now := c.clock.Now(); now < c.burstAt || now.Sub(c.burstAt) >= burst {
+		c.burstAt = now
+		c.core.Advance(c.clock.Boot())
+	}
 }
 
 // unlock leaves hooks to another goroutine, since the caller may hold a lock that they take.
