@@ -17,9 +17,9 @@ import (
 const burst = 20 * time.Microsecond
 
 type link struct {
-	conn   *dial.Conn // nil while there is none
-	addr   string     // of the latest connection
-	listed bool
+	conn  *dial.Conn  // nil while there is none
+	addr  string      // of the latest connection
+	leave dial.Reason // what the door's latest Welcome amounts to
 
 	search     dial.Reason // of the search that is under way, or ""
 	stopSearch context.CancelFunc
@@ -96,10 +96,8 @@ func (c *Client) reasonToMove() dial.Reason {
 		return dial.Silent
 	case c.core.Door() == holder.DoorCutOff:
 		return dial.CutOff
-	case !c.link.listed:
-		return dial.Unlisted
 	}
-	return ""
+	return c.link.leave
 }
 
 // search replaces the search that is under way with one for this reason, or with none.
@@ -135,7 +133,7 @@ func (c *Client) search(why dial.Reason) {
 
 func (c *Client) adopt(conn *dial.Conn) {
 	c.disconnect()
-	c.link.conn, c.link.addr, c.link.listed = conn, conn.Addr, c.finder.Adopt(conn)
+	c.link.conn, c.link.addr, c.link.leave = conn, conn.Addr, c.finder.Adopt(conn)
 	c.core.Connected()
 	go c.receive(conn)
 }
@@ -176,7 +174,7 @@ func (c *Client) receive(conn *dial.Conn) {
 		case t == wire.TypeWelcome:
 			welcome := &pb.Welcome{}
 			if err = wire.ParseMessage(body, welcome); err == nil {
-				c.link.listed = c.finder.Learn(welcome)
+				c.link.leave = c.finder.Learn(welcome)
 			}
 		default:
 			err = c.core.Frame(t, body)

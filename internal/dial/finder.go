@@ -4,6 +4,7 @@ package dial
 import (
 	"context"
 	"crypto/tls"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -35,6 +36,16 @@ const (
 	Silent   Reason = "the door is silent"
 	CutOff   Reason = "the door is cut off from the leader"
 	Unlisted Reason = "the door is not one that clients should use"
+	Uneven   Reason = "a new door needs its share of the clients"
+)
+
+const (
+	// A door that was listed this recently still has its clients, so it is not new.
+	stillKnown = 2 * time.Second
+	// Clients move to a new door over this much time.
+	evenOutOver = 3 * time.Second
+	// grace is what the old door is given once a search that was slow to succeed has another.
+	grace = 200 * time.Millisecond
 )
 
 // Finder remembers a cluster's doors. It is safe for concurrent use.
@@ -43,7 +54,9 @@ type Finder struct {
 
 	mu             sync.Mutex
 	cluster        string
-	doors, servers []string // from the latest Welcome that had any
+	doors, servers []string                 // from the latest Welcome that had any
+	listedAt       map[string]clock.Instant // when each recent door was last among them
+	drawn          string                   // the new door that this client is to move to, or ""
 }
 
 // NewFinder returns a Finder that knows only the configured addresses.
@@ -53,7 +66,7 @@ func NewFinder(config Config) *Finder {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 	}
-	return &Finder{config: config, cluster: config.Cluster}
+	return &Finder{config: config, cluster: config.Cluster, listedAt: map[string]clock.Instant{}}
 }
 
 // Cluster returns the cluster's id, once it is known.
@@ -63,21 +76,50 @@ func (f *Finder) Cluster() string {
 	return f.cluster
 }
 
-// Learn takes a Welcome, and says whether its sender is a door to stay at.
-func (f *Finder) Learn(w *pb.Welcome) (listed bool) {
+// Learn takes a Welcome, and returns the reason to leave its sender, or "" if there is none.
+func (f *Finder) Learn(w *pb.Welcome) Reason {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.cluster == "" {
 		f.cluster = w.Cluster
 	}
 	if doors := f.preferred(w); len(doors) > 0 && !f.config.NoDiscovery {
+		f.drawLots(doors)
 		f.doors, f.servers = doors, w.Servers
 	}
-	return f.listed(w)
+	switch {
+	case !f.listed(w):
+		return Unlisted
+	case f.drawn != w.Self && slices.Contains(f.doors, f.drawn):
+		return Uneven
+	}
+	return ""
+}
+
+// drawLots picks one of the doors, and keeps the pick only if it is new. A new door thus gets an
+// even share, and no other client moves.
+func (f *Finder) drawLots(doors []string) {
+	now := f.config.Clock.Now()
+	maps.DeleteFunc(f.listedAt, func(_ string, at clock.Instant) bool { return now.Sub(at) > stillKnown })
+	for _, door := range f.doors {
+		f.listedAt[door] = now
+	}
+	pick := doors[rand.N(len(doors))]
+	if _, known := f.listedAt[pick]; !known && len(f.doors) > 0 {
+		f.drawn = pick
+	}
 }
 
 // Adopt is Learn for a new connection.
-func (f *Finder) Adopt(c *Conn) (listed bool) { return f.Learn(c.welcome) }
+func (f *Finder) Adopt(c *Conn) Reason {
+	why := f.Learn(c.welcome)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.drawn = ""; why == Uneven {
+		return ""
+	}
+	return why
+}
 
 func (f *Finder) preferred(w *pb.Welcome) []string {
 	if f.config.ServersOnly {
@@ -103,7 +145,7 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	listed := f.Adopt(c)
+	listed := f.Adopt(c) != Unlisted
 	addrs, doors := f.candidates(), f.preferred(c.welcome)
 	given := !slices.ContainsFunc(doors, func(door string) bool { return !slices.Contains(f.config.Addrs, door) })
 	if f.config.NoDiscovery || listed && (given || addrs[0] == c.welcome.Self) {
@@ -128,21 +170,39 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		s.needLeader, s.slow, s.longestGap = true, true, 5*time.Second
 	case Unlisted:
 		s.needLeader, s.needListed, s.longestGap = true, true, 5*time.Second
+	case Uneven:
+		s.needLeader, s.needListed, s.longestGap, jitter = true, true, time.Minute, evenOutOver
 	}
-	s.addrs = func() []string {
-		addrs := f.candidates()
-		if why == Unlisted && !f.config.NoDiscovery {
-			f.mu.Lock()
-			addrs = shuffled(f.doors)
-			f.mu.Unlock()
-		}
-		// A fresh connection to the same door is the last resort: only the old one may be broken.
-		return append(slices.DeleteFunc(addrs, func(addr string) bool { return addr == from }), from)
-	}
-	if err := clock.Sleep(ctx, f.config.Clock, rand.N(jitter)); err != nil {
+	s.addrs = func() []string { return f.alternatives(from, why) }
+	clk := f.config.Clock
+	if err := clock.Sleep(ctx, clk, rand.N(jitter)); err != nil {
 		return nil, err
 	}
-	return s.run(ctx)
+	began := clk.Now()
+	c, err := s.run(ctx)
+	// If other doors were no better at first, an outage may just have ended, and the old door be
+	// about to recover too. Without a pause, a whole fleet would move to whichever was quickest.
+	if err == nil && (why == Silent || why == CutOff) && clk.Now().Sub(began) > firstGap/2 {
+		if err := clock.Sleep(ctx, clk, grace); err != nil {
+			c.Close()
+			return nil, err
+		}
+	}
+	return c, err
+}
+
+func (f *Finder) alternatives(from string, why Reason) []string {
+	addrs := f.candidates()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case why == Uneven:
+		return []string{f.drawn}
+	case why == Unlisted && len(f.doors) > 0:
+		return shuffled(f.doors)
+	}
+	// A fresh connection to the same door is the last resort: only the old one may be broken.
+	return append(slices.DeleteFunc(addrs, func(addr string) bool { return addr == from }), from)
 }
 
 // candidates returns every known address: the preferred doors, the servers, and then the rest.

@@ -141,3 +141,52 @@ func TestAReplacedClusterEndsTheSearch(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestOnlyANewDoorsShareOfClientsMoves(t *testing.T) {
+	clk := new(clock.Manual)
+	welcome := func(doors ...string) *pb.Welcome { return &pb.Welcome{Self: "a", Doors: doors} }
+	moved := 0
+	for range 3000 {
+		f := NewFinder(Config{Clock: clk})
+		f.Learn(welcome("a", "b"))
+		clk.Advance(time.Hour)
+		if f.Learn(welcome("a")) != "" || f.Learn(welcome("a", "b")) != "" {
+			t.Fatal("a client moved because a door was left out for a moment")
+		}
+		if f.Learn(welcome("a", "b", "c")) == Uneven {
+			moved++
+		}
+		if why := f.Learn(welcome("b", "c")); why != Unlisted {
+			t.Fatalf("at a door that is shutting down, got %q", why)
+		}
+	}
+	if moved < 800 || moved > 1200 {
+		t.Fatalf("%d of 3000 clients moved to the third door", moved)
+	}
+}
+
+func TestTheOldDoorHasTimeToRecoverWhenAnOutageEnds(t *testing.T) {
+	t.Parallel()
+	c, f, from := connect(t, false)
+	for addr := range c.doors {
+		c.set(addr, leaderless)
+	}
+	const outage = time.Second
+	began := time.Now()
+	recovered := make(chan time.Duration, 8)
+	f.config.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
+		if at := time.Since(began); at > outage {
+			c.set(addr, well)
+			recovered <- at
+		}
+		return c.dial(ctx, addr)
+	}
+	conn, err := f.Another(t.Context(), from, CutOff)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
+	if waited := time.Since(began) - <-recovered; waited < grace {
+		t.Fatalf("moved %v after another door had a leader", waited)
+	}
+}

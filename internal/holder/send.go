@@ -42,6 +42,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	w := &c.window
 	if ack.Status != wire.Busy { // which a door that is cut off says by itself
 		w.movedAt, c.watch.progressAt = c.now, c.now
+		c.watch.leaderless = c.watch.leaderless && ack.Status == wire.DiskFull
 	}
 	if uint64(ack.Tag) >= uint64(len(w.slots)) {
 		return

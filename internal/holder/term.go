@@ -94,7 +94,7 @@ func (s *Session) renew() {
 // confirm takes the reply to a renewal, or to the open, which is renewal 0.
 func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 	c, t := s.core, &s.term
-	t.heard = max(t.heard, r.number)
+	t.heard, c.watch.leaderless = max(t.heard, r.number), false
 	for len(t.unanswered) > 0 && t.unanswered[0].number <= r.number {
 		c.Cancel(t.unanswered[0].call)
 		t.unanswered = slices.Delete(t.unanswered, 0, 1)

@@ -45,7 +45,7 @@ type watch struct {
 	overdueSince clock.Instant
 	probing      bool // a probe is unanswered
 	probedAt     clock.Instant
-	leaderless   bool          // as the last answer to a probe said
+	leaderless   bool          // a probe was told so, and no leader has answered since
 	slowness     time.Duration // of recent probes, decaying
 }
 
