@@ -31,7 +31,6 @@ type worker struct {
 	leases   []*lease // that are live
 	wants    []*holder.Want
 	pending  int // appends with no answer
-	stored   int // appends answered as stored
 
 	// A Host must not call the core, so these wait for the end of the step.
 	outgoing wire.BundleBuilder
@@ -133,9 +132,6 @@ func (k *worker) fromDoor(f func()) { k.after(k.w.setup.latency, func() { k.step
 func (k *worker) Answered(a holder.Answer) {
 	k.w.ledger.answered(a)
 	k.pending--
-	if a.Outcome == holder.Stored {
-		k.stored++
-	}
 	if a.Lease.Phase() == holder.PhaseLost {
 		k.w.note(map[holder.Outcome]string{holder.Stored: "settled as stored", holder.NotStored: "settled as not stored"}[a.Outcome], k)
 	}
