@@ -27,6 +27,9 @@ type View struct {
 	Leading bool
 	// Sure says that this server trusts its own disk, and so votes and counts toward commits.
 	Sure bool
+	// Stalled says that the cluster commits what this server's disk is too slow or too full to take.
+	// It applies nothing meanwhile, so readers had better go elsewhere.
+	Stalled bool
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member
 }

@@ -17,7 +17,7 @@ const (
 // census lets an unsure server trust its disk while nobody leads, as after a power cut.
 //
 // It asks every voter for its term and last entry. A majority is not enough: the only one that
-// still holds a committed entry may be among the rest. A leader does not answer. The server
+// still holds a committed entry may be among the rest. A leader gives no report. The server
 // adopts the highest term, copies the freshest log, and asks again, until its own log is the
 // freshest. Raft's ordinary rule then keeps it from voting for a log that lacks anything committed.
 //
@@ -31,8 +31,9 @@ type census struct {
 	earlier map[uint64]bool    // who answered an earlier round
 	// source is the server being copied from, or zero. The copy has come as far as copied.
 	source, copied uint64
-	// obstacle says why the last full round did not suffice.
-	obstacle string
+	// obstacle says why the round that ended at obstacleAt did not suffice.
+	obstacle   string
+	obstacleAt time.Duration
 }
 
 func (c *Core) censusRuns() bool { return c.doubting() && c.leader == 0 }
@@ -62,12 +63,13 @@ func (c *Core) beginRound() {
 	c.judge()
 }
 
-// ask asks those who have not answered, whether this server's log names them or a fresher one.
+// ask asks all whom this server's log names, or a fresher one. Those who have answered are asked
+// again, which tells them what they are waiting for.
 func (c *Core) ask() {
 	s := &c.census
 	s.askedAt = c.time.age
 	for _, m := range union(c.knownMembers(), c.freshest().Members) {
-		if _, answered := s.reports[m.Id]; !answered && m.Id != c.id {
+		if m.Id != c.id {
 			c.send(Message{Kind: KindCensus, To: m.Id, Echo: c.nonce, Round: s.round})
 		}
 	}
@@ -84,15 +86,21 @@ func (c *Core) report() Message {
 }
 
 func (c *Core) answerCensus(m *Message) {
-	if !c.leading() {
+	if !c.leading() || find(c.members.Members, m.From) == nil {
 		r := c.report()
-		r.To, r.Echo, r.Round = m.From, m.Echo, m.Round
+		r.To, r.Echo, r.Round, r.Reject = m.From, m.Echo, m.Round, c.leading()
 		c.send(r)
 	}
 }
 
 func (c *Core) takeReport(m *Message) {
-	if s := &c.census; c.censusRuns() && s.reports != nil && s.source == 0 && m.Echo == c.nonce && m.Round == s.round {
+	switch s := &c.census; {
+	case !c.censusRuns() || s.reports == nil || s.source != 0 || m.Echo != c.nonce || m.Round != s.round:
+	case m.Reject:
+		s.obstacle, s.obstacleAt = fmt.Sprintf("server %d leads, and says that it is not a member: add it to the cluster, or stop it", m.From), c.time.age
+	default:
+		// No report's term may be forgotten: its sender could lose it before the next round.
+		c.adoptTerm(m.Term)
 		s.reports[m.From] = *m
 		c.meet(m.Members)
 		c.judge()
@@ -129,17 +137,14 @@ func (c *Core) judge() {
 		return
 	}
 	s, best := &c.census, c.freshest()
-	deciding, allLost, term := true, c.state.Lost, c.state.Term
+	deciding, allLost := true, c.state.Lost
 	for _, m := range best.Members {
 		if r := s.reports[m.Id]; m.Id != c.id {
 			deciding, allLost = deciding && s.earlier[m.Id], allLost && r.Lost
 			s.earlier[m.Id] = true
 		}
 	}
-	for _, r := range s.reports {
-		term = max(term, r.Term)
-	}
-	s.reports, s.obstacle = nil, ""
+	s.reports, s.obstacle, s.obstacleAt = nil, "", c.time.age
 	const remedy = ": bring back the right disk, restore a backup, or vouch for this disk and accept the loss"
 	switch {
 	case len(best.Members) == 0:
@@ -153,11 +158,9 @@ func (c *Core) judge() {
 	case best.Index < c.state.FloorIndex:
 		s.obstacle = fmt.Sprintf("entry %d was committed, and the freshest log ends at %d", c.state.FloorIndex, best.Index) + remedy
 	case best.From != c.id:
-		c.adoptTerm(term)
 		s.source, s.copied = best.From, c.state.Commit
 		c.copyNext()
 	default:
-		c.adoptTerm(term)
 		c.trustDisk("nobody leads, every voter has answered, and none has a fresher log")
 	}
 }

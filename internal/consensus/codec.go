@@ -28,8 +28,8 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (m *Message) numbers() [10]*uint64 {
-	return [...]*uint64{&m.Nonce, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint, &m.Echo, &m.Round, &m.Beat, &m.Matched}
+func (m *Message) numbers() [11]*uint64 {
+	return [...]*uint64{&m.Nonce, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint, &m.Echo, &m.Round, &m.Beat, &m.Matched, &m.Snapshot}
 }
 
 func (m *Message) flags() [3]*bool { return [...]*bool{&m.Sick, &m.Lost, &m.Reject} }

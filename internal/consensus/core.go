@@ -40,9 +40,10 @@ type Core struct {
 	settled uint64
 	members *pb.Membership
 	conf    *raftpb.ConfState // members, as Raft has them
-	// matched is the last index that every member has, by the word of the latest leader.
-	matched uint64
-	peers   map[uint64]*peer
+	// By the word of the latest leader, every member has the log through matched, and a snapshot that
+	// reaches snapshotted.
+	matched, snapshotted uint64
+	peers                map[uint64]*peer
 
 	time     timekeeper
 	writer   writer
@@ -137,6 +138,7 @@ func (c *Core) Advance(now clock.Instant) Output {
 	if c.out.Err != nil {
 		return Output{Err: c.out.Err}
 	}
+	c.time.pulsed = false
 	c.publishView()
 	c.propose(now)
 	c.startWrite()
@@ -163,6 +165,9 @@ func (c *Core) send(m Message) {
 		return
 	}
 	m.From, m.Sick, m.Lost = c.id, c.sick(), c.state.Lost
+	if m.Kind != KindHeartbeat {
+		m.Snapshot = c.snapshot.index
+	}
 	if !c.sure() {
 		m.Nonce = c.nonce
 	}
@@ -286,7 +291,7 @@ func (c *Core) fromLeader(m *Message) {
 			m.Commit = 0
 		}
 		c.step(m.toRaft())
-		c.matched = m.Matched
+		c.matched, c.snapshotted = m.Matched, m.Snapshot
 		c.checkNonce(m)
 	case m.From == c.election.gone && m.Term == c.state.Term:
 		return // left over on the bulk connection, and would only delay the election

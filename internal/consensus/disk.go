@@ -33,7 +33,7 @@ func (d *Disk) Write(w *Write) error {
 		if err := w.install.Install(); err != nil {
 			return d.check(fmt.Errorf("installing a snapshot: %v", err)) //nolint:errorlint // the file is gone, so this cannot be retried
 		}
-		w.install = nil
+		w.install, w.installed = nil, d.log.Snapshot().Index
 	}
 	if w.reset != (position{}) {
 		state := w.state

@@ -31,6 +31,7 @@ type follower struct {
 	// The last append with entries followed index probed, and is unanswered since probedAt.
 	probed   uint64
 	probedAt time.Duration
+	snapshot uint64 // the index of its snapshot
 }
 
 func (c *Core) beginLeading() {
@@ -66,10 +67,14 @@ func (c *Core) tickLeader() {
 		return
 	}
 	if c.since(c.election.beatAt) >= beatEvery {
-		c.election.beatAt = c.time.age
-		c.matched = c.log.last().index
+		if c.election.beatAt = c.time.age; !c.time.frozen {
+			c.time.beats++
+		}
+		c.matched, c.snapshotted = c.log.last().index, c.snapshot.index
 		for _, m := range c.members.GetMembers() {
-			c.matched = min(c.matched, c.match(m.Id))
+			if m.Id != c.id {
+				c.matched, c.snapshotted = min(c.matched, c.match(m.Id)), min(c.snapshotted, c.peer(m.Id).snapshot)
+			}
 		}
 		c.local(raftpb.MsgBeat)
 	}
@@ -132,7 +137,7 @@ func (c *Core) sendAppend(m Message) {
 }
 
 func (c *Core) sendHeartbeat(m Message) {
-	m.LogTerm, m.Beat, m.Matched = c.log.term(m.Commit), c.time.ticks, c.matched
+	m.LogTerm, m.Beat, m.Matched, m.Snapshot = c.log.term(m.Commit), c.time.beats, c.matched, c.snapshotted
 	if p := c.peer(m.To); p.unsure && p.nonceIndex <= c.state.Commit {
 		m.Echo, m.Index = p.nonce, p.nonceIndex
 	}
@@ -151,7 +156,7 @@ func (c *Core) fromFollower(m *Message) {
 		return
 	}
 	p := c.peer(m.From)
-	if m.Nonce == 0 {
+	if p.snapshot = m.Snapshot; m.Nonce == 0 {
 		p.countedAt = c.time.age
 	} else {
 		c.discount(m)

@@ -16,8 +16,8 @@ const (
 	// KindAppend with Reject set says that the sender has nothing before Index but a snapshot.
 	KindAppend Kind = 1 + iota
 	KindAppended
-	// KindHeartbeat has the term of entry Commit in LogTerm, and Beat and Matched. If it has Echo,
-	// then entry Index was proposed after the leader heard that nonce, and is committed.
+	// KindHeartbeat has the term of entry Commit in LogTerm, and Beat, Matched and Snapshot. If it has
+	// Echo, then entry Index was proposed after the leader heard that nonce, and is committed.
 	KindHeartbeat
 	KindHeartbeatReply
 	KindPreVote
@@ -41,6 +41,7 @@ const (
 	// KindCensus asks for a KindReport with the same Echo and Round.
 	KindCensus
 	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members.
+	// With Reject set it is no report: the sender leads, and the receiver is not a member.
 	KindReport
 	// KindWant asks for the entries after Index, up to Hint.
 	KindWant
@@ -77,8 +78,11 @@ type Message struct {
 	Reject bool
 	// Echo is the boot nonce of the server that asked, and Round its number for the question.
 	Echo, Round uint64
-	// Beat counts the leader's own ticks. Matched is the last index that every member has.
+	// Beat counts the heartbeats that the leader's own clock has called for.
+	// Matched is the last index that every member has.
 	Beat, Matched uint64
+	// Snapshot is the index of the sender's snapshot, or in a heartbeat the lowest of any member.
+	Snapshot uint64
 
 	// Entries follow Index. They may be placeholders until Disk.Load has seen the message.
 	Entries []*raftpb.Entry

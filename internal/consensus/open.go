@@ -94,6 +94,10 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	c.repair.sinceStart = len(c.repair.damage) > 0
 	if len(c.conf.Voters) > 1 {
 		c.election.campaignAt = silenceLimit + c.turn()
+	} else if l.Mark().Run != 0 {
+		// An old disk may date from before the cluster grew, and would need nobody for its census.
+		// A leader gets time to say otherwise.
+		c.census.askedAt = silenceLimit
 	}
 	return c, d, nil
 }

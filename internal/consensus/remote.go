@@ -97,7 +97,7 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 			return
 		}
 		if old != nil {
-			go old.Close() //nolint:errcheck // closing TLS may block
+			go old.Close() // closing TLS may block
 		}
 		if err := n.receive(newDecoder(conn), from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
 			n.config.Logger.Warn("dropped a connection", "from", from, "err", err)

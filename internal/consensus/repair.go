@@ -88,7 +88,7 @@ func (c *Core) tickRepair() {
 	}
 	r.askAt = c.time.age + repairLimit
 	if d.Snapshot {
-		c.fetchSnapshot(r.asked, d.Last)
+		c.fetchSnapshot(r.asked, c.log.base.index)
 	} else {
 		c.send(Message{Kind: KindWant, To: r.asked, Index: d.First - 1, Hint: d.Last, Echo: c.nonce})
 	}

@@ -28,7 +28,7 @@ type Fetch struct {
 func (f *Fetch) Index() uint64 { return f.received.Index }
 
 type snapshots struct {
-	index uint64 // of the newest one on disk
+	index uint64 // of the one on disk
 	// busy is set from the start of fetch until its file is installed or given up.
 	busy    bool
 	fetch   *Fetch
@@ -68,7 +68,7 @@ func (c *Core) Fetched(job *Fetch, err error) {
 		// Raft commits up to there if the log holds that entry, and otherwise calls for resetLog.
 		c.stepFromPeer(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), Snapshot: raftSnapshot(p, confOf(job.membership.Members, c.id))})
 		if p.index <= c.state.Commit && c.log.holds(p) {
-			c.writer.next.install, c.writer.next.installs = job.received, true
+			c.writer.next.install = job.received
 			return
 		}
 	}
@@ -88,10 +88,10 @@ func (c *Core) resetLog(snap *raftpb.Snapshot) {
 	c.settle(base.index)
 }
 
-func (c *Core) installed() {
+func (c *Core) installed(index uint64) {
 	s := &c.snapshot
 	c.logger.Info("installed a snapshot", "from", s.fetch.From.Id, "index", s.fetch.Index())
-	s.busy, s.index = false, max(s.index, s.fetch.Index())
+	s.busy, s.index = false, index
 	c.log.learn(s.fetch.membership) // news only if it was damaged in our own
 	c.settle(c.settled)
 	c.drain()
@@ -111,20 +111,21 @@ func (c *Core) DescribeSnapshot(index uint64) (wal.Snapshot, bool) {
 // SnapshotSaved says that a snapshot is on disk, so that the log before it may go.
 func (c *Core) SnapshotSaved(index uint64) {
 	c.snapshot.index = max(c.snapshot.index, index)
-	if c.snapshotDamaged() && index >= c.repair.damage[0].Last {
+	if c.snapshotDamaged() {
 		c.Damaged(c.repair.damage[1:])
 	}
 	c.compact()
 }
 
-// compact drops the entries that the snapshot covers and no member is likely to want.
+// compact drops the entries that the snapshot covers and nobody is likely to want. It stays behind
+// the other members' snapshots too, so that any of those can replace ours if that is damaged.
 func (c *Core) compact() {
 	covered := min(c.snapshot.index, c.applier.applied, c.writer.synced)
 	if covered <= c.log.base.index || c.snapshotDamaged() {
 		return
 	}
 	keep := c.limits.KeepBytes
-	through := max(min(c.matched, c.log.before(covered, keep/16)), c.log.before(covered, keep))
+	through := max(min(c.matched, c.snapshotted, c.log.before(covered, keep/16)), c.log.before(covered, keep))
 	if c.leading() {
 		// A member that copies history under load must find the log that follows it still there.
 		for _, m := range c.members.GetMembers() {

@@ -4,18 +4,23 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
 
 // View returns what the server believes now.
 func (c *Core) View() View {
-	return View{Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(), Members: c.knownMembers()}
+	return View{
+		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
+		Stalled: c.diskStuck() && c.state.Commit > c.writer.synced, Members: c.knownMembers(),
+	}
 }
 
 func (c *Core) publishView() {
 	v, old := c.View(), c.view
-	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure || !slices.Equal(v.Members, old.Members) {
+	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure ||
+		v.Stalled != old.Stalled || !slices.Equal(v.Members, old.Members) {
 		c.view = v
 		c.proposer.Changed(v)
 	}
@@ -73,7 +78,7 @@ func (c *Core) damageProblem() string {
 	d := c.repair.damage[0]
 	what := fmt.Sprintf("entries %d to %d in %s are damaged: it waits for a server that has them", d.First, d.Last, d.File)
 	if d.Snapshot {
-		what = fmt.Sprintf("%s is damaged: it waits for a server with a snapshot that reaches entry %d", d.File, d.Last)
+		what = fmt.Sprintf("%s is damaged: it waits for a server with a snapshot that reaches entry %d", d.File, c.log.base.index)
 	}
 	if c.memberAfter(0) == 0 {
 		what += ", but it is the only member: restore a backup"
@@ -89,7 +94,7 @@ func (c *Core) trustProblem() string {
 		return fmt.Sprintf("and waits to catch up with an entry that server %d commits without it", c.leader)
 	case s.source != 0:
 		return fmt.Sprintf("and with no leader is copying the freshest log from server %d", s.source)
-	case s.obstacle != "":
+	case s.obstacle != "" && c.since(s.obstacleAt) < time.Second:
 		return "and " + s.obstacle
 	case s.reports != nil && len(c.unheard()) > 0:
 		return fmt.Sprintf("and with no leader must hear from every voter: it waits for %s. "+

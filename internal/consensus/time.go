@@ -26,11 +26,14 @@ const (
 // on their own timers.
 type timekeeper struct {
 	age   time.Duration
-	ticks uint64
+	beats uint64 // rounds of heartbeats that the server's own clock has called for
 	// tickedAt and pulsedAt are the clock's readings at the last tick and the last timed message.
 	tickedAt, pulsedAt clock.Instant
 	frozen             bool // time was borrowed since the last tick
-	choresAt           time.Duration
+	// pulsed is set from a timed message until the next Advance. Those that queued up and come in one
+	// batch share a reading, also on a sound clock.
+	pulsed   bool
+	choresAt time.Duration
 }
 
 func (c *Core) since(age time.Duration) time.Duration { return c.time.age - age }
@@ -41,7 +44,6 @@ func (c *Core) Tick(now clock.Instant) {
 	passed := min(max(now.Sub(t.tickedAt), 0), maxTick)
 	t.tickedAt = now
 	if passed > 0 {
-		t.ticks++
 		t.frozen = false
 		c.pass(passed)
 	}
@@ -60,8 +62,8 @@ func (c *Core) borrowTime(m *Message, now clock.Instant) {
 		return
 	}
 	t := &c.time
-	stuck := now == t.pulsedAt || now < t.tickedAt
-	t.pulsedAt = now
+	stuck := !t.pulsed && (now == t.pulsedAt || now < t.tickedAt)
+	t.pulsedAt, t.pulsed = now, true
 	if stuck {
 		t.frozen = true
 		c.pass(period)

@@ -30,14 +30,15 @@ type Write struct {
 	save, witnessed bool
 	state           wal.State
 	entries         []*raftpb.Entry
-	// inspect asks for damage to be filled in.
-	inspect bool
-	damage  []wal.Damage
+	// The Disk fills in damage if inspect asks for it, and after install the snapshot's index.
+	inspect   bool
+	damage    []wal.Damage
+	installed uint64
 
 	// The rest is the Core's.
-	installs, trusts bool
-	last             uint64 // how much of the present log is synced once this is done
-	responses        []*raftpb.Message
+	trusts    bool
+	last      uint64 // how much of the present log is synced once this is done
+	responses []*raftpb.Message
 }
 
 // writer gathers all that comes up during one write into the next: that is the group commit.
@@ -154,8 +155,8 @@ func (c *Core) Written(job *Write, err error) {
 	if job.save {
 		w.saved = job.state
 	}
-	if job.installs {
-		c.installed()
+	if job.installed != 0 {
+		c.installed(job.installed)
 	}
 	if job.inspect {
 		c.Damaged(job.damage)

@@ -171,14 +171,18 @@ func (l *Log) stage(write func(io.Writer) (Snapshot, error)) (*Received, error) 
 func (r *Received) Discard() error { return r.log.fs.Remove(r.temporary) }
 
 // Install makes this the newest snapshot, atomically, and removes the one before. If the log has a
-// newer one, it discards this one instead. If the log does not hold the snapshot's last entry, call
+// newer one, it discards this one instead, unless that one is damaged and the log goes back as far as
+// this one. If the log does not hold the snapshot's last entry, call
 // Reset next; after a crash in between, Open does so.
 func (r *Received) Install() error {
 	l := r.log
 	l.installing.Lock()
 	defer l.installing.Unlock()
 	old := l.Snapshot()
-	if err := l.Err(); err != nil || r.Index < old.Index {
+	l.mu.RLock()
+	mends := l.snapshotDamage != nil && r.Index >= l.terms.base
+	l.mu.RUnlock()
+	if err := l.Err(); err != nil || r.Index < old.Index && !mends {
 		return errors.Join(err, r.Discard())
 	}
 	if err := l.fs.Rename(r.temporary, r.name()); err != nil {
@@ -189,7 +193,7 @@ func (r *Received) Install() error {
 	}
 	l.mu.Lock()
 	l.snapshot = r.Snapshot
-	if l.snapshotDamage != nil && r.Index >= l.snapshotDamage.Last {
+	if r.Index >= l.terms.base {
 		l.snapshotDamage = nil
 	}
 	l.mu.Unlock()
