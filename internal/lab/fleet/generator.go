@@ -15,12 +15,6 @@ import (
 )
 
 const (
-	// A machine looks for due events once in each pace. Its share of wakeUps sets that, within bounds.
-	wakeUps          = 2500 // a second for each core, by all machines of a host
-	minPace, maxPace = 250 * time.Microsecond, 4 * time.Millisecond
-	// idlePaces is how many paces a machine with nothing due may sleep. A new grant waits this long.
-	idlePaces = 10
-
 	// An append ends with the event that takes it to either of these.
 	batchBytes, batchEvents = 128 << 10, 4096
 	// backlogWindow is how many bytes of backlog a machine keeps unanswered. It is a small part of a
@@ -63,8 +57,7 @@ type generator struct {
 }
 
 func newGenerator(m *machine) *generator {
-	machines := cmp.Or(m.HostMachines, m.Scenario.Fleet.Machines)
-	pace := min(max(time.Second*time.Duration(machines)/time.Duration(wakeUps*runtime.NumCPU()), minPace), maxPace)
+	pace := paceOf(cmp.Or(m.HostMachines, m.Scenario.Fleet.Machines), runtime.NumCPU())
 	return &generator{machine: m, pace: pace, wheel: newWheel(pace), sampler: newSampler(m)}
 }
 
@@ -92,15 +85,17 @@ func (g *generator) run(ctx context.Context) {
 		if start.Sub(g.flushed) > time.Second {
 			g.flush()
 		}
-		wait := g.pace
+		wait, idle := g.pace, min(idlePaces*g.pace, maxPace)
 		switch {
 		case len(g.fresh) > 0:
 			continue
+		case g.behind.length > 0:
+			wait = min(wait, catchUpPace)
 		case waiting > 0:
 		case now < 0:
-			wait *= idlePaces
+			wait = idle
 		default:
-			wait = max(wait, g.wheel.idle(now, idlePaces*wait))
+			wait = max(wait, g.wheel.idle(now, idle))
 		}
 		nap(start.Add(wait).Sub(record.Now()))
 	}
