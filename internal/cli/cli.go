@@ -114,9 +114,7 @@ func RunIfChild() {
 func Main(args []string) int {
 	local.ExitWithParent()
 	var c commands
-	parser := kong.Must(&c, kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups),
-		kong.Vars{"version": fmt.Sprintf("driftproof %s %s %s/%s", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)}, kong.Help(printHelp),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}))
+	parser := newParser(&c)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
@@ -135,6 +133,12 @@ func Main(args []string) int {
 		return exitUsage
 	}
 	return report(run(parsed, c.Connection))
+}
+
+func newParser(c *commands) *kong.Kong {
+	return kong.Must(c, kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups),
+		kong.Vars{"version": fmt.Sprintf("driftproof %s %s %s/%s", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)}, kong.Help(printHelp),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}))
 }
 
 func run(parsed *kong.Context, conn connection) error {

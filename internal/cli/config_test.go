@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+const baseConfig = "cluster = 'c'\nid = 1\ndir = 'data'\nmember = ['1=a:1,a:2', '2=b:1,b:2']\n"
+
+func parseServer(t *testing.T, config string, args ...string) (serverCmd, error) {
+	path := filepath.Join(t.TempDir(), "node.toml")
+	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("DRIFTPROOF_CONFIG", path)
+	var c commands
+	_, err := newParser(&c).Parse(append([]string{"server"}, args...))
+	return c.Server, err
+}
+
+func TestFlagsOverEnvironmentOverFile(t *testing.T) {
+	t.Setenv("DRIFTPROOF_LISTEN", "env:1")
+	t.Setenv("DRIFTPROOF_PEER_LISTEN", "env:2")
+	config := baseConfig + "listen = 'file:1'\npeer_listen = 'file:2'\ninsecure = true\nlog_level = 'warn'\ndrift = 0.2\nwitness_dir = '/run/w'\n"
+	c, err := parseServer(t, "\uFEFF"+strings.ReplaceAll(config, "\n", "\r\n"), "--listen", "flag:1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := fmt.Sprintln(c.Listen, c.PeerListen, c.Insecure, c.LogLevel, c.ID, c.Member, c.WitnessDir, c.Dir)
+	want := fmt.Sprintln("flag:1 env:2 true WARN 1 [1=a:1,a:2 2=b:1,b:2] /run/w", filepath.Join(filepath.Dir(string(c.Config)), "data"))
+	if got != want {
+		t.Errorf("got  %swant %s", got, want)
+	}
+}
+
+func TestBadConfig(t *testing.T) {
+	for config, want := range map[string]string{
+		baseConfig + "witnes_dir = 'w'":   `unknown key "witnes_dir"; the nearest is "witness_dir"`,
+		baseConfig + "peer-listen = 'w'":  `the nearest is "peer_listen"`,
+		baseConfig + "[tls]\ncert = 'a'":  `unknown key "tls"`,
+		baseConfig + "config = 'other'":   `unknown key "config"`,
+		baseConfig + "listen = ['a','b']": "listen: takes one value",
+		baseConfig + "[listen]\nhost = 1": "listen: takes a value, not a table",
+		baseConfig + "insecure = 'maybe'": "node.toml: insecure: ",
+		baseConfig + "listen = 'open":     "node.toml:5:",
+		baseConfig + "id = 2":             "node.toml",
+		"id = -1":                         "node.toml: id: ",
+		"member = ['1=a']":                "is not ID=PEER_ADDR,DOOR_ADDR",
+		"\xff\xfei\x00d\x00":              "node.toml:1:",
+		"":                                "missing flags",
+	} {
+		if _, err := parseServer(t, config); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v, want %q", config, err, want)
+		}
+	}
+}
+
+// Every command has an example, its own or its group's, and each example parses.
+func TestExamplesParse(t *testing.T) {
+	var c commands
+	parser := newParser(&c)
+	for _, command := range parser.Model.Children {
+		if !command.Hidden && !strings.Contains(command.Detail, "driftproof "+command.Name) {
+			t.Errorf("the help of %s has no example", command.Name)
+		}
+	}
+	_ = kong.Visit(parser.Model, func(v kong.Visitable, next kong.Next) error {
+		if command, ok := v.(*kong.Node); ok {
+			for line := range strings.Lines(command.Detail) {
+				example, isExample := strings.CutPrefix(line, "    driftproof ")
+				if example, _, _ = strings.Cut(example, "|"); !isExample || strings.Contains(example, "--config") {
+					continue
+				}
+				if _, err := newParser(new(commands)).Parse(strings.Fields(example)); err != nil {
+					t.Errorf("%s: %v", line, err)
+				}
+			}
+		}
+		return next(nil)
+	})
+}

@@ -1,0 +1,196 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// serve starts a node whose Raft and Link services say who dialled, and then echo.
+func serve(t testing.TB, c Config) (*Network, string) {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	c.SelfAddr = l.Addr().String()
+	n := New(c)
+	for _, svc := range []Service{Raft, Link} {
+		n.Handle(svc, func(conn net.Conn, from uint64) {
+			defer conn.Close()
+			fmt.Fprint(conn, from)
+			_, _ = io.Copy(conn, struct{ io.Reader }{conn})
+		})
+	}
+	n.Serve(l)
+	t.Cleanup(n.Close)
+	return n, c.SelfAddr
+}
+
+func certified(t *testing.T, ca *security.Authority, id uint64) *security.Node {
+	dir, self := t.TempDir(), security.Identity{Cluster: "c", Server: id}
+	if err := ca.Issue(dir, self, nil, time.Now(), time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	return must(security.Load(security.FilesIn(dir), self, clock.System{}))
+}
+
+func TestBytesArriveAndCloseEndsConnections(t *testing.T) {
+	ca := must(security.NewAuthority(t.TempDir(), "c", time.Now()))
+	for _, way := range []string{"tcp", "tls", "memory"} {
+		t.Run(way, func(t *testing.T) {
+			one, two := Config{Cluster: "c", Self: 1}, Config{Cluster: "c", Self: 2}
+			if way == "tls" {
+				one.TLS, two.TLS = certified(t, ca, 1), certified(t, ca, 2)
+			}
+			server, addr := serve(t, one)
+			dialler, from := New(two), "2"
+			if way == "memory" {
+				dialler, from = server, "1"
+			}
+			defer dialler.Close()
+			conn := must(dialler.Dial(t.Context(), addr, Raft))
+			sent := make([]byte, 5*pipeBuffer+17)
+			_, _ = rand.Read(sent)
+			go func() { _, _ = conn.Write(sent) }()
+			got := make([]byte, 1+len(sent))
+			if must(io.ReadFull(conn, got)); string(got[:1]) != from || !bytes.Equal(got[1:], sent) {
+				t.Errorf("the server saw node %q, or the echo differs", got[:1])
+			}
+			server.Close()
+			if _, err := conn.Read(got); err == nil {
+				t.Error("a read succeeded after Close")
+			}
+			if _, err := dialler.Dial(t.Context(), addr, Raft); err == nil {
+				t.Error("a dial succeeded after Close")
+			}
+		})
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	ca := must(security.NewAuthority(t.TempDir(), "c", time.Now()))
+	_, plain := serve(t, Config{Cluster: "c", Self: 1})
+	_, secure := serve(t, Config{Cluster: "c", Self: 1, TLS: certified(t, ca, 1)})
+	_, impostor := serve(t, Config{Cluster: "c", Self: 1, TLS: certified(t, ca, 0)})
+	for _, c := range []struct {
+		from Config
+		addr string
+		svc  Service
+		want string // empty if it is let in
+	}{
+		{Config{Cluster: "d", Self: 2}, plain, Raft, `reached server 1 of cluster "c"`},
+		{Config{Cluster: "c"}, plain, Raft, "not gateways"},
+		{Config{Cluster: "c"}, plain, Link, ""},
+		{Config{Cluster: "c", Self: 2}, plain, History, "does not offer"},
+		{Config{Cluster: "c", Self: 2}, secure, Raft, "TLS"},
+		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 2)}, plain, Raft, "TLS"},
+		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 3)}, secure, Raft, "has the certificate of server 3"},
+		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 0)}, secure, Raft, "has the certificate of a gateway"},
+		{Config{Cluster: "c", TLS: certified(t, ca, 0)}, secure, Link, ""},
+		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 2)}, impostor, Raft, "not a server"},
+	} {
+		n := New(c.from)
+		_, err := n.Dial(t.Context(), c.addr, c.svc)
+		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%+v to service %d: got %v, want %q", c.from, c.svc, err, c.want)
+		}
+		n.Close()
+	}
+
+	// A client has the CA's certificate, but none of its own.
+	client := must(tls.Dial("tcp", secure, &tls.Config{InsecureSkipVerify: true}))
+	defer client.Close()
+	_, _ = client.Write(wire.AppendFrame(nil, typeHello, hello{Link, security.Identity{Cluster: "c"}}.encode()))
+	if _, _, err := readFrame(client); err == nil {
+		t.Error("a client with no certificate got an answer")
+	}
+}
+
+func TestBadHellosGetAReason(t *testing.T) {
+	_, addr := serve(t, Config{Cluster: "c", Self: 1})
+	for want, sent := range map[string][]byte{
+		"clients use its door address": wire.AppendFrame(nil, wire.TypeHello, nil),
+		"unknown format version":       {9},
+		"checksum":                     {wire.Version, byte(typeHello), 0, 0, 0, 0, 1, 2, 3, 4},
+		"at most":                      {wire.Version, byte(typeHello), 0, 0, 0, 1, 0, 0, 0, 0},
+	} {
+		conn := must(net.Dial("tcp", addr))
+		must(conn.Write(sent))
+		var refusal pb.Error
+		typ, body, err := readFrame(conn)
+		if err = errors.Join(err, wire.ParseMessage(body, &refusal), conn.Close()); err != nil || typ != wire.TypeError || !strings.Contains(refusal.Message, want) {
+			t.Errorf("got %v and %q, want %q", err, refusal.Message, want)
+		}
+	}
+}
+
+func TestSilenceTimesOut(t *testing.T) {
+	manual := new(clock.Manual)
+	n, addr := serve(t, Config{Cluster: "c", Self: 1, Clock: manual})
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go clock.Every(ctx, clock.System{}, time.Millisecond, func() { manual.Advance(time.Second) })
+
+	silent := must(net.Dial("tcp", addr))
+	defer silent.Close()
+	if _, err := silent.Read(make([]byte, 1)); err == nil {
+		t.Error("a silent connection was answered")
+	}
+	deaf := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer deaf.Close()
+	if _, err := n.Dial(ctx, deaf.Addr().String(), Raft); err == nil {
+		t.Error("a dial to a silent port succeeded")
+	}
+}
+
+func TestPipeDeliversWhatWasWrittenBeforeClose(t *testing.T) {
+	a, b := newPipe()
+	must(a.Write([]byte("last words")))
+	_ = a.Close()
+	if got := must(io.ReadAll(b)); string(got) != "last words" {
+		t.Errorf("read %q", got)
+	}
+	if _, err := b.Write([]byte("x")); err == nil {
+		t.Error("a write to a closed end succeeded")
+	}
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	for name, connect := range map[string]func() (net.Conn, net.Conn){
+		"memory": newPipe, "net.Pipe": net.Pipe,
+		"tcp": func() (net.Conn, net.Conn) {
+			l := must(net.Listen("tcp", "127.0.0.1:0"))
+			defer l.Close()
+			return must(net.Dial("tcp", l.Addr().String())), must(l.Accept())
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			near, far := connect()
+			defer near.Close()
+			defer far.Close()
+			go func() { _, _ = io.Copy(struct{ io.Writer }{far}, struct{ io.Reader }{far}) }()
+			buf := make([]byte, 16<<10)
+			for b.Loop() {
+				must(near.Write(buf))
+				must(io.ReadFull(near, buf))
+			}
+		})
+	}
+}
