@@ -150,7 +150,9 @@ func splitLines(r io.Reader, yield func(lines [][]byte)) error {
 			}
 		}
 		flush()
-		held = copy(buf, buf[start:end])
+		if held = end; start > 0 {
+			held = copy(buf, buf[start:end])
+		}
 		switch {
 		case held == len(buf):
 			return fmt.Errorf("line %d is too long: an event is at most %d bytes (1 MiB)", count+1, driftproof.MaxEventBytes)

@@ -163,7 +163,7 @@ func (c *Cluster) takePorts(r *record, nodes int) (err error) {
 	var reservation io.Closer
 	switch {
 	case r.Port == 0:
-		r.Port, reservation, err = reserveFree(nodes)
+		r.Port, reservation, err = ReservePorts(nodes)
 	case r.Port < 0 || r.Port+blockSize-1 > math.MaxUint16:
 		err = fmt.Errorf("the port must be from 1 to %d, since a cluster takes %d, not %d", math.MaxUint16-blockSize+1, blockSize, r.Port)
 	default:

@@ -27,7 +27,8 @@ func addr(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port
 // the UDP port of the same number.
 func reserve(port int) (io.Closer, error) { return net.ListenPacket("udp", addr(port)) }
 
-func reserveFree(nodes int) (int, io.Closer, error) {
+// ReservePorts finds a block with room for so many nodes, and returns its first port.
+func ReservePorts(nodes int) (int, io.Closer, error) {
 	for _, block := range rand.Perm(blocks) {
 		port := firstBlock + block*blockSize
 		reservation, err := reserve(port)
