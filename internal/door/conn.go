@@ -81,10 +81,10 @@ func (c *conn) dropIfStalled(now int64) {
 }
 
 func (c *conn) serve(doorFull bool) {
-	defer c.raw.Close()
 	if first, err := c.frames.Peek(); err == nil && isHTTP(first) && !doorFull {
 		c.dropAt.Store(0)
 		c.door.serveHTTP(&httpConn{Conn: c.stream, read: first})
+		_ = c.raw.Close()
 		return
 	}
 	err := c.handshake(doorFull)
@@ -92,12 +92,16 @@ func (c *conn) serve(doorFull bool) {
 		c.dropAt.Store(0)
 		err = c.handleFrame()
 	}
-	if refusal := refusalFor(err); refusal != nil {
-		c.out.SendMessage(wire.TypeError, refusal)
-		// Closing with bytes unread would reset the connection, and the client might never see why.
-		defer c.door.cfg.Clock.AfterFunc(farewell, func() { _ = c.raw.Close() }).Stop()
-		_, _ = io.Copy(io.Discard, c.raw)
+	refusal := refusalFor(err)
+	if refusal == nil {
+		_ = c.raw.Close()
+		return
 	}
+	c.out.SendMessage(wire.TypeError, refusal)
+	// Closing with bytes unread would reset the connection, and the client might never see why.
+	c.door.cfg.Clock.AfterFunc(farewell, func() { _ = c.raw.Close() })
+	_, _ = io.Copy(io.Discard, c.raw)
+	c.out.Close()
 }
 
 // refusalFor returns what to tell the client, or nil if the connection just broke.
