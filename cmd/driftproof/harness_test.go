@@ -113,6 +113,7 @@ type command struct {
 	cmd            *exec.Cmd
 	stdin          io.WriteCloser
 	stdout, stderr buffer
+	asExpected     bool // so its messages would only clutter a failure
 }
 
 func (s shell) start(args ...string) *command { return s.startProgram(must(os.Executable()), args...) }
@@ -123,7 +124,7 @@ func (s shell) startProgram(program string, args ...string) *command {
 	c.stdin = must(c.cmd.StdinPipe())
 	c.Process = must(local.Spawn(c.cmd))
 	s.Cleanup(func() {
-		if _ = c.Stop(); s.Failed() && c.stderr.String() != "" {
+		if _ = c.Stop(); s.Failed() && !c.asExpected && c.stderr.String() != "" {
 			s.Logf("%.200q said:\n%s", args, &c.stderr)
 		}
 	})
@@ -155,6 +156,7 @@ func (c *command) exits(code int, shows ...string) string {
 	for _, text := range shows {
 		c.shows(text)
 	}
+	c.asExpected = true
 	return c.stdout.String()
 }
 

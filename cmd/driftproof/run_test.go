@@ -13,9 +13,9 @@ const stubborn = `trap '' TERM; sleep 600 & trap 'echo warned' TERM; echo starte
 
 func TestRunPassesThingsOn(t *testing.T) {
 	s, _ := newCluster(t, 1)
-	out := s.pipe("input\n", "run", "job", "--", "sh", "-c", `sleep 600 & cat; echo $DRIFTPROOF_SHARD $DRIFTPROOF_TOKEN "$@"; exit 7`, "sh", "--lease", "a b").exits(7)
+	out := s.pipe("input\n", "run", "job", "--", "sh", "-c", `sleep 600 & cat; echo $DRIFTPROOF_SHARD $DRIFTPROOF_TOKEN "$@"; exit 7`, "sh", "--lease", "a \xff,b").exits(7)
 	info := s.describe("job")
-	s.equal(out, fmt.Sprintf("input\njob %d --lease a b\n", info.Token))
+	s.equal(out, fmt.Sprintf("input\njob %d --lease a \xff,b\n", info.Token))
 	s.equal(info.Held, false)
 	s.pipe("", "run", "job", "--", "sh", "-c", "kill -9 $$").exits(137)
 	s.pipe("", "run", "job", "--", "./missing").exits(127, "missing")

@@ -82,10 +82,8 @@ func advice(err error) string {
 		return "\nGive a valid key with --key-file or DRIFTPROOF_KEY."
 	case errors.Is(err, driftproof.ErrDenied):
 		return "\nAn admin can make a key that does with `driftproof key create`."
-	case errors.Is(err, driftproof.ErrInvalid):
-		return ""
-	case dialling:
-		return "\nIf no cluster is running, start one with `driftproof dev`. Otherwise check --addr or DRIFTPROOF_ADDR, and give --ca if, and only if, it uses TLS."
+	case dialling && unreachable(err):
+		return "\nA cluster with TLS also needs --ca, and one without refuses it."
 	case errors.Is(err, errTimeout), errors.Is(err, driftproof.ErrUnavailable):
 		return "\n`driftproof status` says what it is waiting for. A change that was asked for may still take effect."
 	}

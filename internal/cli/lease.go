@@ -18,6 +18,8 @@ type leaseFlags struct {
 	Worker string        `placeholder:"LABEL" help:"What others see as the holder. The default is the host name and process id."`
 }
 
+var errUnrenewed = errors.New("the cluster had not renewed it")
+
 // hold acquires the shard, calls f, and releases it.
 func (flags leaseFlags) hold(a *app, hooks driftproof.Hooks, f func(*driftproof.Lease) error) error {
 	if flags.Lease < wire.MinLease || flags.Lease > wire.MaxLease {
@@ -29,13 +31,17 @@ func (flags leaseFlags) hold(a *app, hooks driftproof.Hooks, f func(*driftproof.
 	return a.withClient(func(client *driftproof.Client) error { // closing it releases the lease
 		for {
 			lease, err := flags.acquire(a, client, hooks)
-			if err == nil {
-				return f(lease)
-			}
-			// A session that ended while it queued held nothing, so nothing is lost by queueing again.
-			if !errors.Is(err, driftproof.ErrSessionEnded) {
+			if errors.Is(err, driftproof.ErrSessionEnded) {
+				continue // it ended while it queued and held nothing, so queue again
+			} else if err != nil {
 				return err
 			}
+			if err = f(lease); errors.Is(err, errUnrenewed) { // a release would get no answer either
+				ended, cancel := context.WithCancel(a.ctx)
+				cancel()
+				_ = client.Shutdown(ended)
+			}
+			return err
 		}
 	})
 }

@@ -119,7 +119,7 @@ func (c runCmd) supervise(clk clock.Clock, lease *driftproof.Lease, g *group, si
 					safeUntil = now.Add(remaining - killMargin)
 				}
 				if ending == nil && safeUntil.Sub(now) <= c.Grace {
-					ending = fmt.Errorf("the lease on %q was about to run out, as the cluster had not renewed it", c.Shard)
+					ending = fmt.Errorf("the lease on %q was about to run out, as %w", c.Shard, errUnrenewed)
 				}
 				if ending != nil {
 					safeUntil = min(safeUntil, now.Add(c.Grace))
