@@ -1,0 +1,320 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/store/archive"
+)
+
+// historyCluster is three servers whose runs are so small that a test can fill and merge many.
+type historyCluster struct {
+	t       *testing.T
+	ctx     context.Context
+	layout  *local.Cluster
+	options store.Options
+	clock   *steppedClock
+	running map[*local.Node]*server.Server
+	client  *driftproof.Client
+	leases  []*driftproof.Lease
+}
+
+// steppedClock is the system's, with a wall clock that can be put forward.
+type steppedClock struct {
+	clock.System
+	ahead atomic.Int64
+}
+
+func (c *steppedClock) Wall() time.Time { return c.System.Wall().Add(time.Duration(c.ahead.Load())) }
+
+const historyStreams = 8
+
+func streamName(i int) string { return fmt.Sprintf("%c/%d", "ab"[i%2], i) }
+
+func scan(shard string, seq driftproof.Seq) []byte {
+	return fmt.Appendf(nil, "%-40s%060x", shard, uint64(seq)*0x9E3779B97F4A7C15)
+}
+
+func startHistoryCluster(t *testing.T, bucket archive.Bucket) *historyCluster {
+	t.Parallel()
+	c := &historyCluster{t: t, options: store.Options{WindowBytes: 32 << 10, FanIn: 3, Bucket: bucket, ScrubPause: time.Hour},
+		clock: new(steppedClock), running: map[*local.Node]*server.Server{}}
+	var cancel context.CancelFunc
+	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
+	var err error
+	c.layout, err = local.Open(local.Config{Dir: t.TempDir(), Servers: 3})
+	c.check(err)
+	t.Cleanup(func() {
+		cancel()
+		for n := range c.running {
+			c.stop(n)
+		}
+		c.check(c.layout.Close())
+	})
+	for _, n := range c.layout.Servers {
+		c.start(n)
+	}
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs(), Lease: time.Minute})
+	for i := range historyStreams {
+		lease, err := c.client.Acquire(c.ctx, streamName(i))
+		c.check(err)
+		c.leases = append(c.leases, lease)
+	}
+	return c
+}
+
+func (c *historyCluster) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *historyCluster) until(what string, reached func() bool) {
+	c.t.Helper()
+	for ; !reached(); time.Sleep(20 * time.Millisecond) {
+		if c.ctx.Err() != nil {
+			c.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (c *historyCluster) start(n *local.Node) {
+	node := server.Node{Cluster: c.layout.ID, Clock: c.clock, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)}
+	for _, s := range c.layout.Servers {
+		node.Members = append(node.Members, s.Member())
+	}
+	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Store: c.options})
+	c.check(err)
+	c.running[n] = s
+}
+
+func (c *historyCluster) stop(n *local.Node) {
+	c.check(c.running[n].Stop())
+	delete(c.running, n)
+}
+
+func (c *historyCluster) dial(config driftproof.Config) *driftproof.Client {
+	client, err := driftproof.Dial(c.ctx, config)
+	c.check(err)
+	c.t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// write appends so many events to each stream. It may be called from any one goroutine.
+func (c *historyCluster) write(events int) error {
+	failures := make([]error, len(c.leases))
+	var writers sync.WaitGroup
+	for i, l := range c.leases {
+		writers.Go(func() {
+			for sent := 0; sent < events && failures[i] == nil; sent += 10 {
+				var batch [][]byte
+				for k := range driftproof.Seq(10) {
+					batch = append(batch, scan(l.Shard(), l.Next()+k))
+				}
+				_, failures[i] = l.Append(nil, batch...)
+			}
+		})
+	}
+	writers.Wait()
+	return errors.Join(failures...)
+}
+
+func (c *historyCluster) first(i int) driftproof.Seq {
+	info, err := c.client.Describe(c.ctx, streamName(i))
+	c.check(err)
+	return info.First
+}
+
+// files lists those of a server's runs that match.
+func (c *historyCluster) files(n *local.Node, pattern string) (names []string) {
+	names, err := filepath.Glob(filepath.Join(n.Dir, "runs", pattern))
+	c.check(err)
+	return names
+}
+
+// readBack checks each server's own copy of every stream, by reads and by the feed.
+func (c *historyCluster) readBack() {
+	c.t.Helper()
+	for _, n := range c.layout.Servers {
+		client := c.dial(driftproof.Config{Addrs: []string{n.Door}, NoDiscovery: true, LocalReads: true})
+		read, fed := map[string]driftproof.Seq{}, map[string]driftproof.Seq{}
+		take := func(next map[string]driftproof.Seq, e driftproof.Event) {
+			if e.Seq != next[e.Shard] || string(e.Data) != string(scan(e.Shard, e.Seq)) {
+				c.t.Fatalf("%s gave %+v where event %d was due", n.Name, e, next[e.Shard])
+			}
+			next[e.Shard]++
+		}
+		for i, l := range c.leases {
+			read[l.Shard()] = c.first(i)
+			fed[l.Shard()] = read[l.Shard()]
+			for e, err := range client.Read(c.ctx, l.Shard(), driftproof.ReadOptions{}) {
+				c.check(err)
+				take(read, e)
+			}
+		}
+		for page, err := range client.Feed(c.ctx, driftproof.FeedOptions{}) {
+			c.check(err)
+			for _, e := range page.Events {
+				take(fed, e)
+			}
+		}
+		for _, l := range c.leases {
+			if read[l.Shard()] != l.Next() || fed[l.Shard()] != l.Next() {
+				c.t.Fatalf("%s ends %s at %d and its feed at %d, not at %d", n.Name, l.Shard(), read[l.Shard()], fed[l.Shard()], l.Next())
+			}
+		}
+	}
+}
+
+func (c *historyCluster) verify() driftproof.Verification {
+	v, err := c.client.Admin().Verify(c.ctx)
+	c.check(err)
+	return v
+}
+
+func (c *historyCluster) wantAgreement() {
+	c.t.Helper()
+	if v := c.verify(); len(v.Problems) > 0 || len(v.Servers) != 3 {
+		c.t.Fatalf("verifying gave %+v", v)
+	}
+}
+
+func (c *historyCluster) sealedEvents() (most uint64) {
+	status, err := c.client.Admin().Status(c.ctx)
+	c.check(err)
+	for _, m := range status.Members {
+		most = max(most, m.SealedEvents)
+	}
+	return most
+}
+
+func TestRetentionBySizeAndByServiceTime(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	admin := c.client.Admin()
+	c.check(c.write(10))
+	var saved []byte
+	for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{}) {
+		c.check(err)
+		saved = page.Position
+	}
+	c.check(c.write(690))
+
+	// The sweep that applies the second rule has seen the first, a year later by the wall clock.
+	c.check(admin.PutRetention(c.ctx, driftproof.Retention{IsPrefix: true, MaxAge: time.Hour}))
+	c.clock.ahead.Store(int64(365 * 24 * time.Hour))
+	c.check(c.write(10))
+	c.check(admin.PutRetention(c.ctx, driftproof.Retention{Name: "a/", IsPrefix: true, MaxBytes: 50 * 100}))
+	for i := 0; i < historyStreams; i += 2 {
+		c.until("a stream is down to its size", func() bool { return c.first(i) == 661 })
+	}
+	if first := c.first(1); first != 1 {
+		t.Fatalf("a step of the wall clock deleted the events below %d", first)
+	}
+	c.readBack()
+	c.wantAgreement()
+
+	for _, skip := range []bool{false, true} {
+		var failure error
+		missed := map[string]driftproof.Seq{}
+		for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{Position: saved, SkipTrimmed: skip}) {
+			for _, m := range page.Missed {
+				missed[m.Shard] = m.Before
+			}
+			failure = err
+		}
+		if _, trimmed := errors.AsType[*driftproof.TrimmedError](failure); trimmed == skip || skip && (len(missed) != 4 || missed["a/0"] != 661) {
+			t.Errorf("resuming a feed behind the trims, skipping: %v, gave %v and missed %v", skip, failure, missed)
+		}
+	}
+
+	c.check(admin.PutRetention(c.ctx, driftproof.Retention{IsPrefix: true, MaxAge: time.Second}))
+	c.until("a stream has aged away", func() bool { return c.first(1) == 711 })
+	c.check(admin.PutRetention(c.ctx, driftproof.Retention{Name: "a/", IsPrefix: true}))
+	c.until("every server has freed the space", func() bool { return c.sealedEvents() == 0 })
+	c.check(admin.PutRetention(c.ctx, driftproof.Retention{IsPrefix: true}))
+	c.check(c.write(100))
+	c.readBack()
+	c.wantAgreement()
+}
+
+func TestArchivingGoesOnThroughRestartsAndAWipe(t *testing.T) {
+	bucket, err := archive.OpenBucket(t.TempDir(), "test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := startHistoryCluster(t, bucket)
+	var stop atomic.Bool
+	written := make(chan error, 1)
+	go func() {
+		var err error
+		for ; err == nil && !stop.Load(); time.Sleep(50 * time.Millisecond) {
+			err = c.write(30)
+		}
+		written <- err
+	}()
+	for i, n := range c.layout.Servers {
+		before := len(c.files(n, "*.index"))
+		c.until("one more run is archived", func() bool { return len(c.files(n, "*.index")) > before })
+		if c.stop(n); i == 2 {
+			c.check(os.RemoveAll(n.Dir))
+		}
+		c.start(n)
+	}
+	stop.Store(true)
+	c.check(<-written)
+	for _, n := range c.layout.Servers {
+		c.until("no old run is left on a server", func() bool { return len(c.files(n, "*.index")) > 0 && len(c.files(n, "*-L2-*.run")) == 0 })
+	}
+	c.readBack()
+	c.wantAgreement()
+
+	for _, l := range c.leases {
+		_, err := c.client.Admin().Trim(c.ctx, l.Shard(), l.Next())
+		c.check(err)
+	}
+	c.until("the trimmed events have left object storage", func() bool {
+		names, err := bucket.List(c.ctx)
+		for _, name := range names {
+			if !strings.Contains(name, "-0e-") {
+				return false
+			}
+		}
+		return err == nil
+	})
+	c.check(c.write(100))
+	c.readBack()
+}
+
+func TestVerifyFindsADamagedRunAndItsServerRepairsIt(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.check(c.write(400))
+	n := c.layout.Servers[1]
+	c.until("a run is fully merged", func() bool { return len(c.files(n, "*-L2-*.run")) > 0 })
+	if v := c.verify(); len(v.Problems) > 0 || v.Events != 400*historyStreams {
+		t.Fatalf("verifying gave %+v", v)
+	}
+	f, err := os.OpenFile(c.files(n, "*-L2-*.run")[0], os.O_WRONLY, 0)
+	c.check(err)
+	_, err = f.WriteAt([]byte("damage"), 100)
+	c.check(errors.Join(err, f.Close()))
+	if v := c.verify(); len(v.Problems) != 1 || !strings.Contains(v.Problems[0], "server 2") || !strings.Contains(v.Problems[0], "checksum") {
+		t.Fatalf("verifying gave %+v", v)
+	}
+	c.readBack()
+	c.wantAgreement()
+}
