@@ -35,6 +35,7 @@ type commands struct {
 
 	Status    statusCmd    `cmd:"" group:"operate" help:"Show whether the cluster is healthy, and why not."`
 	Verify    verifyCmd    `cmd:"" group:"operate" help:"Check that all servers have the same state and history."`
+	Backup    backupCmd    `cmd:"" group:"operate" help:"Copy the whole cluster to a file, while it runs."`
 	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`
 	Revoke    revokeCmd    `cmd:"" group:"operate" help:"End a shard's lease."`
 	Trim      trimCmd      `cmd:"" group:"operate" help:"Delete a stream's oldest events."`
@@ -47,6 +48,7 @@ type commands struct {
 	Enroll  enrollCmd  `cmd:"" group:"deploy" help:"Make the certificate and config file of one more node."`
 	Cert    certCmd    `cmd:"" group:"deploy" help:"Renew certificates and replace the CA."`
 	Found   foundCmd   `cmd:"" group:"deploy" help:"Create a first server's data folder, once."`
+	Restore restoreCmd `cmd:"" group:"deploy" help:"Make a new cluster from a backup."`
 	Server  serverCmd  `cmd:"" group:"deploy" help:"Run a server."`
 	Gateway gatewayCmd `cmd:"" group:"deploy" help:"Run a gateway."`
 

@@ -128,11 +128,16 @@ func (f issueFlags) check() error {
 	return f.lifetimeFlag.check()
 }
 
-type initCmd struct {
+// setupFlags describe a new set-up folder.
+type setupFlags struct {
 	Dir     string     `arg:"" help:"A new folder for all the files."`
 	Server  []doorSpec `required:"" placeholder:"HOST[:PORT]" help:"The servers' doors: 1, 3 or 5. The port is 7400 by default, and the peer port is 50 higher."`
 	Gateway []doorSpec `placeholder:"HOST[:PORT]" help:"The gateways."`
 	issueFlags
+}
+
+type initCmd struct {
+	setupFlags
 	driftFlag
 }
 
@@ -145,31 +150,13 @@ Example:
 }
 
 func (c initCmd) Run(a *app) error {
-	var members []memberSpec
-	m := nodeMaker{issueFlags: c.issueFlags, dir: c.Dir, now: a.clock.Wall(), shared: nodeConfig{Cluster: security.NewClusterID()}}
-	for i, door := range c.Server {
-		members = append(members, door.member(uint64(i+1)))
-		m.shared.Member = append(m.shared.Member, members[i].String())
-	}
-	err := c.check(members)
-	if err != nil {
-		return err
-	}
-	if m.ca, err = security.NewAuthority(c.Dir, m.shared.Cluster, m.now); err != nil {
+	_, badDrift := c.ppm()
+	if err := errors.Join(c.check(), badDrift); err != nil {
 		return err
 	}
 	secret, hash := security.NewKey()
-	for i, door := range c.Server {
-		if _, err := m.server(uint64(i+1), door, nodeConfig{Drift: c.Drift, AdminKeyHash: hex.EncodeToString(hash)}); err != nil {
-			return err
-		}
-	}
-	for i, door := range c.Gateway {
-		if _, err := m.gateway(uint64(i+1), door); err != nil {
-			return err
-		}
-	}
-	if err := c.writeAdminFiles(secret, members); err != nil {
+	id, err := c.write(a, secret, nodeConfig{Drift: c.Drift, AdminKeyHash: hex.EncodeToString(hash)})
+	if err != nil {
 		return err
 	}
 	a.out.printf(`Made cluster %s in %s. Copy each node's folder to its machine, as /etc/driftproof. Then:
@@ -178,11 +165,41 @@ func (c initCmd) Run(a *app) error {
   driftproof server  --config /etc/driftproof/driftproof.toml   # on each server
   driftproof gateway --config /etc/driftproof/driftproof.toml   # on each gateway, if any
   . %s && driftproof status --wait   # here
-`, m.shared.Cluster, c.Dir, shellWords(filepath.Join(c.Dir, clientEnvFile)))
+`, id, c.Dir, shellWords(filepath.Join(c.Dir, clientEnvFile)))
 	return nil
 }
 
-func (c initCmd) check(members []memberSpec) error {
+func (c setupFlags) members() (members []memberSpec) {
+	for i, door := range c.Server {
+		members = append(members, door.member(uint64(i+1)))
+	}
+	return members
+}
+
+// write fills the folder, and returns the new cluster's id. Each server's config starts as server.
+func (c setupFlags) write(a *app, adminSecret string, server nodeConfig) (cluster string, err error) {
+	m := nodeMaker{issueFlags: c.issueFlags, dir: c.Dir, now: a.clock.Wall(), shared: nodeConfig{Cluster: security.NewClusterID()}}
+	for _, member := range c.members() {
+		m.shared.Member = append(m.shared.Member, member.String())
+	}
+	if m.ca, err = security.NewAuthority(c.Dir, m.shared.Cluster, m.now); err != nil {
+		return "", err
+	}
+	for i, door := range c.Server {
+		if _, err := m.server(uint64(i+1), door, server); err != nil {
+			return "", err
+		}
+	}
+	for i, door := range c.Gateway {
+		if _, err := m.gateway(uint64(i+1), door); err != nil {
+			return "", err
+		}
+	}
+	return m.shared.Cluster, c.writeAdminFiles(adminSecret, c.members())
+}
+
+func (c setupFlags) check() error {
+	members := c.members()
 	if !slices.Contains([]int{1, 3, 5}, len(members)) {
 		return fmt.Errorf("a new cluster has 1, 3 or 5 servers, not %d; five are best in production", len(members))
 	}
@@ -192,11 +209,10 @@ func (c initCmd) check(members []memberSpec) error {
 		return err
 	}
 	_, repeated := membership(members)
-	_, badDrift := c.ppm()
-	return errors.Join(repeated, badDrift, c.issueFlags.check())
+	return errors.Join(repeated, c.issueFlags.check())
 }
 
-func (c initCmd) writeAdminFiles(secret string, members []memberSpec) error {
+func (c setupFlags) writeAdminFiles(secret string, members []memberSpec) error {
 	dir, err := filepath.Abs(c.Dir)
 	if err != nil {
 		return err

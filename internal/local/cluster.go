@@ -17,6 +17,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
@@ -36,6 +37,8 @@ type Config struct {
 	Drift float64
 	// Secure turns on TLS and keys.
 	Secure bool
+	// Backup, if set, is what a new cluster starts with.
+	Backup *backup.Backup
 	// Program runs the nodes. The default is this one, which must then call cli.RunIfChild first.
 	Program string
 }
@@ -179,7 +182,7 @@ func (c *Cluster) takePorts(r *record, nodes int) (err error) {
 // found writes the record last, so that a cluster whose founding was cut short never runs.
 func (c *Cluster) found(r record, genesis *pb.Genesis) error {
 	for _, n := range c.Servers {
-		if err := server.Found(n.Dir, server.Founding{Cluster: c.ID, ID: n.ID, Members: c.members(), Genesis: genesis}); err != nil {
+		if err := server.Found(n.Dir, server.Founding{Cluster: c.ID, ID: n.ID, Members: c.members(), Genesis: genesis, Backup: c.config.Backup}); err != nil {
 			return fmt.Errorf("founding %s, as there is no %s: %w", n.Name, filepath.Join(c.config.Dir, recordFile), err)
 		}
 	}

@@ -170,6 +170,7 @@ type Request struct {
 	//	*Request_PutRetention
 	//	*Request_CreateKey
 	//	*Request_RevokeKey
+	//	*Request_Cut
 	//	*Request_Verify
 	//	*Request_TrimMany
 	//	*Request_Archive
@@ -347,6 +348,15 @@ func (x *Request) GetRevokeKey() *RevokeKeyRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_RevokeKey); ok {
 			return x.RevokeKey
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCut() *CutRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Cut); ok {
+			return x.Cut
 		}
 	}
 	return nil
@@ -567,6 +577,10 @@ type Request_RevokeKey struct {
 	RevokeKey *RevokeKeyRequest `protobuf:"bytes,14,opt,name=revoke_key,json=revokeKey,proto3,oneof"` // no body
 }
 
+type Request_Cut struct {
+	Cut *CutRequest `protobuf:"bytes,18,opt,name=cut,proto3,oneof"` // no body
+}
+
 type Request_Verify struct {
 	Verify *VerifyRequest `protobuf:"bytes,19,opt,name=verify,proto3,oneof"` // digest, with only its index
 }
@@ -665,6 +679,8 @@ func (*Request_PutRetention) isRequest_Body() {}
 func (*Request_CreateKey) isRequest_Body() {}
 
 func (*Request_RevokeKey) isRequest_Body() {}
+
+func (*Request_Cut) isRequest_Body() {}
 
 func (*Request_Verify) isRequest_Body() {}
 
@@ -1270,6 +1286,52 @@ func (x *ArchiveChange) GetRemove() []string {
 	return nil
 }
 
+// CutRequest has every server end a run at the log index that the request gets, for a backup.
+type CutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. The server that takes the backup knows its cut by this.
+	Mark          uint64 `protobuf:"fixed64,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutRequest) Reset() {
+	*x = CutRequest{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutRequest) ProtoMessage() {}
+
+func (x *CutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
+func (*CutRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CutRequest) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
 // VerifyRequest has every server begin a Digest at the log index that the request gets.
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1279,7 +1341,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1353,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1366,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -1318,7 +1380,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1392,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1405,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -1379,7 +1441,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1453,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1466,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1469,7 +1531,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1543,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1556,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -1522,7 +1584,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1596,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1609,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -1576,7 +1638,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1650,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1663,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Topology) GetServer() uint64 {
@@ -1668,7 +1730,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1742,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1755,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1727,7 +1789,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1801,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1814,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -1774,7 +1836,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
-	"\x04self\x18\x04 \x01(\tR\x04self\"\xfd\x0e\n" +
+	"\x04self\x18\x04 \x01(\tR\x04self\"\xb2\x0f\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12F\n" +
@@ -1792,7 +1854,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"create_key\x18\r \x01(\v2\x12.driftproof.v1.KeyH\x00R\tcreateKey\x12@\n" +
 	"\n" +
-	"revoke_key\x18\x0e \x01(\v2\x1f.driftproof.v1.RevokeKeyRequestH\x00R\trevokeKey\x12<\n" +
+	"revoke_key\x18\x0e \x01(\v2\x1f.driftproof.v1.RevokeKeyRequestH\x00R\trevokeKey\x123\n" +
+	"\x03cut\x18\x12 \x01(\v2\x1f.driftproof.internal.CutRequestH\x00R\x03cut\x12<\n" +
 	"\x06verify\x18\x13 \x01(\v2\".driftproof.internal.VerifyRequestH\x00R\x06verify\x12<\n" +
 	"\ttrim_many\x18\x14 \x01(\v2\x1d.driftproof.internal.TrimManyH\x00R\btrimMany\x12>\n" +
 	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x129\n" +
@@ -1845,7 +1908,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04meta\x18\x02 \x01(\fR\x04meta\"[\n" +
 	"\rArchiveChange\x122\n" +
 	"\x03add\x18\x01 \x03(\v2 .driftproof.internal.ArchivedRunR\x03add\x12\x16\n" +
-	"\x06remove\x18\x02 \x03(\tR\x06remove\"\x0f\n" +
+	"\x06remove\x18\x02 \x03(\tR\x06remove\" \n" +
+	"\n" +
+	"CutRequest\x12\x12\n" +
+	"\x04mark\x18\x01 \x01(\x06R\x04mark\"\x0f\n" +
 	"\rVerifyRequest\"=\n" +
 	"\rDigestRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x14\n" +
@@ -1891,7 +1957,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -1903,109 +1969,111 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*TrimMany)(nil),              // 7: driftproof.internal.TrimMany
 	(*ArchivedRun)(nil),           // 8: driftproof.internal.ArchivedRun
 	(*ArchiveChange)(nil),         // 9: driftproof.internal.ArchiveChange
-	(*VerifyRequest)(nil),         // 10: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 11: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 12: driftproof.internal.Digest
-	(*Genesis)(nil),               // 13: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 14: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 15: driftproof.internal.Topology
-	(*Membership)(nil),            // 16: driftproof.internal.Membership
-	(*Memberships)(nil),           // 17: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 18: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 19: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 20: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 21: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 22: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 23: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 24: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 25: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 26: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 27: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 28: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 29: driftproof.v1.RevokeKeyRequest
-	(*ChangesRequest)(nil),        // 30: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 31: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 32: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 33: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 34: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 35: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 36: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 37: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 38: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 39: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 40: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 41: driftproof.v1.ActivityRequest
-	(*Error)(nil),                 // 42: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 43: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 44: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 45: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 46: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 47: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 48: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 49: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 50: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 51: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 52: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 53: driftproof.v1.ActivityResponse
-	(*Member)(nil),                // 54: driftproof.v1.Member
+	(*CutRequest)(nil),            // 10: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),         // 11: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 12: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 13: driftproof.internal.Digest
+	(*Genesis)(nil),               // 14: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 15: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 16: driftproof.internal.Topology
+	(*Membership)(nil),            // 17: driftproof.internal.Membership
+	(*Memberships)(nil),           // 18: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 19: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 20: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 21: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 22: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 23: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 24: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 25: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 26: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 27: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 28: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 29: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 30: driftproof.v1.RevokeKeyRequest
+	(*ChangesRequest)(nil),        // 31: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 32: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 33: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 34: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 35: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 36: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 37: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 38: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 39: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 40: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 41: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 42: driftproof.v1.ActivityRequest
+	(*Error)(nil),                 // 43: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 44: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 45: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 46: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 47: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 48: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 49: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 50: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 51: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 52: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 53: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 54: driftproof.v1.ActivityResponse
+	(*Member)(nil),                // 55: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	18, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	19, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	20, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	21, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	22, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	23, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	24, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	25, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	26, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	27, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	28, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	29, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	10, // 12: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	7,  // 13: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	9,  // 14: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	30, // 15: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	31, // 16: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	32, // 17: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	33, // 18: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	34, // 19: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	35, // 20: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	36, // 21: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	37, // 22: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	38, // 23: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	39, // 24: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	40, // 25: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	11, // 26: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	41, // 27: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	6,  // 28: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	39, // 29: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	42, // 30: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	43, // 31: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	44, // 32: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	45, // 33: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	46, // 34: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	47, // 35: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	48, // 36: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	49, // 37: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	50, // 38: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	28, // 39: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	51, // 40: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	52, // 41: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	12, // 42: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	53, // 43: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	2,  // 44: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 45: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	8,  // 46: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	28, // 47: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	54, // 48: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	54, // 49: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	16, // 50: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	19, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	20, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	21, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	22, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	23, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	24, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	25, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	26, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	27, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	28, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	29, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	30, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	10, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	11, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	7,  // 14: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	9,  // 15: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	31, // 16: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	32, // 17: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	33, // 18: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	34, // 19: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	35, // 20: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	36, // 21: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	37, // 22: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	38, // 23: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	39, // 24: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	40, // 25: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	41, // 26: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	12, // 27: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	42, // 28: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	6,  // 29: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	40, // 30: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	43, // 31: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	44, // 32: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	45, // 33: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	46, // 34: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	47, // 35: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	48, // 36: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	49, // 37: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	50, // 38: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	51, // 39: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	29, // 40: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	52, // 41: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	53, // 42: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	13, // 43: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	54, // 44: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	2,  // 45: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 46: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	8,  // 47: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	29, // 48: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	55, // 49: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	55, // 50: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	17, // 51: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2027,6 +2095,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_PutRetention)(nil),
 		(*Request_CreateKey)(nil),
 		(*Request_RevokeKey)(nil),
+		(*Request_Cut)(nil),
 		(*Request_Verify)(nil),
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
@@ -2068,7 +2137,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

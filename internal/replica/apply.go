@@ -40,6 +40,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 			return err
 		}
 		batch.Appends, batch.Statuses, batch.Ended = out.Bundle.Appends, out.Statuses, out.Ended
+		batch.Cut = len(out.Cuts) > 0
 		r.sample.take(out)
 	}
 	r.index, batch.ServiceTime = e.Index, r.machine.ServiceTime()
@@ -47,6 +48,9 @@ func (r *Replica) apply(e consensus.Entry) error {
 	r.lastTrim.Store(r.machine.LastTrim())
 	if len(e.Data) > 0 && out.Verify {
 		r.beginVerification()
+	}
+	if batch.Cut {
+		r.reachCut(out.Cuts)
 	}
 	r.mu.Unlock()
 

@@ -54,8 +54,9 @@ type Replica struct {
 	machine *state.Machine // nil until a snapshot is loaded, which a wiped server must first fetch
 	index   uint64         // the last entry applied to machine
 	sample  sample
-	applied signal // index rose
-	owners  signal // a shard's holder or a session's holdings changed
+	taking  *taking // nil unless a backup is under way
+	applied signal  // index rose
+	owners  signal  // a shard's holder or a session's holdings changed
 
 	outcome   state.Outcome // the apply goroutine's
 	lastTrim  atomic.Uint64 // the machine's

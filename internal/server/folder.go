@@ -12,10 +12,12 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/store/catalog"
 )
 
 // A data folder holds an empty file named "driftproof.<format>.<cluster>.<server id>". With the
@@ -88,6 +90,22 @@ type Founding struct {
 	ID      uint64
 	Members []*pb.Member
 	Genesis *pb.Genesis
+	// Backup, if set, is what the cluster starts with. It has been renewed, and Genesis only adds keys.
+	Backup *backup.Backup
+}
+
+// begin returns the cluster's first state and its log index, and puts any history in the folder.
+func (c Founding) begin(dir string) (*state.Machine, uint64, error) {
+	b := c.Backup
+	if b == nil {
+		return state.New(c.Genesis), catalog.Origin, nil
+	}
+	for _, k := range c.Genesis.GetKeys() {
+		if err := b.State.RestoreKey(k); err != nil {
+			return nil, 0, err
+		}
+	}
+	return b.State, b.Index, b.Unpack(dir)
 }
 
 // Found prepares an empty folder for a founding member. Every member must be given the same
@@ -107,8 +125,12 @@ func Found(dir string, c Founding) error {
 	if !f.empty {
 		return fmt.Errorf("the data folder %s is already in use by this cluster: start it with `driftproof server`", dir)
 	}
-	snapshot := state.New(c.Genesis).BeginSnapshot()
-	err = consensus.Found(f.dir, c.Members, 1, func(w io.Writer) (err error) {
+	machine, index, err := c.begin(dir)
+	if err != nil {
+		return err
+	}
+	snapshot := machine.BeginSnapshot()
+	err = consensus.Found(f.dir, c.Members, index, func(w io.Writer) (err error) {
 		var chunk []byte
 		for done := false; !done && err == nil; {
 			chunk, done = snapshot.Next(chunk)

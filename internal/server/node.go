@@ -114,7 +114,7 @@ func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {
 }
 
 // openDoor serves clients, natively and over HTTP on one port, and returns what closes it.
-func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener, more ...prometheus.Collector) func() {
+func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener, backup web.BackupFunc, more ...prometheus.Collector) func() {
 	var config *tls.Config
 	if n.TLS != nil {
 		config = n.TLS.DoorTLS()
@@ -122,7 +122,7 @@ func (n *Node) openDoor(network *transport.Network, server uint64, addr string, 
 	}
 	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network,
 		TLS: config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
-	site := web.Start(web.Config{Door: d, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
+	site := web.Start(web.Config{Door: d, Backup: backup, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
 	d.Serve(clients, site.Serve)
 	return func() {
 		site.Close()

@@ -84,6 +84,8 @@ type Outcome struct {
 	Owners bool
 	// Verify says that an operator wants the servers compared at this index.
 	Verify bool
+	// Cuts has the mark of each request for a run to end at this index.
+	Cuts []uint64
 }
 
 const (
@@ -212,6 +214,12 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return m.createKey(key, b.CreateKey)
 	case *pb.Request_RevokeKey:
 		return nil, m.revokeKey(key, b.RevokeKey.GetId())
+	case *pb.Request_Cut:
+		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
+		if err == nil {
+			m.out.Cuts = append(m.out.Cuts, b.Cut.GetMark())
+		}
+		return nil, err
 	case *pb.Request_Verify:
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
 		m.out.Verify = m.out.Verify || err == nil
@@ -224,27 +232,6 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return nil, nil
 	}
 	return nil, invalid("the request is not a command that this server knows")
-}
-
-// TokenCeiling is above every token that this cluster has issued or will issue.
-func (m *Machine) TokenCeiling() wire.Token { return m.floor + tokenSpan }
-
-// Restored makes the state of a backup that of a new cluster. It ends every session, and puts every
-// later token above both floor and TokenCeiling.
-func (m *Machine) Restored(floor wire.Token) error {
-	floor = max(floor, m.TokenCeiling())
-	if floor >= tokenLimit-tokenSpan {
-		return fmt.Errorf("a token floor of %d leaves no room for tokens below 2^53", floor)
-	}
-	m.floor, m.out = floor, &Outcome{Quiet: true}
-	for _, s := range m.sessions {
-		if s != nil && !s.ended {
-			m.endSession(s)
-		}
-	}
-	m.reindex()
-	m.finishEntry()
-	return nil
 }
 
 // ServiceTime returns the sum of the ticks that have counted.

@@ -35,6 +35,8 @@ type Batch struct {
 	Appends  []wire.Append
 	Statuses []wire.Status
 	Ended    []wire.Range
+	// Cut says that the entry asks for its window to end here, however small that is.
+	Cut bool
 }
 
 // cutter decides where windows end. It looks only at the log, and counts afresh from each cut.
@@ -86,7 +88,7 @@ func (s *Store) Add(b Batch) (cut bool) {
 	if !st.sealed {
 		st.ended = slices.Clone(b.Ended)
 		c.weight, c.logBytes, c.entries = c.weight+weight+len(b.Ended)*tail.EndedWeight, c.logBytes+len(b.Entry), c.entries+1
-		if st.cut = max(c.weight, c.logBytes) >= s.cfg.WindowBytes || c.entries == windowEntries; st.cut {
+		if st.cut = b.Cut || max(c.weight, c.logBytes) >= s.cfg.WindowBytes || c.entries == windowEntries; st.cut {
 			c.weight, c.logBytes, c.entries = 0, 0, 0
 		}
 	}

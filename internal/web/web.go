@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/pb/pbconnect"
@@ -26,6 +27,8 @@ const maxRequestBytes = 7 << 20
 type Config struct {
 	Door    *door.Door
 	Metrics prometheus.Gatherer
+	// Backup is nil in a gateway.
+	Backup BackupFunc
 	// LocalOnly says that only being on loopback protects the door.
 	LocalOnly bool
 	Clock     clock.Clock
@@ -47,6 +50,7 @@ func Start(c Config) *Site {
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes), strictJSON())
 	mux.Handle(path, authenticated(c.Door, api))
 	mux.Handle("GET /metrics", authenticated(c.Door, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
+	mux.Handle("POST "+backup.Path, authenticated(c.Door, adminOnly(http.HandlerFunc(c.serveBackup))))
 	servePage(mux)
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

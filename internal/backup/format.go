@@ -1,0 +1,216 @@
+// Package backup writes and reads backups. A backup is the state machine at one log index, where a
+// run ends, and all the runs through that index. It needs nothing else, not even object storage.
+//
+// It is one stream: the magic, a version u8, and records. A record is its kind u8, its size u64
+// (little-endian) and its bytes. They come in the order
+//
+//	manifest | state... | (run name | run)... | end
+//
+// and the end holds the SHA-256 of every byte before it, its own kind and size included.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	magic   = "DPBACKUP"
+	version = 1
+
+	recordHeader = 9
+	// maxSmall bounds the records that are read into memory.
+	maxSmall   = 64 << 10
+	bufferSize = 256 << 10
+)
+
+type kind uint8
+
+const (
+	kindManifest kind = 1 + iota // JSON
+	kindState                    // the next bytes of the state machine's snapshot
+	kindRunName
+	kindRun
+	kindEnd
+)
+
+// A server's door gives out a backup in answer to a POST to Path. If it fails after the first
+// byte, the stream has no end record, and the trailer ErrorTrailer says why.
+const (
+	Path         = "/backup"
+	ErrorTrailer = "Driftproof-Error"
+)
+
+// ErrDamaged is wrapped by every error about a backup's bytes.
+var ErrDamaged = errors.New("the backup is damaged")
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// Manifest says what a backup is of.
+type Manifest struct {
+	Cluster string `json:"cluster"`
+	Index   uint64 `json:"index"`
+	// Time is the server's wall clock.
+	Time   time.Time `json:"time"`
+	Shards int       `json:"shards"`
+	// Events counts all that the cluster ever stored, trimmed ones too.
+	Events uint64 `json:"events"`
+}
+
+// Writer writes a backup: first the state, through Write, then each run, and then Finish.
+type Writer struct {
+	buffer *bufio.Writer // remembers its first error
+	sum    hash.Hash
+	out    io.Writer // both
+}
+
+// NewWriter begins a backup.
+func NewWriter(dst io.Writer, m Manifest) (*Writer, error) {
+	text, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{buffer: bufio.NewWriterSize(dst, bufferSize), sum: sha256.New()}
+	w.out = io.MultiWriter(w.buffer, w.sum)
+	_, _ = w.out.Write(append([]byte(magic), version))
+	return w, w.record(kindManifest, text)
+}
+
+func (w *Writer) begin(k kind, size int64) error {
+	_, err := w.out.Write(binary.LittleEndian.AppendUint64([]byte{byte(k)}, uint64(size)))
+	return err
+}
+
+func (w *Writer) record(k kind, body []byte) error {
+	_ = w.begin(k, int64(len(body)))
+	_, err := w.out.Write(body)
+	return err
+}
+
+// Write adds the next bytes of the state.
+func (w *Writer) Write(state []byte) (int, error) { return len(state), w.record(kindState, state) }
+
+// Run begins a run. The caller writes all of its bytes to the result.
+func (w *Writer) Run(info run.Info) (io.Writer, error) {
+	_ = w.record(kindRunName, []byte(info.Name()))
+	return w.out, w.begin(kindRun, info.Bytes)
+}
+
+// Finish ends the backup. Without it, the bytes are refused as cut short.
+func (w *Writer) Finish() error {
+	_ = w.begin(kindEnd, sha256.Size)
+	_, _ = w.buffer.Write(w.sum.Sum(nil))
+	return w.buffer.Flush()
+}
+
+// place is where a record's bytes are.
+type place struct{ offset, size int64 }
+
+// contents is what a scan found.
+type contents struct {
+	Manifest
+	state     []place
+	runs      []run.Info
+	runPlaces []place
+}
+
+// Check reads a backup to its end and checks its checksum.
+func Check(src io.Reader) (Manifest, error) {
+	c, err := scan(src)
+	return c.Manifest, err
+}
+
+func scan(src io.Reader) (c contents, err error) {
+	s := scanner{src: bufio.NewReaderSize(src, bufferSize), sum: sha256.New()}
+	switch head := s.read(int64(len(magic) + 1)); {
+	case s.err != nil:
+		return c, s.err
+	case string(head[:len(magic)]) != magic:
+		return c, errors.New("this is not a Driftproof backup")
+	case head[len(magic)] != version:
+		return c, fmt.Errorf("%w %d: this program reads version %d of the backup format", wire.ErrVersion, head[len(magic)], version)
+	}
+	for {
+		head := s.read(recordHeader)
+		if s.err != nil {
+			return c, s.err
+		}
+		k, at := kind(head[0]), place{s.offset, int64(binary.LittleEndian.Uint64(head[1:]))}
+		if k < kindManifest || k > kindEnd || at.size < 0 || at.size > maxSmall && k != kindState && k != kindRun {
+			return c, damaged("the record at offset %d makes no sense", at.offset-recordHeader)
+		}
+		switch k {
+		case kindManifest:
+			if text := s.read(at.size); s.err == nil && json.Unmarshal(text, &c.Manifest) != nil {
+				return c, damaged("its manifest cannot be read")
+			}
+		case kindState:
+			s.pass(io.Discard, at.size)
+			c.state = append(c.state, at)
+		case kindRunName:
+			info, ok := run.ParseName(string(s.read(at.size)))
+			if s.err == nil && !ok {
+				return c, damaged("there is no run's name at offset %d", at.offset)
+			}
+			c.runs = append(c.runs, info)
+		case kindRun:
+			s.pass(io.Discard, at.size)
+			c.runPlaces = append(c.runPlaces, at)
+		case kindEnd:
+			return c, s.end(at.size)
+		}
+	}
+}
+
+// scanner sums what it reads, and does nothing after its first error.
+type scanner struct {
+	src    *bufio.Reader
+	sum    hash.Hash
+	offset int64
+	err    error
+}
+
+func (s *scanner) pass(dst io.Writer, size int64) {
+	if s.err != nil {
+		return
+	}
+	n, err := io.CopyN(io.MultiWriter(s.sum, dst), s.src, size)
+	if s.offset, s.err = s.offset+n, err; errors.Is(err, io.EOF) {
+		s.err = damaged("it is cut short, after %d bytes", s.offset)
+	}
+}
+
+func (s *scanner) read(size int64) []byte {
+	var b bytes.Buffer
+	s.pass(&b, size)
+	return b.Bytes()
+}
+
+func (s *scanner) end(size int64) error {
+	want := s.sum.Sum(nil)
+	if got := s.read(size); s.err != nil {
+		return s.err
+	} else if !bytes.Equal(got, want) {
+		return damaged("its checksum does not match")
+	}
+	switch _, err := s.src.ReadByte(); {
+	case err == nil:
+		return damaged("more bytes follow its end")
+	case !errors.Is(err, io.EOF):
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+// backupPatience is how long a server may send nothing. It covers the sealing of the newest events.
+const backupPatience = 90 * time.Second
+
+type backupCmd struct {
+	File   string `arg:"" help:"A new file, or - for standard output."`
+	Server uint64 `placeholder:"ID" help:"The server to copy from. The default is a follower that is well."`
+}
+
+func (backupCmd) Help() string {
+	return `The backup holds every append that was confirmed before the command began, and all else that a new cluster needs, history in object storage too. Appends go on meanwhile. It takes an admin key with no prefix.
+
+Examples:
+
+    driftproof backup monday.backup
+    driftproof backup - | age -r "$RECIPIENT" > monday.backup.age`
+}
+
+func (c backupCmd) Run(a *app) error {
+	if _, err := os.Lstat(c.File); c.File != "-" && !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s exists, and a backup replaces nothing: name a new file", c.File))
+	}
+	doors, err := c.sources(a)
+	if err != nil {
+		return err
+	}
+	var manifest backup.Manifest
+	var from string
+	take := func(dst io.Writer) (err error) {
+		for _, from = range doors {
+			var began bool
+			if manifest, began, err = a.download(from, dst); err == nil || began || a.ctx.Err() != nil {
+				break
+			}
+		}
+		if err != nil && a.ctx.Err() != nil {
+			return errInterrupted
+		} else if err != nil {
+			return fmt.Errorf("no backup was taken from %s: %w", from, err)
+		}
+		return nil
+	}
+	if c.File == "-" {
+		err = take(os.Stdout)
+	} else {
+		err = writeWhole(c.File, take)
+	}
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Copied from %s: %s.\n", from, describeBackup(manifest))
+	}
+	return err
+}
+
+func describeBackup(m backup.Manifest) string {
+	return fmt.Sprintf("cluster %s at %s (log index %d), with %d shards and %d events ever stored",
+		m.Cluster, m.Time.Format(time.RFC3339), m.Index, m.Shards, m.Events)
+}
+
+// sources returns the doors to try: followers before the leader, whose network is the busiest.
+func (c backupCmd) sources(a *app) (doors []string, _ error) {
+	status, err := a.status(false)
+	switch {
+	case err != nil:
+		return nil, err
+	case status.Leader == 0:
+		return nil, fmt.Errorf("a backup needs a leader: %s", strings.Join(status.Reasons, "; "))
+	case a.connection.NoDiscovery && c.Server == 0:
+		config, err := a.connection.config()
+		return config.Addrs, err
+	}
+	cost := func(m driftproof.MemberStatus) int {
+		switch {
+		case m.Problem != "":
+			return 2
+		case m.ID == status.Leader:
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(status.Members, func(x, y driftproof.MemberStatus) int { return cost(x) - cost(y) })
+	for _, m := range status.Members {
+		if m.ID == c.Server || c.Server == 0 && m.Role != "unreachable" {
+			doors = append(doors, m.DoorAddr)
+		}
+	}
+	if len(doors) == 0 {
+		return nil, fmt.Errorf("there is no server %d: see `driftproof status`", c.Server)
+	}
+	return doors, nil
+}
+
+// download copies a backup from a server's door to dst, and checks it on the way. Unless it began, dst is untouched.
+func (a *app) download(door string, dst io.Writer) (m backup.Manifest, began bool, err error) {
+	config, err := a.connection.config()
+	if err != nil {
+		return m, false, err
+	}
+	scheme := "http://"
+	if config.TLS != nil {
+		scheme = "https://"
+	}
+	ctx, cancel := context.WithCancelCause(a.ctx)
+	defer cancel(nil)
+	silence := a.clock.AfterFunc(backupPatience, func() { cancel(fmt.Errorf("it sent nothing for %v", backupPatience)) })
+	defer silence.Stop()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+door+backup.Path, nil)
+	if err != nil {
+		return m, false, err
+	}
+	req.Header.Set("Authorization", "Bearer "+cmp.Or(config.Key, os.Getenv("DRIFTPROOF_KEY")))
+	resp, err := (&http.Transport{TLSClientConfig: config.TLS, DisableKeepAlives: true}).RoundTrip(req)
+	if err != nil {
+		return m, false, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
+		return m, false, errors.New(strings.TrimSpace(string(why)))
+	}
+	m, err = backup.Check(io.TeeReader(watched{resp.Body, silence}, dst))
+	if why := resp.Trailer.Get(backup.ErrorTrailer); why != "" {
+		err = errors.New(why)
+	}
+	return m, true, err
+}
+
+// watched runs a timer only while it waits for its source.
+type watched struct {
+	src     io.Reader
+	silence clock.Timer
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.silence.Reset(backupPatience)
+	defer w.silence.Stop()
+	return w.src.Read(p)
+}
+
+// writeWhole makes a file that only its owner can read, and that appears only once it is whole and synced.
+func writeWhole(path string, write func(io.Writer) error) error {
+	dir := filepath.Dir(path)
+	f, err := os.CreateTemp(dir, filepath.Base(path)+".*.partial")
+	if err != nil {
+		return err
+	}
+	if err = write(f); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return disk.Dir(dir).SyncDir(".")
+}

@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// restoredData is the subfolder that holds the servers' data folders.
+const restoredData = "data"
+
+type restoreCmd struct {
+	File    string       `arg:"" help:"The backup."`
+	Dir     string       `arg:"" optional:"" help:"A new folder for the new cluster."`
+	Check   bool         `help:"Only check the backup, as a restore would."`
+	Server  []doorSpec   `placeholder:"HOST[:PORT]" help:"The new servers' doors, as for 'init'. Without this or --member, the folder is one for 'dev'."`
+	Gateway []doorSpec   `placeholder:"HOST[:PORT]" help:"The new gateways, with --server."`
+	Member  []memberSpec `sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"Make only the data folders, for these servers: no certificates, keys or config files."`
+	Port    int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
+	Above   uint64       `placeholder:"TOKEN" help:"Put every new token above this one too, such as the highest that your database has seen."`
+	issueFlags
+}
+
+func (restoreCmd) Help() string {
+	return `Makes a new cluster, with a new id, whose tokens are above any that the old one could have issued. Run it once, on one machine, and copy the folders to the servers. The backup is checked in full before anything is written. Stop the old cluster for good before the new one serves workers.
+
+Examples:
+
+    driftproof restore --check monday.backup
+    driftproof restore monday.backup trial && driftproof dev --dir trial
+    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2`
+}
+
+func (c restoreCmd) Validate() error {
+	switch {
+	case c.Check != (c.Dir == ""):
+		return errors.New("give a new folder to restore into, or else --check")
+	case len(c.Gateway) > 0 && len(c.Server) == 0:
+		return errors.New("--gateway goes with --server")
+	case len(c.Server) > 0 && len(c.Member) > 0:
+		return errors.New("give --server or --member, not both")
+	case c.Port != 0 && len(c.Server)+len(c.Member) > 0:
+		return errors.New("--port is for a cluster that `dev` runs; --server and --member take their own ports")
+	}
+	return nil
+}
+
+func (c restoreCmd) setup() setupFlags {
+	return setupFlags{Dir: c.Dir, Server: c.Server, Gateway: c.Gateway, issueFlags: c.issueFlags}
+}
+
+func (c restoreCmd) Run(a *app) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return errors.Join(err, fmt.Errorf("%s must be a plain file, since it is checked before it is used", c.File))
+	}
+	b, err := backup.Open(a.ctx, file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	a.out.printf("The backup is sound: %s.\n", describeBackup(b.Manifest))
+	if c.Check {
+		return nil
+	}
+	if err := c.renew(a, b); err != nil {
+		return err
+	}
+	switch {
+	case len(c.Server) > 0:
+		err = c.secured(a, b)
+	case len(c.Member) > 0:
+		err = c.bare(a, b)
+	default:
+		err = c.forDev(a, b)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nRemove %s before you try again", err, c.Dir)
+	}
+	return nil
+}
+
+// check finds what it can before the long read of the backup.
+func (c restoreCmd) check() (err error) {
+	switch {
+	case c.Check:
+		return nil
+	case len(c.Server) > 0:
+		return c.setup().check()
+	case len(c.Member) > 0:
+		_, err = membership(c.Member)
+	}
+	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty, and a restore replaces nothing: name a new folder", c.Dir)
+	}
+	return err
+}
+
+func (c restoreCmd) renew(a *app, b *backup.Backup) error {
+	folder := disk.Dir(filepath.Dir(c.File))
+	last, err := backup.ReadNote(folder)
+	if err != nil {
+		return err
+	}
+	floor, err := b.Renew(a.clock.Wall(), last, wire.Token(c.Above))
+	if err != nil {
+		return err
+	}
+	if err := backup.WriteNote(folder, floor); err != nil {
+		notef("cannot note this restore beside the backup (%v). The tokens of a later restore are then higher only if its machine's clock is right, or with --above", err)
+	}
+	a.out.printf("Every new token is above %d.\n", floor)
+	return nil
+}
+
+func (c restoreCmd) forDev(a *app, b *backup.Backup) error {
+	cluster, err := local.Open(local.Config{Dir: c.Dir, Port: c.Port, DefaultPort: defaultPort, Backup: b})
+	if err != nil {
+		return err
+	}
+	a.out.printf("Made cluster %s. To run it:\n\n  driftproof dev --dir %s\n", cluster.ID, shellWords(c.Dir))
+	return cluster.Close()
+}
+
+func (c restoreCmd) bare(a *app, b *backup.Backup) error {
+	id := security.NewClusterID()
+	if err := c.foundAll(id, c.Member, &pb.Genesis{}, b); err != nil {
+		return err
+	}
+	a.out.printf("Made cluster %s. Copy each folder in %s to its server, and run `driftproof server` on it with --cluster %[1]s and these members.\n",
+		id, filepath.Join(c.Dir, restoredData))
+	return nil
+}
+
+func (c restoreCmd) secured(a *app, b *backup.Backup) error {
+	setup := c.setup()
+	secret, hash := security.NewKey()
+	id, err := setup.write(a, secret, nodeConfig{})
+	if err != nil {
+		return err
+	}
+	key := security.FirstKey(hash)
+	key.Name += "-" + id
+	if err := c.foundAll(id, setup.members(), &pb.Genesis{Keys: []*pb.Key{key}}, b); err != nil {
+		return err
+	}
+	a.out.printf(`Made cluster %s in %s, with a new CA and one more admin key. Copy each node's folder to its machine, as
+/etc/driftproof, and each server's folder from %s into its %s. Do not run 'found'. Then:
+
+  driftproof server  --config /etc/driftproof/driftproof.toml   # on each server
+  driftproof gateway --config /etc/driftproof/driftproof.toml   # on each gateway, if any
+  . %s && driftproof status --wait   # here
+`, id, c.Dir, filepath.Join(c.Dir, restoredData), c.DataDir, shellWords(filepath.Join(c.Dir, clientEnvFile)))
+	return nil
+}
+
+func (c restoreCmd) foundAll(cluster string, specs []memberSpec, genesis *pb.Genesis, b *backup.Backup) error {
+	members, err := membership(specs)
+	if err != nil {
+		return err
+	}
+	for _, m := range members {
+		dir := filepath.Join(c.Dir, restoredData, fmt.Sprintf("server-%d", m.GetId()))
+		if err := server.Found(dir, server.Founding{Cluster: cluster, ID: m.GetId(), Members: members, Genesis: genesis, Backup: b}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
