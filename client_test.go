@@ -169,3 +169,13 @@ func TestAppendsAreStoredOnceThroughFaults(t *testing.T) {
 		wantStream(ctx, t, reader, l.Shard(), driftproof.ReadOptions{}, events(1, int(end)-1))
 	}
 }
+
+func TestTransferLeadership(t *testing.T) {
+	ctx, cluster := start(t, driftprooftest.Options{})
+	admin := cluster.Client().Admin()
+	status := must(admin.Status(ctx))(t)
+	next := status.Leader%3 + 1
+	check(t, admin.TransferLeadership(ctx, next))
+	eventually(t, "another term begins", func() bool { return must(admin.Status(ctx))(t).Term > status.Term })
+	wantError(t, admin.TransferLeadership(ctx, 99), driftproof.ErrNotFound)
+}

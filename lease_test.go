@@ -268,3 +268,31 @@ func BenchmarkSend(b *testing.B) {
 	}
 	must(l.Flush(b.Context()))(b)
 }
+
+func TestQueueGrantsThroughHooks(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease)
+	putPool(ctx, t, c, 1)
+	held := must(c.Acquire(ctx, "held"))(t)
+	granted, refused := make(chan *driftproof.Lease, 1), make(chan string, 1)
+	s := must(c.NewSession(ctx, driftproof.SessionConfig{Hooks: driftproof.Hooks{
+		Granted: func(l *driftproof.Lease) { granted <- l },
+		Refused: func(shard string, _ error) { refused <- shard },
+	}}))(t)
+	check(t, s.Queue("held", "p/0"))
+	if shard := receive(ctx, t, refused); shard != "p/0" {
+		t.Fatalf("%q was refused", shard)
+	}
+	check(t, held.Release(ctx))
+	if l := receive(ctx, t, granted); l.Shard() != "held" || l.Index() != -1 || l.Session() != s || s.Remaining() <= 0 {
+		t.Fatalf("got %q at index %d", l.Shard(), l.Index())
+	}
+
+	check(t, s.Join(ctx, "p"))
+	dealt := receive(ctx, t, granted)
+	check(t, s.Leave(ctx, "p"))
+	must(dealt.Append(nil, event(1)))(t)
+	if pool := must(c.Admin().Pools(ctx))(t)[0]; pool.Workers != 0 || pool.Held != 1 {
+		t.Fatalf("after leaving: %+v", pool)
+	}
+}

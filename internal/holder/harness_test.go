@@ -18,7 +18,7 @@ const (
 
 // harness plays the door and the service, by hand, for one session.
 type harness struct {
-	*testing.T
+	testing.TB
 	core    *Core
 	session *Session
 	boot    clock.Instant
@@ -52,8 +52,8 @@ func (h *harness) SendAppend(item []byte) {
 	h.appends = append(h.appends, wire.Ack{Tag: tag, Shard: a.Shard, Token: a.Token, Seq: a.Seq})
 }
 
-func newHarness(t *testing.T) *harness {
-	h := &harness{T: t, boot: clock.Instant(time.Hour)}
+func newHarness(t testing.TB) *harness {
+	h := &harness{TB: t, boot: clock.Instant(time.Hour)}
 	h.core = New(h, rand.New(rand.NewPCG(1, 2)))
 	h.pass(0)
 	h.core.Connected()

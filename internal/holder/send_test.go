@@ -114,3 +114,17 @@ func TestAppendsDoNotAllocate(t *testing.T) {
 	})
 	h.want("allocations", allocations == 0, allocations)
 }
+
+func BenchmarkAppendAndAck(b *testing.B) {
+	h := newHarness(b)
+	l := h.acquire("a")
+	events := [][]byte{make([]byte, 200)}
+	b.ReportAllocs()
+	for b.Loop() {
+		_ = l.Append(0, nil, events)
+		if len(h.appends) == 1000 {
+			h.ack(wire.Stored, h.appends...)
+			h.appends, h.answers = h.appends[:0], h.answers[:0]
+		}
+	}
+}
