@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -9,7 +8,7 @@ import (
 )
 
 const (
-	// An append of any size is taken while fewer bytes than this are pending, so a large one cannot
+	// An append of any size is taken while pending ones fill less memory than this, so a large one cannot
 	// starve. The largest then still leaves the total under the 8 MiB that a door allows.
 	windowBytes = 3584 << 10
 	// Blocked writers are woken at this level, so that each wake-up finds room for many appends.
@@ -17,9 +16,6 @@ const (
 
 	// An item's tag and head are at most this long, apart from the cursor.
 	headRoom = 56
-	// Buffers come in powers of two, and are kept for reuse up to this total.
-	smallestBuffer = 7
-	spareBytes     = 2 * windowBytes
 )
 
 // slot is a batch's place in window.slots, and the tag that its acks echo.
@@ -29,6 +25,7 @@ const none slot = 0
 
 type batch struct {
 	lease  *Lease // nil while the slot is free
+	chunk  *chunk
 	item   []byte // as it is sent, unchanged for good
 	seq    wire.Seq
 	tag    uint64
@@ -46,12 +43,10 @@ func (b *batch) end() wire.Seq { return b.seq + wire.Seq(b.count) }
 // window holds the pending batches of all leases. It allocates nothing once it is warm.
 type window struct {
 	slots []batch
-	free  slot
-	bytes int // of the pending batches
-
-	spare      [bits.UintSize][][]byte // by the logarithm of the capacity
-	spareBytes int
-	events     []byte // scratch
+	// Free slots are used again in the order in which they were freed, which is mostly that of memory.
+	firstFree, lastFree slot
+	arena               arena
+	events              []byte // scratch
 
 	blocked []*Session // those owed a Writable
 	waiting []*Lease   // those that wait for a connection, a resumption or the end of a pause
@@ -70,7 +65,7 @@ type window struct {
 
 func (c *Core) admit(s *Session) bool {
 	w := &c.window
-	if w.bytes < windowBytes {
+	if w.arena.used < windowBytes {
 		return true
 	}
 	if !s.blocked {
@@ -82,11 +77,11 @@ func (c *Core) admit(s *Session) bool {
 // bind makes a batch with the lease's next numbers.
 func (c *Core) bind(l *Lease, tag uint64, cursor []byte, events [][]byte) {
 	w := &c.window
-	at := w.free
+	at := w.firstFree
 	if at == none {
 		at, w.slots = slot(len(w.slots)), append(w.slots, batch{})
 	}
-	w.free = w.slots[at].next
+	w.firstFree = w.slots[at].next
 
 	coded := w.events[:0]
 	for _, e := range events {
@@ -96,9 +91,10 @@ func (c *Core) bind(l *Lease, tag uint64, cursor []byte, events [][]byte) {
 		w.events = coded
 	}
 	a := wire.Append{Secret: l.session.secret, Token: l.Token, Seq: l.next, Shard: l.ID, Count: uint32(len(events)), Cursor: cursor}
-	item := wire.AppendTagged(w.buffer(headRoom+len(cursor)+len(coded)), uint32(at), &a, coded)
-	w.slots[at] = batch{lease: l, item: item, seq: l.next, tag: tag, count: a.Count}
-	w.bytes += len(item)
+	ch := w.arena.reserve(headRoom + len(cursor) + len(coded))
+	start := len(ch.bytes)
+	ch.bytes = wire.AppendTagged(ch.bytes, uint32(at), &a, coded)
+	w.slots[at] = batch{lease: l, chunk: ch, item: ch.bytes[start:], seq: l.next, tag: tag, count: a.Count}
 
 	l.next += wire.Seq(a.Count)
 	l.session.pending++
@@ -129,12 +125,17 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 		l.unsent = b.next
 	}
 	l.session.pending--
-	w.bytes -= len(b.item)
-	w.recycle(b.item)
-	*b, w.free = batch{next: w.free}, at
+	w.arena.release(b.chunk)
+	*b = batch{}
+	if w.firstFree == none {
+		w.firstFree = at
+	} else {
+		w.slots[w.lastFree].next = at
+	}
+	w.lastFree = at
 	c.host.Answered(a)
 
-	if len(w.blocked) > 0 && w.bytes <= writableBytes {
+	if len(w.blocked) > 0 && w.arena.used <= writableBytes {
 		for _, s := range w.blocked {
 			s.blocked = false
 			s.tell(Event{Kind: Writable})
@@ -145,26 +146,5 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 		l.stalled = false
 		l.releaseIfFlushed()
 		l.session.closeIfFlushed()
-	}
-}
-
-func (w *window) buffer(size int) []byte {
-	class := max(bits.Len(uint(size-1)), smallestBuffer)
-	spare := w.spare[class]
-	if len(spare) == 0 {
-		return make([]byte, 0, 1<<class)
-	}
-	last := len(spare) - 1
-	b := spare[last]
-	spare[last], w.spare[class] = nil, spare[:last]
-	w.spareBytes -= cap(b)
-	return b
-}
-
-func (w *window) recycle(b []byte) {
-	if w.spareBytes+cap(b) <= spareBytes {
-		class := bits.Len(uint(cap(b))) - 1
-		w.spare[class] = append(w.spare[class], b[:0])
-		w.spareBytes += cap(b)
 	}
 }
