@@ -40,6 +40,7 @@ type PoolInfo struct {
 	Pool
 	Workers int
 	// Held counts the shards that have an owner, and Recalling those that are being handed on.
+	// They drop a moment after a session ends, once its shards are swept. Describe does not lag.
 	Held, Recalling               int
 	LeastPerWorker, MostPerWorker int
 	// Grants counts every grant since the pool was created.

@@ -90,9 +90,15 @@ func TestWorkersShareAPoolAndHandOver(t *testing.T) {
 	check(t, b.Shutdown(ctx))
 	check(t, second.stop())
 
-	if pool := must(a.Admin().Pool(ctx, "p"))(t); pool.Held != 0 || pool.Workers != 0 || pool.Grants != 16 {
+	if pool := must(a.Admin().Pool(ctx, "p"))(t); pool.Workers != 0 || pool.Grants != 16 {
 		t.Fatalf("at the end: %+v", pool)
 	}
+	for i := range 8 {
+		if info := must(a.Describe(ctx, fmt.Sprint("p/", i)))(t); info.Held {
+			t.Fatalf("at the end: %+v", info)
+		}
+	}
+	eventually(t, "the pool's count has followed", func() bool { return must(a.Admin().Pool(ctx, "p"))(t).Held == 0 })
 	wantCounted(ctx, t, a)
 }
 

@@ -1,0 +1,54 @@
+# When a client leaves its door
+
+## Problem
+
+A paused or partitioned door looks just like an election: requests go unanswered. Leaving in the first
+case must take well under a second. Leaving in the second makes 40,000 clients reconnect for nothing.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Heartbeats | To notice within 300 ms, 40,000 clients would send over 130,000 a second, and packets are what a door's time goes on. |
+| Reconnect on a timeout | It cannot tell the two cases apart, and on a saturated machine it adds handshakes to the load. |
+| **Probe only while overdue, and make before break** | Chosen. |
+
+A request that is 150 ms overdue starts a probe, which the door answers by itself. The verdict only
+starts a search, and the old connection stays in use. The search is cancelled if the door recovers, so a
+wrong verdict costs one handshake and no move. Attempts overlap, 250 ms apart, so a paused door costs a
+search one gap and not a timeout. A process starts at most 128 at a time.
+
+## Measured
+
+Three server processes, with no gateway or two, and 30 clients that each append every 10 ms. The longest
+single append, in one run each, on a shared machine:
+
+| Fault | Clients of that door | Other clients | Others that moved |
+| --- | --- | --- | --- |
+| Leader paused | 429 ms | 264 ms | 0 |
+| Follower paused | 449 ms | 9 ms | 0 |
+| Gateway paused | 445 ms | 7 ms | 0 |
+| Leader killed | 27 ms | 7 ms | 0 |
+| Gateway stopped | 25 ms | | |
+| All servers paused for 15 s | | 15.01 s direct, 15.06 s through gateways | 0 |
+| All servers killed, and started after 15 s | | 15.75 s direct, 15.48 s through gateways | |
+
+2,000 clients that were given one server's address ended at three gateways as 649, 670 and 681.
+
+## What failed
+
+**Make before break still stampeded at the end of an outage.** With all servers paused, each client of a
+gateway had a handshake waiting at a server. When they woke, those were answered a few milliseconds
+before the gateways' own backlog, so all 30 clients moved to the servers, and then back. Now a search
+that did not succeed at once gives the old door 200 ms more, and any answer from a leader clears the
+verdict. In the same run none moved.
+
+**Clients never came back.** After one of two gateways had been paused, the other kept all 30, and a new
+gateway would have had none. Now each client draws one door whenever the list changes, and moves only if
+it drew one that is new. That gives the new door an even share and moves nobody else.
+
+## Known limits
+
+A search's pauses use the process's clock. If that is stepped back while the client has no connection,
+the search waits out the step. A client that only follows a stream notices a silent door when its poll
+is overdue, after up to 3 s.
