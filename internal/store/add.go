@@ -62,6 +62,9 @@ type step struct {
 // Resume says that the state was loaded from a snapshot at index, which is one that Add called a
 // cut. Add goes on from the next. History through index that is missing is repaired from peers.
 func (s *Store) Resume(index uint64) {
+	if index < s.cutter.last {
+		panic(fmt.Sprintf("store: going back from log entry %d to %d", s.cutter.last, index))
+	}
 	s.cutter = cutter{last: index, replayed: s.catalog.Runs().Reach(index)}
 	s.resumed.Store(index)
 	s.runsChanged()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -30,7 +31,7 @@ const harborline = `
 name = "history"
 duration = "1s"
 fleet = { machines = 1, workers = 1, shards = 2000000, lease = "10s" }
-traffic = { rate = 500000, zipf = 0.9, hot = [50000], payload = { median = 200, p99 = 600, max = 4096 } }
+traffic = { rate = 500000, zipf = 0.9, hot = [50000], payload = { median = 190, p99 = 260, max = 4096 } }
 `
 
 // bench is a store under driftlab's traffic: two million streams, one event an append, 250 to an entry.
@@ -43,7 +44,7 @@ type bench struct {
 	counts  []uint32 // by stream
 	index   uint64
 	cut     uint64
-	payload int
+	payload atomic.Int64 // bytes
 }
 
 func newBench(b *testing.B, options Options) *bench {
@@ -67,27 +68,51 @@ func (n *bench) open(options Options) {
 
 const benchBundle = 250
 
-func (n *bench) batch() Batch {
+// draw numbers the next entry's appends.
+func (n *bench) draw() Batch {
 	n.index++
 	b := Batch{Index: n.index, ServiceTime: time.Duration(n.index/100) * 50 * time.Millisecond,
 		Statuses: slices.Repeat([]wire.Status{wire.Stored}, benchBundle), Appends: make([]wire.Append, benchBundle)}
-	var builder wire.BundleBuilder
-	var payload, coded []byte
 	for i := range b.Appends {
 		id := n.source.Hot(0, 0)
 		if n.rand.IntN(10) > 0 {
 			id = n.source.Pick(scenario.PickTraffic, n.rand.Float64(), 0)
 		}
-		payload = n.source.AppendPayload(payload[:0], id, uint64(n.counts[id]))
 		n.counts[id]++
-		n.payload += len(payload)
 		b.Appends[i] = wire.Append{Shard: wire.ShardID(id), Token: 1 + wire.Token(id%3), Seq: wire.Seq(n.counts[id]), Count: 1}
-		coded = wire.AppendEvent(coded[:0], payload)
-		builder.Add(&b.Appends[i], coded)
 	}
-	b.Entry = builder.Finish(nil, 0)
-	wire.StampEntry(b.Entry, 0, 1_800_000_000_000+int64(n.index/2))
 	return b
+}
+
+// batches returns the next entries. Making their payloads costs more than storing them, so all cores do it.
+func (n *bench) batches(events int) []Batch {
+	batches := make([]Batch, events/benchBundle)
+	for i := range batches {
+		batches[i] = n.draw()
+	}
+	var makers sync.WaitGroup
+	for part := range slices.Chunk(batches, len(batches)/runtime.GOMAXPROCS(0)+1) {
+		makers.Go(func() {
+			var builder wire.BundleBuilder
+			var payload, coded, entry []byte
+			for i := range part {
+				size := 0
+				for k := range part[i].Appends {
+					a := &part[i].Appends[k]
+					payload = n.source.AppendPayload(payload[:0], uint32(a.Shard), uint64(a.Seq-1))
+					coded = wire.AppendEvent(coded[:0], payload)
+					builder.Add(a, coded)
+					size += len(payload)
+				}
+				n.payload.Add(int64(size))
+				entry = builder.Finish(entry[:0], 0)
+				wire.StampEntry(entry, 0, 1_800_000_000_000+int64(part[i].Index/2))
+				part[i].Entry = slices.Clone(entry)
+			}
+		})
+	}
+	makers.Wait()
+	return batches
 }
 
 func (n *bench) add(b Batch) {
@@ -156,20 +181,22 @@ func (n *bench) timeReads(name string, limit uint32, fromStart bool, pick func()
 // or 300000000, which needs 20 GB under $TMPDIR.
 func BenchmarkHistory(b *testing.B) {
 	n := newBench(b, Options{})
-	var last Batch
-	for stored := 0; stored < *benchEvents || n.cut != last.Index; stored += benchBundle {
-		last = n.batch()
-		if n.add(last); n.cut == last.Index {
-			// Letting a full merge finish first bounds the space that the benchmark needs.
-			n.wait(func() bool { groups := n.unmerged(); return groups[0] < 3 && groups[1] == 0 })
+	for range *benchEvents / 100_000 {
+		for _, batch := range n.batches(100_000) {
+			n.add(batch)
 		}
+		// Letting a full merge finish first bounds the space that the benchmark needs.
+		n.wait(func() bool { groups := n.unmerged(); return groups[0] < 3 && groups[1] == 0 })
+	}
+	for n.cut != n.index {
+		n.add(n.batches(benchBundle)[0])
 	}
 	must(b, n.WaitSealed(b.Context(), n.cut))
 	n.wait(func() bool { return n.unmerged() == [topLevel + 1]int{} })
 	stats := n.Stats()
 	b.ReportMetric(float64(stats.SealedEvents), "events")
 	b.ReportMetric(float64(stats.Runs), "runs")
-	b.ReportMetric(float64(n.payload)/float64(stats.SealedEvents), "payload-B/event")
+	b.ReportMetric(float64(n.payload.Load())/float64(stats.SealedEvents), "payload-B/event")
 	b.ReportMetric(float64(n.fs.written.Load())/float64(stats.SealedBytes), "writes/byte")
 	for _, r := range slices.Backward(n.catalog.Runs()) {
 		b.ReportMetric(float64(r.Bytes)/float64(r.Events), "L"+strconv.Itoa(int(r.Level))+"-B/event")
@@ -205,10 +232,7 @@ func BenchmarkAdd(b *testing.B) {
 	for _, fanIn := range []int{1000, 8} {
 		b.Run("fan-in="+strconv.Itoa(fanIn), func(b *testing.B) {
 			n := newBench(b, Options{FanIn: fanIn})
-			batches := make([]Batch, 5_000_000/benchBundle)
-			for i := range batches {
-				batches[i] = n.batch()
-			}
+			batches := n.batches(5_000_000)
 			runtime.GC()
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
@@ -230,8 +254,8 @@ func BenchmarkAdd(b *testing.B) {
 // BenchmarkReadRecent reads single events at any depth of the hot stream's tail, as comparing repeats does.
 func BenchmarkReadRecent(b *testing.B) {
 	n := newBench(b, Options{})
-	for range 700_000 / benchBundle {
-		n.add(n.batch())
+	for _, batch := range n.batches(700_000) {
+		n.add(batch)
 	}
 	must(b, n.WaitVisible(b.Context(), n.index))
 	hot := n.source.Hot(0, 0)
