@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/transport"
 )
@@ -19,6 +20,9 @@ import (
 // There is no loop goroutine to pass inputs to: whichever goroutine has an input runs the Core under
 // the mutex, and only jobs and outgoing messages change hands.
 type Node struct {
+	// Writes has the time that each write to the log took, with its sync.
+	Writes metrics.Durations
+
 	config Config
 	disk   *Disk
 	ctx    context.Context // ends when the node stops or fails
@@ -172,7 +176,9 @@ func (n *Node) tickAndWake() {
 }
 
 func (n *Node) write(job *Write) {
+	began := n.config.Clock.Now()
 	err := n.disk.Write(job)
+	n.Writes.Observe(n.config.Clock.Now().Sub(began), 1)
 	n.run(func(clock.Instant) { n.core.Written(job, err) })
 	if n.disk.NeedsMaintenance() {
 		signal(n.maintenance)

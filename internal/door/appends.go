@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -28,9 +29,10 @@ const (
 
 // appendLane packs clients' appends into bundles.
 type appendLane struct {
-	upstream   *upstream
-	clock      clock.Clock
-	waits      waits
+	upstream *upstream
+	clock    clock.Clock
+	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
+	waits      metrics.Durations
 	busy, full atomic.Uint64 // appends pushed back
 
 	mu      sync.Mutex
@@ -155,7 +157,7 @@ func (l *appendLane) packAll() {
 // answered implements bundle.
 func (b *appendBundle) answered(statuses []byte) error {
 	l := b.lane
-	l.waits.observe(l.clock.Now().Sub(b.opened), len(b.acks))
+	l.waits.Observe(l.clock.Now().Sub(b.opened), len(b.acks))
 	l.mu.Lock()
 	l.flying--
 	for _, s := range b.spans {

@@ -66,7 +66,11 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 	if err := history.Copy(ctx, out.Run); err != nil {
 		return err
 	}
-	return out.Finish()
+	if err := out.Finish(); err != nil {
+		return err
+	}
+	r.backups.Add(1)
+	return nil
 }
 
 func (r *Replica) beginBackup(t *taking) error {

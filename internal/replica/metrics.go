@@ -10,23 +10,35 @@ import (
 )
 
 const (
-	watchEvery = 30 * time.Second
+	fillEvery = 30 * time.Second
 	// fillSamples are enough to see through the log's growing and being cut.
 	fillSamples = 20
+
+	clocksEvery = time.Second
+	// quietLooks pass after a warning about clocks before the next one.
+	quietLooks = 60
 )
 
 var rateBounds = []float64{.5, .9, .92, .95, .99, 1.01, 1.05, 1.08, 1.1, 2}
 
-// watcher returns what runs every watchEvery: it measures how fast the disk fills, and warns of odd clocks.
-func (r *Replica) watcher() func() {
+// fillMeter returns what runs every fillEvery, to measure how fast the disk fills.
+func (r *Replica) fillMeter() func() {
 	free := []int64{int64(r.free.Load())}
 	return func() {
 		free = append(free[max(len(free)-fillSamples, 0):], int64(r.free.Load()))
-		r.fillRate.Store((free[0] - free[len(free)-1]) / int64(len(free)-1) / int64(watchEvery.Seconds()))
-		if !r.standing.Load().Leading || r.totals().OddClocks == 0 {
+		r.fillRate.Store((free[0] - free[len(free)-1]) / int64(len(free)-1) / int64(fillEvery.Seconds()))
+	}
+}
+
+// clockWarner returns what runs every clocksEvery, to have the leader warn of odd clocks.
+func (r *Replica) clockWarner() func() {
+	quiet := 0
+	return func() {
+		if quiet--; quiet > 0 || !r.standing.Load().Leading || r.totals().OddClocks == 0 {
 			return
 		}
 		if odd := oddest(r.clockRates()); len(odd) > 0 {
+			quiet = quietLooks
 			r.cfg.Logger.Warn("workers' clocks run near or past the drift bound; if all do, suspect the leader's",
 				"workers", len(odd), "worst", odd[0].Worker, "rate", odd[0].Rate)
 		}
@@ -52,6 +64,10 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("problem", "1 if `driftproof status` names a problem of this server.", node.Problem != "" || stored.Problem != "")
 		m.Counter("terms_total", "The Raft term, which rises with each election.", node.Term)
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
+		m.Gauge("unapplied_entries", "Entries that are committed and wait to be applied.", float64(node.Commit-min(node.Applied, node.Commit)))
+		m.Gauge("members", "Servers in the cluster, learners too.", float64(len(node.Members)))
+		m.Durations("log_sync_seconds", "Time to write and sync one batch of the log.", &r.node.Writes)
+		m.Counter("backups_total", "Backups that this process has sent in full.", r.backups.Load())
 		m.Gauge("sealed_bytes", "Size of the sealed history.", float64(stored.SealedBytes))
 		m.Gauge("sealed_events", "Events in the sealed history.", float64(stored.SealedEvents))
 		m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(stored.ArchivedBytes))

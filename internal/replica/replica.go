@@ -67,6 +67,7 @@ type Replica struct {
 	standing  atomic.Pointer[standing]
 	free      atomic.Uint64 // bytes on the disk
 	fillRate  atomic.Int64  // bytes a second by which free has lately shrunk
+	backups   atomic.Uint64 // sent in full
 	reading   chan struct{} // a slot for each read that is working, not waiting
 }
 
@@ -100,7 +101,8 @@ func Start(cfg Config) (*Replica, error) {
 			r.dropSilentDoors()
 		})
 	})
-	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, watchEvery, r.watcher()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, fillEvery, r.fillMeter()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.startUpkeep()
 	r.tasks.Go(func() {
 		<-r.node.Done()
