@@ -81,7 +81,7 @@ func (c *Core) report() Message {
 	for _, change := range c.log.membershipsAfter(c.settled) {
 		voters = union(voters, votersOf(change.Members))
 	}
-	last := c.usefulLast()
+	last := c.log.last()
 	return Message{Kind: KindReport, From: c.id, Term: c.state.Term, Index: last.index, LogTerm: last.term, Lost: c.state.Lost, Members: voters}
 }
 

@@ -16,7 +16,11 @@ var seeds = flag.Uint64("seeds", 12, "how many seeds TestRandomFaults runs")
 
 // Any number of servers fail at once, but only one at a time loses synced data.
 func TestRandomFaults(t *testing.T) {
+	list := []uint64{234, 358, 431, 498, 1453} // these once left a pair of voters waiting for ever
 	for seed := range *seeds {
+		list = append(list, seed)
+	}
+	for _, seed := range list {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, []int{3, 5, 3, 2}[seed%4], seed)

@@ -40,10 +40,9 @@ type Core struct {
 	settled uint64
 	members *pb.Membership
 	conf    *raftpb.ConfState // members, as Raft has them
-	// By the word of the latest leader, every member has the log through matched, and a snapshot that
-	// reaches snapshotted.
-	matched, snapshotted uint64
-	peers                map[uint64]*peer
+	// matched is the last index that every member has, by the word of the latest leader.
+	matched uint64
+	peers   map[uint64]*peer
 
 	time     timekeeper
 	writer   writer
@@ -291,7 +290,7 @@ func (c *Core) fromLeader(m *Message) {
 			m.Commit = 0
 		}
 		c.step(m.toRaft())
-		c.matched, c.snapshotted = m.Matched, m.Snapshot
+		c.matched, c.snapshot.others = m.Matched, span{m.Snapshot, m.Hint}
 		c.checkNonce(m)
 	case m.From == c.election.gone && m.Term == c.state.Term:
 		return // left over on the bulk connection, and would only delay the election

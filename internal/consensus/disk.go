@@ -49,7 +49,11 @@ func (d *Disk) Write(w *Write) error {
 		return d.check(err)
 	}
 	if w.save {
-		if err := d.log.Save(w.state, d.convert(w.entries)); err != nil {
+		entries, err := d.load(w.entries)
+		if err == nil {
+			err = d.log.Save(w.state, d.convert(entries))
+		}
+		if err != nil {
 			return d.check(err)
 		}
 	}

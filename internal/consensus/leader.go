@@ -70,11 +70,9 @@ func (c *Core) tickLeader() {
 		if c.election.beatAt = c.time.age; !c.time.frozen {
 			c.time.beats++
 		}
-		c.matched, c.snapshotted = c.log.last().index, c.snapshot.index
+		c.matched, c.snapshot.others = c.log.last().index, c.snapshotsBesides(c.id)
 		for _, m := range c.members.GetMembers() {
-			if m.Id != c.id {
-				c.matched, c.snapshotted = min(c.matched, c.match(m.Id)), min(c.snapshotted, c.peer(m.Id).snapshot)
-			}
+			c.matched = min(c.matched, c.match(m.Id))
 		}
 		c.local(raftpb.MsgBeat)
 	}
@@ -137,7 +135,8 @@ func (c *Core) sendAppend(m Message) {
 }
 
 func (c *Core) sendHeartbeat(m Message) {
-	m.LogTerm, m.Beat, m.Matched, m.Snapshot = c.log.term(m.Commit), c.time.beats, c.matched, c.snapshotted
+	others := c.snapshotsBesides(m.To)
+	m.LogTerm, m.Beat, m.Matched, m.Snapshot, m.Hint = c.log.term(m.Commit), c.time.beats, c.matched, others.low, others.high
 	if p := c.peer(m.To); p.unsure && p.nonceIndex <= c.state.Commit {
 		m.Echo, m.Index = p.nonce, p.nonceIndex
 	}

@@ -102,13 +102,18 @@ func (l *logView) push(term uint64, size int, e *raftpb.Entry) {
 	l.slots = append(l.slots, slot{term, l.end(l.last().index) + uint64(size) + entryOverhead, e})
 }
 
-// append adds entries, replacing any from their first index on.
-func (l *logView) append(entries []*raftpb.Entry) {
-	if keep := entries[0].GetIndex() - 1; keep < l.last().index {
+// truncate drops the entries after an index.
+func (l *logView) truncate(keep uint64) {
+	if keep < l.last().index {
 		l.slots = slices.Delete(l.slots, int(keep-l.base.index), len(l.slots))
 		l.cold = min(l.cold, keep)
 		l.memberships = slices.DeleteFunc(l.memberships, func(m *pb.Membership) bool { return m.Index > keep })
 	}
+}
+
+// append adds entries, replacing any from their first index on.
+func (l *logView) append(entries []*raftpb.Entry) {
+	l.truncate(entries[0].GetIndex() - 1)
 	for _, e := range entries {
 		l.push(e.GetTerm(), len(e.Data), e)
 		if e.GetType() != raftpb.EntryNormal {

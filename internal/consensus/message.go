@@ -81,7 +81,8 @@ type Message struct {
 	// Beat counts the heartbeats that the leader's own clock has called for.
 	// Matched is the last index that every member has.
 	Beat, Matched uint64
-	// Snapshot is the index of the sender's snapshot, or in a heartbeat the lowest of any member.
+	// Snapshot is the index of the sender's snapshot. In a heartbeat it is instead the lowest among the
+	// members besides the receiver, and Hint the highest.
 	Snapshot uint64
 
 	// Entries follow Index. They may be placeholders until Disk.Load has seen the message.

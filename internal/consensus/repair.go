@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wal"
 )
 
@@ -25,9 +26,9 @@ type repair struct {
 	sinceStart bool
 	asked      uint64
 	askAt      time.Duration
-	// lacking holds the voters that have said, since there was last a leader, that they do not have
-	// the first damaged entry.
-	lacking []uint64
+	// lacking holds the servers that have said, since there was last a leader, that they do not have
+	// the first damaged entry. The value is true for one that has lost writes, and so may have had it.
+	lacking map[uint64]bool
 }
 
 // Damaged tells the Core what Disk.Damage returns. Call it when Load or SendSnapshot has failed.
@@ -42,7 +43,8 @@ func (c *Core) Damaged(damage []wal.Damage) {
 	case len(r.damage) == 0:
 		c.logger.Error("found damage on the disk", "err", &damage[0])
 	}
-	r.damage, r.lacking, r.askAt = damage, nil, c.time.age
+	clear(r.lacking)
+	r.damage, r.askAt = damage, c.time.age
 	r.sinceStart = r.sinceStart && len(damage) > 0
 }
 
@@ -59,22 +61,47 @@ func (c *Core) readableAfter(index uint64) uint64 {
 	return last
 }
 
-// usefulLast returns the last entry, unless the log has a damaged one that a majority never had. That
-// one was not committed and cannot be repaired, so the others must not wait to copy it. They elect
-// a leader, who overwrites it.
-func (c *Core) usefulLast() position {
-	if r := &c.repair; majority(c.members.GetMembers(), func(id uint64) bool { return slices.Contains(r.lacking, id) }) {
-		if index := r.damage[0].First - 1; index >= c.state.Commit && index < c.log.last().index {
-			return position{index, c.log.term(index)}
+// orphaned reports whether the first damaged entry is one that no other voter ever had. It was then
+// not committed, no leader counts on it, and it can never be repaired.
+func (c *Core) orphaned() bool {
+	r := &c.repair
+	if !r.sinceStart || c.members == nil || r.damage[0].First <= c.state.Commit || r.damage[0].First > c.log.last().index {
+		return false
+	}
+	for _, membership := range append([]*pb.Membership{c.members}, c.log.membershipsAfter(c.settled)...) {
+		for _, m := range votersOf(membership.Members) {
+			if _, lacks := r.lacking[m.Id]; !lacks && m.Id != c.id {
+				return false
+			}
+		}
+		if majority(membership.Members, func(id uint64) bool { return id == c.id || r.lacking[id] }) {
+			return false
 		}
 	}
-	return c.log.last()
+	return true
+}
+
+// dropOrphans ends the log before its first damaged entry. It needs an idle disk.
+func (c *Core) dropOrphans() {
+	keep := c.repair.damage[0].First - 1
+	c.logger.Warn("dropping damaged entries that were never committed", "first", keep+1, "last", c.log.last().index)
+	c.writer.unsync(keep)
+	c.log.truncate(keep)
+	if keep > c.snapshot.index { // an entry that is written again becomes the last
+		c.writer.next.entries = c.log.entries(keep, keep+1, 0)
+	} else {
+		c.log.compact(keep)
+		c.writer.next.reset = c.log.base
+	}
+	if err := c.startRaft(); err != nil { // Raft has no way to shorten its own log
+		c.fail(err)
+	}
 }
 
 func (c *Core) tickRepair() {
 	r := &c.repair
 	if c.leader != 0 {
-		r.lacking = nil
+		clear(r.lacking)
 	}
 	if len(r.damage) == 0 || c.time.age < r.askAt || c.snapshot.busy {
 		return
@@ -83,7 +110,11 @@ func (c *Core) tickRepair() {
 	if !d.Snapshot && d.First <= c.snapshot.index { // the snapshot covers it, and compact drops it
 		return
 	}
-	if r.asked = c.memberAfter(r.asked); r.asked == 0 {
+	if c.orphaned() && c.writer.current == nil && c.writer.synced == c.log.last().index {
+		c.dropOrphans()
+		return
+	}
+	if r.asked = c.supplierAfter(r.asked); r.asked == 0 {
 		return
 	}
 	r.askAt = c.time.age + repairLimit
@@ -94,9 +125,14 @@ func (c *Core) tickRepair() {
 	}
 }
 
-// memberAfter returns the other members in turn, or zero if there is none.
-func (c *Core) memberAfter(id uint64) (next uint64) {
-	for _, m := range slices.Backward(c.knownMembers()) {
+// supplierAfter returns the other servers in turn, or zero if there is none. Former members count:
+// one of them may hold the only other copy of what it helped to commit.
+func (c *Core) supplierAfter(id uint64) (next uint64) {
+	all := c.seeds
+	for _, m := range c.log.memberships {
+		all = union(all, m.Members)
+	}
+	for _, m := range slices.Backward(all) {
 		if m.Id != c.id && (m.Id > id || next <= id) {
 			next = m.Id
 		}
@@ -136,7 +172,7 @@ func (c *Core) takeSupply(m *Message) {
 			return !c.log.holds(position{e.GetIndex(), e.GetTerm()})
 		})
 		r.asked, r.askAt = m.From-1, c.time.age+repairLimit // the same peer again, once this is written
-	case !same && !m.Lost && !slices.Contains(r.lacking, m.From):
-		r.lacking = append(r.lacking, m.From)
+	case !same:
+		r.lacking[m.From] = m.Lost
 	}
 }

@@ -98,7 +98,12 @@ func TestFreshestServerIsRepairedWithNoLeader(t *testing.T) {
 }
 
 func TestDamagedEntryThatNobodyElseHad(t *testing.T) {
-	w := newWorld(t, 3, 7)
+	for _, size := range []int{2, 3, 5} {
+		testDamagedEntryThatNobodyElseHad(newWorld(t, size, 7))
+	}
+}
+
+func testDamagedEntryThatNobodyElseHad(w *world) {
 	leader := w.leader()
 	leader.cut = true
 	w.run(100 * ms)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -29,11 +30,30 @@ func (f *Fetch) Index() uint64 { return f.received.Index }
 
 type snapshots struct {
 	index uint64 // of the one on disk
+	// others is where the other members' snapshots are, by the word of the latest leader.
+	others span
 	// busy is set from the start of fetch until its file is installed or given up.
 	busy    bool
 	fetch   *Fetch
 	retryAt time.Duration
 	failure error // of the last fetch
+}
+
+type span struct{ low, high uint64 }
+
+// snapshotsBesides tells a leader where the snapshots of all members but one are.
+func (c *Core) snapshotsBesides(id uint64) span {
+	s := span{low: math.MaxUint64}
+	for _, m := range c.members.GetMembers() {
+		index := c.snapshot.index
+		if m.Id != c.id {
+			index = c.peer(m.Id).snapshot
+		}
+		if m.Id != id {
+			s = span{min(s.low, index), max(s.high, index)}
+		}
+	}
+	return span{s.low, max(s.low, s.high)} // with nobody else, there is no bound
 }
 
 // offerSnapshot tells a follower that the log begins too late for it. The follower fetches the
@@ -118,14 +138,15 @@ func (c *Core) SnapshotSaved(index uint64) {
 }
 
 // compact drops the entries that the snapshot covers and nobody is likely to want. It stays behind
-// the other members' snapshots too, so that any of those can replace ours if that is damaged.
+// another member's snapshot, and within the limits behind all, so that one of those can replace ours
+// if that is damaged.
 func (c *Core) compact() {
 	covered := min(c.snapshot.index, c.applier.applied, c.writer.synced)
 	if covered <= c.log.base.index || c.snapshotDamaged() {
 		return
 	}
 	keep := c.limits.KeepBytes
-	through := max(min(c.matched, c.snapshotted, c.log.before(covered, keep/16)), c.log.before(covered, keep))
+	through := max(min(c.matched, c.snapshot.others.low, c.log.before(covered, keep/16)), c.log.before(covered, keep))
 	if c.leading() {
 		// A member that copies history under load must find the log that follows it still there.
 		for _, m := range c.members.GetMembers() {
@@ -134,13 +155,14 @@ func (c *Core) compact() {
 			}
 		}
 	}
+	if c.writer.full != nil {
+		through = covered
+	}
+	through = min(through, c.snapshot.others.high)
 	for _, d := range c.repair.damage {
 		if d.First <= covered {
 			through = max(through, min(d.Last, covered))
 		}
-	}
-	if c.writer.full != nil {
-		through = covered
 	}
 	if through > c.log.base.index {
 		c.log.compact(through)

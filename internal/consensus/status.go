@@ -80,10 +80,10 @@ func (c *Core) damageProblem() string {
 	if d.Snapshot {
 		what = fmt.Sprintf("%s is damaged: it waits for a server with a snapshot that reaches entry %d", d.File, c.log.base.index)
 	}
-	if c.memberAfter(0) == 0 {
-		what += ", but it is the only member: restore a backup"
+	if len(c.knownMembers()) == 1 {
+		return what + ", but it is the only member: restore a backup"
 	}
-	return what
+	return what + ". If the others are well, emptying its folder also mends it"
 }
 
 func (c *Core) trustProblem() string {
