@@ -4,8 +4,6 @@ import (
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -47,17 +45,7 @@ type group struct {
 	events     uint64 // in the spans read so far
 }
 
-var (
-	cursors = sync.Pool{New: func() any { return new(FileCursor) }}
-
-	unpacker = sync.OnceValue(func() *zstd.Decoder {
-		d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlock))
-		if err != nil {
-			panic(err) // the options are constants
-		}
-		return d
-	})
-)
+var cursors = sync.Pool{New: func() any { return new(FileCursor) }}
 
 // Seek returns a cursor whose first span holds the given event or is the first one after it.
 // The run's blocks are read from blocks.
@@ -166,7 +154,7 @@ func (c *FileCursor) Events() ([]Event, error) {
 }
 
 func (c *FileCursor) unpack() (err error) {
-	if c.data, err = unpacker().DecodeAll(c.packed, c.data[:0]); err != nil {
+	if c.data, err = decompress(c.data, c.packed); err != nil {
 		return damaged("a block does not decompress: %v", err)
 	}
 	payloads := decoder{b: c.data}

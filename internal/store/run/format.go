@@ -10,7 +10,7 @@
 // checksum, which is part of the run's name, vouches for every byte. All are CRC-32C. Fixed-width
 // numbers are little-endian.
 //
-// A block is one zstd frame of about 32 KiB of events:
+// A block is a byte that names its codec, and about 32 KiB of events in that codec:
 //
 //	size of the heads uvarint | heads | payloads
 //

@@ -223,16 +223,15 @@ func FuzzRun(f *testing.F) {
 	r, _ := Open(info, bytes.NewReader(file))
 	page, _ := r.readPage(nil, r.spans.at(0))
 	ranges, _ := r.readPage(nil, r.ended.at(0))
-	block, _ := unpacker().DecodeAll(file[:r.IndexOffset()], nil)
+	block, _ := decompress(nil, file[:r.IndexOffset()])
 	group := decoder{b: page}
 	group.uvarint()
 	group.uint32()
 	f.Add(block, group.b, ranges, []byte{})
 	f.Add([]byte{}, []byte{}, []byte{}, []byte(r.spans))
 
-	packer := writers.Get().(*writer).zstd
 	f.Fuzz(func(t *testing.T, block, spans, ranges, extraRef []byte) {
-		file := packer.EncodeAll(block, nil)
+		file := compress(nil, block, codecFor(uint8(len(block)%2)))
 		page := append(le.AppendUint32(appendUvarints(nil, uint64(len(file))), checksum(file)), spans...)
 		top := pageRef{size: uint32(len(page)), sum: checksum(page)}.appendTo(nil)
 		top = append(top, extraRef[:len(extraRef)/pageRefSize*pageRefSize]...)

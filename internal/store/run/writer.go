@@ -10,8 +10,6 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -49,13 +47,15 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	return Info{c.Extent, w.footer.Events, w.offset, sum}, w.err
 }
 
+const yieldEvery = 8 // blocks
+
 // writer builds a run. Its buffers outlive the run, so that sealing makes no garbage.
 type writer struct {
 	ctx    context.Context
 	out    *bufio.Writer
-	zstd   *zstd.Encoder
 	err    error // the first failure; nothing is written after it
 	offset int64
+	groups int
 	footer footer
 
 	// The open group.
@@ -76,14 +76,7 @@ type writer struct {
 // head is an event's fields as a block codes them.
 type head struct{ size, token, index, label, skew int64 }
 
-var writers = sync.Pool{New: func() any {
-	enc, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithWindowSize(128<<10))
-	if err != nil {
-		panic(err) // the options are constants
-	}
-	return &writer{zstd: enc, out: bufio.NewWriterSize(nil, 256<<10)}
-}}
+var writers = sync.Pool{New: func() any { return &writer{out: bufio.NewWriterSize(nil, 256<<10)} }}
 
 func (w *writer) recycle() {
 	const keepPages = 4 << 20
@@ -91,7 +84,7 @@ func (w *writer) recycle() {
 		w.pages = nil
 	}
 	w.out.Reset(nil)
-	*w = writer{out: w.out, zstd: w.zstd, spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
+	*w = writer{out: w.out, spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
 		raw: w.raw, packed: w.packed, pages: w.pages[:0], top: w.top[:0]}
 	writers.Put(w)
 }
@@ -187,7 +180,7 @@ func (w *writer) endGroup() {
 	w.packed = w.packed[:0]
 	if len(w.heads) > 0 {
 		w.raw = append(append(binary.AppendUvarint(w.raw[:0], uint64(len(w.heads))), w.heads...), w.payloads...)
-		w.packed = w.zstd.EncodeAll(w.raw, w.packed)
+		w.packed = compress(w.packed, w.raw, codecFor(w.footer.Level))
 		w.write(w.packed)
 	}
 	w.pages = le.AppendUint32(binary.AppendUvarint(w.pages, uint64(len(w.packed))), checksum(w.packed))
@@ -208,7 +201,10 @@ func (w *writer) endGroup() {
 		w.err = w.ctx.Err()
 	}
 	// The scheduler would let this goroutine keep its core for 10 ms, while appends wait for one.
-	runtime.Gosched()
+	// Yielding wakes an idle thread, though, which costs too much to do for every block.
+	if w.groups++; w.groups%yieldEvery == 0 {
+		runtime.Gosched()
+	}
 }
 
 // beginPage opens a page unless one is open.

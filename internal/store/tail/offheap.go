@@ -16,6 +16,7 @@ func reserve[T any](n int) []T {
 	if err != nil {
 		panic(fmt.Sprintf("tail: out of memory: reserving room for %d values: %v", n, err))
 	}
+	preferHugePages(b)
 	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), n)
 }
 

@@ -1,0 +1,3 @@
+package tail
+
+func preferHugePages([]byte) {}
