@@ -34,7 +34,7 @@ type Node struct {
 	writes  chan *Write
 	applies chan *Apply
 	// These hold at most one signal.
-	ticks, wakes, maintenance chan struct{}
+	ticks, maintenance chan struct{}
 
 	mu      sync.Mutex
 	core    *Core
@@ -59,7 +59,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{
 		config: cfg, remotes: map[uint64]*remote{},
 		writes: make(chan *Write, 1), applies: make(chan *Apply, 1),
-		ticks: make(chan struct{}, 1), wakes: make(chan struct{}, 1), maintenance: make(chan struct{}, 1),
+		ticks: make(chan struct{}, 1), maintenance: make(chan struct{}, 1),
 	}
 	var err error
 	n.core, n.disk, err = Open(CoreConfig{
@@ -85,7 +85,7 @@ func Start(cfg Config) (*Node, error) {
 	cfg.Net.Handle(transport.Raft, n.receiver(transport.Raft))
 	cfg.Net.Handle(transport.RaftBulk, n.receiver(transport.RaftBulk))
 	cfg.Net.Handle(transport.Repair, n.serveSnapshot)
-	n.group.Go(n.tickAndWake)
+	n.group.Go(func() { consume(n.ctx, n.ticks, n.tick) })
 	n.group.Go(func() { consume(n.ctx, n.writes, n.write) })
 	n.group.Go(func() { consume(n.ctx, n.applies, n.apply) })
 	n.group.Go(func() { consume(n.ctx, n.maintenance, n.maintain) })
@@ -157,22 +157,13 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 	return true
 }
 
-func (n *Node) tickAndWake() {
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-n.wakes:
-			n.run(func(clock.Instant) { n.core.Wake() })
-		case <-n.ticks:
-			n.run(func(now clock.Instant) {
-				n.armedAt = now
-				n.ticker.Reset(TickEvery)
-				n.core.Tick(now)
-				n.tendRemotes()
-			})
-		}
-	}
+func (n *Node) tick(struct{}) {
+	n.run(func(now clock.Instant) {
+		n.armedAt = now
+		n.ticker.Reset(TickEvery)
+		n.core.Tick(now)
+		n.tendRemotes()
+	})
 }
 
 func (n *Node) write(job *Write) {
@@ -231,8 +222,8 @@ func (n *Node) await(ctx context.Context, try func() (done bool, err error)) err
 	}
 }
 
-// Wake has App.Propose called soon. It never blocks.
-func (n *Node) Wake() { signal(n.wakes) }
+// Wake has App.Propose called as soon as this server can propose, at best before it returns.
+func (n *Node) Wake() { n.run(func(clock.Instant) { n.core.Wake() }) }
 
 // ReadIndex returns an index that is at least that of every entry committed before the call. A
 // read is linearizable once that entry is applied. It fails at once while the server is unsure or

@@ -181,7 +181,29 @@ func (b *appendBundle) answered(statuses []byte) error {
 		s.from.acknowledge(acks[:s.count], statuses)
 		acks, statuses = acks[s.count:], statuses[s.count:]
 	}
+	b.flushAcks()
 	return nil
+}
+
+// flushShare is how many connections one goroutine writes acks to. Each write takes some 10 µs.
+const flushShare = 12
+
+func (b *appendBundle) flushAcks() {
+	spans := b.spans
+	for ; len(spans) > flushShare; spans = spans[flushShare:] {
+		go flush([flushShare]span(spans))
+	}
+	var rest [flushShare]span
+	copy(rest[:], spans)
+	flush(rest)
+}
+
+func flush(spans [flushShare]span) {
+	for _, s := range spans {
+		if s.from != nil && s.from.out != nil {
+			s.from.out.Flush()
+		}
+	}
 }
 
 func (s *sender) acknowledge(acks []wire.Ack, statuses []byte) {
@@ -189,7 +211,7 @@ func (s *sender) acknowledge(acks []wire.Ack, statuses []byte) {
 		s.status <- wire.Status(statuses[0])
 		return
 	}
-	s.out.Extend(wire.TypeAcks, func(out []byte) []byte {
+	s.out.StageMore(wire.TypeAcks, func(out []byte) []byte {
 		for i, ack := range acks {
 			ack.Status = wire.Status(statuses[i])
 			out = ack.AppendTo(out)

@@ -50,11 +50,19 @@ func (u *upstream) nextNumber() uint64 { return u.numbers.Add(1) }
 
 func (u *upstream) submit(number uint64, entry []byte, b bundle) {
 	u.mu.Lock()
-	defer u.mu.Unlock()
 	u.inFlight = append(u.inFlight, sent{number, entry, b})
-	if u.leader != nil {
-		u.leader.bundles.SendBytes(wire.TypeBundle, u.term, entry)
+	if u.leader == nil {
+		u.mu.Unlock()
+		return
 	}
+	out := u.leader.bundles
+	u.stage(entry)
+	u.mu.Unlock()
+	out.Flush()
+}
+
+func (u *upstream) stage(entry []byte) {
+	u.leader.bundles.Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
 }
 
 // onResults takes results from any server: a deposed leader's are of committed entries too.
@@ -84,8 +92,9 @@ func (u *upstream) onTopology(l *link, t *pb.Topology) {
 		if u.leader != l || u.term != t.GetTerm() {
 			u.leader, u.term = l, t.GetTerm()
 			for _, s := range u.inFlight {
-				l.bundles.SendBytes(wire.TypeBundle, u.term, s.entry)
+				u.stage(s.entry)
 			}
+			l.bundles.Flush()
 		}
 	case u.leader == l:
 		u.leader = nil

@@ -50,13 +50,14 @@ func (d *doors) gatewaysLocked() []string {
 }
 
 func (l *doorLink) sendStatuses(number uint64, statuses []wire.Status) {
-	l.out.Send(wire.TypeResults, func(b []byte) []byte {
+	l.out.Stage(wire.TypeResults, func(b []byte) []byte {
 		b = wire.AppendID(b, number)
 		for _, s := range statuses {
 			b = append(b, byte(s))
 		}
 		return b
 	})
+	l.out.Flush()
 }
 
 func (l *doorLink) sendNotices(notices []wire.Notice) {

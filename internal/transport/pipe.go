@@ -66,6 +66,19 @@ func (s *stream) write(p []byte) (written int, err error) {
 	return written, s.writeErr
 }
 
+// writeNow takes what there is room for.
+func (s *stream) writeNow(p []byte) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writeErr != nil {
+		return 0
+	}
+	n := min(len(p), pipeBuffer-len(s.buf))
+	s.buf = append(s.buf, p[:n]...)
+	s.readable.Broadcast()
+	return n
+}
+
 // end makes writes fail, and reads too: after what is buffered, or with discard at once.
 func (s *stream) end(readErr, writeErr error, discard bool) {
 	s.mu.Lock()
@@ -88,6 +101,9 @@ func newPipe() (a, b net.Conn) {
 
 func (e *pipeEnd) Read(p []byte) (int, error)  { return e.in.read(p) }
 func (e *pipeEnd) Write(p []byte) (int, error) { return e.out.write(p) }
+
+// WriteNow implements wire.NowWriter.
+func (e *pipeEnd) WriteNow(p []byte) int { return e.out.writeNow(p) }
 
 func (e *pipeEnd) Close() error {
 	e.in.end(net.ErrClosed, io.ErrClosedPipe, true)

@@ -12,13 +12,15 @@ import (
 // outbox has no goroutine. It closes the connection when a write fails or the queue passes its limit.
 type Outbox struct {
 	conn  io.WriteCloser
+	now   func([]byte) int // writes what it can without blocking; nil if conn cannot
 	limit int
 	drain func() // o.flush, bound once
 
 	mu           sync.Mutex
 	taken        sync.Cond // the queue was handed to a write, or dropped
 	queue, spare []byte
-	open         int // where the frame that Extend may still add to starts, or -1
+	unwritten    []byte // what Flush left over; it goes first, and may lie in spare
+	open         int    // where the frame that Extend may still add to starts, or -1
 	writing      bool
 	closing      bool
 }
@@ -32,16 +34,48 @@ const (
 
 // NewOutbox returns an Outbox that holds at most about limit bytes.
 func NewOutbox(conn io.WriteCloser, limit int) *Outbox {
-	o := &Outbox{conn: conn, limit: limit, open: -1}
+	o := &Outbox{conn: conn, now: writerNow(conn), limit: limit, open: -1}
 	o.drain, o.taken.L = o.flush, &o.mu
 	return o
 }
 
 // Send queues one frame. The function appends its body, and must not call the outbox.
-func (o *Outbox) Send(t Type, body func([]byte) []byte) { o.add(t, body, false) }
+func (o *Outbox) Send(t Type, body func([]byte) []byte) { o.add(t, body, 0) }
 
 // Extend is Send for the frames that hold repeated items. It adds to the last queued frame if it can.
-func (o *Outbox) Extend(t Type, items func([]byte) []byte) { o.add(t, items, true) }
+func (o *Outbox) Extend(t Type, items func([]byte) []byte) { o.add(t, items, extend) }
+
+// Stage is Send, except that the frame may wait for a call of Flush.
+func (o *Outbox) Stage(t Type, body func([]byte) []byte) { o.add(t, body, stage) }
+
+// StageMore is Extend, except that the items may wait for a call of Flush.
+func (o *Outbox) StageMore(t Type, items func([]byte) []byte) { o.add(t, items, stage|extend) }
+
+// Flush sends what is staged. It never blocks, but writes in the caller's goroutine when the
+// connection has room: waking another thread takes longer than the write.
+func (o *Outbox) Flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.writing || len(o.queue) == 0 {
+		return
+	}
+	if o.now == nil {
+		o.start()
+		return
+	}
+	o.writing = true
+	out := o.take()
+	o.mu.Unlock()
+	n := o.now(out)
+	o.mu.Lock()
+	if n < len(out) {
+		o.unwritten = out[n:]
+	}
+	o.keep(out)
+	if o.writing = false; n < len(out) || len(o.queue) > 0 || o.closing {
+		o.start()
+	}
+}
 
 // SendMessage queues a frame whose body is m.
 func (o *Outbox) SendMessage(t Type, m proto.Message) {
@@ -82,7 +116,14 @@ func (o *Outbox) Close() {
 	o.start()
 }
 
-func (o *Outbox) add(t Type, body func([]byte) []byte, extend bool) {
+type addMode uint8
+
+const (
+	extend addMode = 1 << iota
+	stage
+)
+
+func (o *Outbox) add(t Type, body func([]byte) []byte, mode addMode) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closing {
@@ -93,13 +134,15 @@ func (o *Outbox) add(t Type, body func([]byte) []byte, extend bool) {
 		go o.conn.Close() // closing TLS may block, and the reader reports the end
 		return
 	}
-	if !extend || o.open < 0 || Type(o.queue[o.open+1]) != t || len(o.queue)-o.open > extendUpTo {
+	if mode&extend == 0 || o.open < 0 || Type(o.queue[o.open+1]) != t || len(o.queue)-o.open > extendUpTo {
 		o.endFrame()
 		o.open = len(o.queue)
 		o.queue = BeginFrame(o.queue, t)
 	}
 	o.queue = body(o.queue)
-	o.start()
+	if mode&stage == 0 {
+		o.start()
+	}
 }
 
 func (o *Outbox) abandon() {
@@ -121,22 +164,40 @@ func (o *Outbox) start() {
 	}
 }
 
+// take empties the queue, for a write.
+func (o *Outbox) take() []byte {
+	o.endFrame()
+	out := o.queue
+	o.queue, o.spare = o.spare[:0], nil
+	o.taken.Broadcast()
+	return out
+}
+
+func (o *Outbox) keep(written []byte) {
+	if cap(written) <= keepBuffer {
+		o.spare = written
+	}
+}
+
+func (o *Outbox) write(b []byte) {
+	o.mu.Unlock()
+	_, err := o.conn.Write(b)
+	o.mu.Lock()
+	if err != nil {
+		o.abandon()
+	}
+}
+
 func (o *Outbox) flush() {
 	o.mu.Lock()
+	if rest := o.unwritten; rest != nil {
+		o.unwritten = nil
+		o.write(rest)
+	}
 	for len(o.queue) > 0 {
-		o.endFrame()
-		out := o.queue
-		o.queue, o.spare = o.spare[:0], nil
-		o.taken.Broadcast()
-		o.mu.Unlock()
-		_, err := o.conn.Write(out)
-		o.mu.Lock()
-		if cap(out) <= keepBuffer {
-			o.spare = out
-		}
-		if err != nil {
-			o.abandon()
-		}
+		out := o.take()
+		o.write(out)
+		o.keep(out)
 	}
 	o.writing = false
 	closing := o.closing

@@ -18,7 +18,7 @@ const (
 // times a second for each core. Where many share a core, each wake-up finds the caches cold and
 // costs several times as much, so they wake less often still.
 func paceOf(machines, cores int) time.Duration {
-	const wakeUps, crowded = 2500, 8
+	const wakeUps, crowded = 1250, 16
 	perCore := float64(machines) / float64(cores)
 	pace := time.Duration(perCore / wakeUps * max(1, perCore/crowded) * float64(time.Second))
 	return min(max(pace, minPace), maxPace)
