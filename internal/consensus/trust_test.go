@@ -310,3 +310,26 @@ func TestCensusForgetsNoTerm(t *testing.T) {
 		t.Errorf("census over: %v; floor: %d", s.core.trust.pending, s.core.state.TermFloor)
 	}
 }
+
+// Server 2 answers just before an entry reaches it. Server 3, still leading, commits that entry with
+// server 1's lost acknowledgement, then loses its own unsynced copy in a crash, and answers too.
+func TestCensusAsksTwice(t *testing.T) {
+	w := newWorld(t, 3, 17)
+	s := w.servers[1]
+	s.losePower()
+	s.start()
+	s.core.Tick(s.now())
+	last := s.core.log.last()
+	for _, indexes := range [][]uint64{{last.index, last.index}, {last.index + 1, last.index}} {
+		round := s.core.census.round
+		for i, index := range indexes {
+			s.core.Step(Message{
+				Kind: KindReport, From: uint64(2 + i), Term: last.term, Index: index, LogTerm: last.term, Echo: s.core.nonce, Round: round,
+			}, s.now())
+		}
+	}
+	if s.core.trust.pending {
+		t.Error("it trusts a disk that lacks a committed entry")
+	}
+	s.expectProblem("copying the freshest log from server 2")
+}

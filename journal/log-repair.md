@@ -1,0 +1,44 @@
+# Repairing a log or a snapshot from a peer
+
+## Problem
+
+A damaged entry may be committed, and the damaged server's log may be the freshest that is left. So cutting the log at
+the damage and catching up is not safe, and waiting for a leader may be waiting for ever. Protocol-Aware Recovery gives
+the idea: keep each entry's identity apart from its data, and fetch the data from whoever has it.
+
+## Choice
+
+The log knows the term of every entry, damaged or not (`log-format.md`), and Raft sees only identities
+(`consensus-core.md`). So Raft runs as usual, the server does not vote or count, and it asks the others in turn.
+
+| The damage | What mends it |
+| --- | --- |
+| An entry that some server has | That entry, written again |
+| An entry that the others have compacted | Their snapshot |
+| An entry that the server's own snapshot covers | Compaction |
+| An entry that the leader does not have | The leader's entries, as with any conflict |
+| An entry that every other voter says it never had | It was not committed, and is dropped with all after it |
+| The snapshot | Any server's snapshot that the log goes back to, even an older one |
+
+We also considered a repair phase before Raft starts. It would have needed a second way to handle damage that is found
+while running, and its own answers to the census.
+
+## What failed
+
+We first accepted only a snapshot at least as new as the damaged one. Servers take snapshots at different entries, and an
+idle cluster takes none, so that could wait for ever. Now the log is kept back to the other members' snapshots, which costs
+about one more snapshot's worth of log.
+
+`TestRandomFaults` then ran 500 and 1,500 seeds. No seed broke safety. Five left a cluster of two voters waiting, for three
+reasons. All five are now fixed seeds of that test.
+
+1. The damaged server only hid an entry that nobody else had, expecting the others to elect a leader who would overwrite it.
+   With two voters they cannot. It now drops the entry. That needs the word of every other voter, not of a majority: a
+   leader that it cannot reach may still count its old acknowledgement.
+2. The limit on the log's size let it be compacted past the only other snapshot. That bound is now absolute.
+3. The only other copy was on a member that had just been removed. Former members are now asked too.
+
+## Limits
+
+If no reachable server has the entry or a fitting snapshot, the server waits and says so. A vouch does not help, since it
+cannot make the data readable. A single server needs a backup.
