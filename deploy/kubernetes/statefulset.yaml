@@ -1,0 +1,96 @@
+# Five servers. Found them first: see docs/deploying.md. Needs Kubernetes 1.31 or later.
+apiVersion: v1
+kind: Service
+metadata:
+  name: driftproof
+spec:
+  clusterIP: None
+  # Servers must find each other before any of them is ready.
+  publishNotReadyAddresses: true
+  selector: { app: driftproof }
+  ports:
+    - { name: door, port: 7400 }
+    - { name: peer, port: 7450 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: driftproof
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: driftproof }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: driftproof
+spec:
+  serviceName: driftproof
+  replicas: 5
+  # Pod driftproof-N is server N.
+  ordinals: { start: 1 }
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: { app: driftproof }
+  template:
+    metadata:
+      labels: { app: driftproof }
+    spec:
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: { runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch }
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: driftproof }
+      containers:
+        - name: server
+          image: driftproof
+          args: [server, "--config=/etc/driftproof/server-$(SERVER)/driftproof.toml", --witness-dir=/run/driftproof]
+          env:
+            - name: SERVER
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
+          ports:
+            - { name: door, containerPort: 7400 }
+            - { name: peer, containerPort: 7450 }
+          startupProbe:
+            httpGet: { path: /livez, port: door, scheme: HTTPS }
+            periodSeconds: 2
+            failureThreshold: 300
+          livenessProbe:
+            httpGet: { path: /livez, port: door, scheme: HTTPS }
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: { path: /readyz, port: door, scheme: HTTPS }
+            periodSeconds: 2
+          resources:
+            requests: { cpu: "2", memory: 4Gi }
+          securityContext: { readOnlyRootFilesystem: true, allowPrivilegeEscalation: false }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/driftproof }
+            - { name: witness, mountPath: /run/driftproof }
+            - { name: server-1, mountPath: /etc/driftproof/server-1, readOnly: true }
+            - { name: server-2, mountPath: /etc/driftproof/server-2, readOnly: true }
+            - { name: server-3, mountPath: /etc/driftproof/server-3, readOnly: true }
+            - { name: server-4, mountPath: /etc/driftproof/server-4, readOnly: true }
+            - { name: server-5, mountPath: /etc/driftproof/server-5, readOnly: true }
+      volumes:
+        # This outlives a restart of the container. In a new pod, the other servers confirm the disk instead.
+        - { name: witness, emptyDir: { medium: Memory, sizeLimit: 1Mi } }
+        - { name: server-1, secret: { secretName: driftproof-1, defaultMode: 0440 } }
+        - { name: server-2, secret: { secretName: driftproof-2, defaultMode: 0440 } }
+        - { name: server-3, secret: { secretName: driftproof-3, defaultMode: 0440 } }
+        - { name: server-4, secret: { secretName: driftproof-4, defaultMode: 0440 } }
+        - { name: server-5, secret: { secretName: driftproof-5, defaultMode: 0440 } }
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 100Gi }

@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Builds static archives for Linux, and their checksums, in dist/.
+# Usage: scripts/release.sh [VERSION]
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+version=${1:-$(git describe --tags --match 'v*' --always --dirty)}
+if [[ ! $version =~ ^[A-Za-z0-9][A-Za-z0-9.+_-]*$ ]]; then
+	echo "release.sh: a version looks like v1.2.0, not '$version'" >&2
+	exit 2
+fi
+stage=$(mktemp -d)
+trap 'rm -rf "$stage"' EXIT
+mkdir -p dist
+
+for arch in amd64 arm64; do
+	name=driftproof-$version-linux-$arch
+	mkdir "$stage/$name"
+	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -o "$stage/$name/" \
+		-ldflags "-s -w -X github.com/driftproof/driftproof/internal/version.release=$version" ./cmd/driftproof
+	cp -R LICENSE README.md docs deploy "$stage/$name/"
+	tar -C "$stage" --owner=0 --group=0 -czf "dist/$name.tar.gz" "$name"
+done
+cd dist
+sha256sum "driftproof-$version"-linux-*.tar.gz | tee "driftproof-$version.sha256"
