@@ -102,3 +102,16 @@ func TestSecuredCluster(t *testing.T) {
 		s.equal(must(os.Stat(file(name))).Mode().Perm(), os.FileMode(0o600))
 	}
 }
+
+func TestTLSWithoutKeysStaysOnLoopback(t *testing.T) {
+	s := newShell(t)
+	addr := freeAddrs(t, 1)[0]
+	s.ok("init", "h", "--server", addr, "--data-dir", filepath.Join(s.dir, "data"))
+	s = s.with("DRIFTPROOF_CONFIG=h/server-1/driftproof.toml", "DRIFTPROOF_WITNESS_DIR=witness", "DRIFTPROOF_CA=h/ca.pem", "DRIFTPROOF_ADDR="+addr)
+	s.ok("found", "--admin-key-hash=", "--tls-cert=")
+	open := s.start("server", "--listen", strings.Replace(addr, "127.0.0.1", "0.0.0.0", 1))
+	s.pipe("", "status", "--wait").exits(1, "has no keys")
+	s.equal(open.Stop(), nil)
+	s.start("server")
+	s.healthy()
+}

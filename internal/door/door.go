@@ -41,12 +41,14 @@ type Config struct {
 	// Addr is where clients reach the door.
 	Addr string
 	// Seeds are the members to link to until one of them tells the present membership.
-	Seeds  []*pb.Member
-	Net    *transport.Network
-	TLS    *tls.Config // nil for none
-	Clock  clock.Clock
-	Faults *fault.Injector
-	Logger *slog.Logger
+	Seeds []*pb.Member
+	Net   *transport.Network
+	TLS   *tls.Config // nil for none
+	// NeedsKeys lets no client in while the cluster has no keys.
+	NeedsKeys bool
+	Clock     clock.Clock
+	Faults    *fault.Injector
+	Logger    *slog.Logger
 }
 
 // Door serves clients.

@@ -28,7 +28,7 @@ type knownKey struct {
 	until int64
 }
 
-// Authenticate returns the key that has this secret. A cluster with no keys accepts any.
+// Authenticate returns the key that has this secret. A cluster with no keys accepts any, unless NeedsKeys.
 func (d *Door) Authenticate(ctx context.Context, secret string) (*pb.Key, error) {
 	k, hash := d.keys, sha256.Sum256([]byte(secret))
 	k.mu.Lock()
@@ -52,6 +52,10 @@ func (k *keys) ask(hash [sha256.Size]byte) (*pb.Key, error) {
 	resp, err := d.await(d.ctx, func(reply replyFunc) { d.queries.add(req, route{}, reply) })
 	if err != nil {
 		return nil, err
+	}
+	if d.cfg.NeedsKeys && resp.GetKey().GetId() == 0 {
+		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the cluster has no keys, so a door beyond loopback lets nobody in: "+
+			"run `driftproof key create` against a node that listens on loopback, or start the node with --insecure")
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

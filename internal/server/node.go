@@ -121,7 +121,8 @@ func (n *Node) openDoor(network *transport.Network, server uint64, addr string, 
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}
 	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network,
-		TLS: config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
+		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		TLS:       config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
 	site := web.Start(web.Config{Door: d, Backup: backup, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
 	d.Serve(clients, site.Serve)
 	return func() {

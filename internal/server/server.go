@@ -8,8 +8,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/replica"
@@ -18,6 +21,9 @@ import (
 
 // sharedMemory is a file system that outlives a process but not its machine.
 const sharedMemory = "/dev/shm"
+
+// tmpfsMagic is how Linux's statfs names such a file system.
+const tmpfsMagic = 0x01021994
 
 // Config describes a server.
 type Config struct {
@@ -122,6 +128,9 @@ func (c *Config) witness() (disk.FS, error) {
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("cannot make the witness folder: %w", err)
+	}
+	if fs := new(unix.Statfs_t); runtime.GOOS == "linux" && unix.Statfs(dir, fs) == nil && fs.Type != tmpfsMagic {
+		c.Logger.Warn("the witness folder is not on tmpfs, so it cannot tell if the machine's disks go back together", "dir", dir)
 	}
 	return disk.Dir(dir), nil
 }
