@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 
 	"github.com/driftproof/driftproof"
 )
@@ -30,15 +29,7 @@ type keyCreateCmd struct {
 
 func (c keyCreateCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		keys, err := client.Admin().Keys(ctx)
-		if err != nil {
-			return err
-		}
-		role := driftproof.Role(c.Role)
-		if len(keys) == 0 && (role != driftproof.RoleAdmin || c.Prefix != "") {
-			return errors.New("a cluster's first key must have --role admin and no --prefix, or nobody could make another")
-		}
-		key, secret, err := client.Admin().CreateKey(ctx, driftproof.Key{Name: c.Name, Role: role, Prefix: c.Prefix})
+		key, secret, err := client.Admin().CreateKey(ctx, driftproof.Key{Name: c.Name, Role: driftproof.Role(c.Role), Prefix: c.Prefix})
 		if err == nil {
 			notef("made key %d; keep its secret, which cannot be shown again", key.ID)
 			a.out.printf("%s\n", secret)
