@@ -196,7 +196,7 @@ func TestRollingRestartAndReplacementUnderLoad(t *testing.T) {
 }
 
 func TestVouch(t *testing.T) {
-	s, c := newCluster(t, 3)
+	s, c := openCluster(t, local.Config{Servers: 3, Secure: true}) // so keys are checked with no quorum
 	s.pipe("kept\n", "append", "s").exits(0)
 	for _, n := range c.Servers {
 		n.Kill()

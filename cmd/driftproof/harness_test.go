@@ -62,8 +62,13 @@ func (s shell) with(env ...string) shell {
 
 // newCluster returns a shell that is pointed at a healthy cluster.
 func newCluster(t *testing.T, servers int) (shell, *local.Cluster) {
+	return openCluster(t, local.Config{Servers: servers})
+}
+
+func openCluster(t *testing.T, config local.Config) (shell, *local.Cluster) {
 	s := newShell(t)
-	c := must(local.Open(local.Config{Dir: t.TempDir(), Servers: servers}))
+	config.Dir = t.TempDir()
+	c := must(local.Open(config))
 	t.Cleanup(func() {
 		for _, n := range c.Nodes() {
 			if log, _ := os.ReadFile(n.LogFile); t.Failed() {
@@ -77,7 +82,7 @@ func newCluster(t *testing.T, servers int) (shell, *local.Cluster) {
 	if err := c.Start(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	s = s.with("DRIFTPROOF_ADDR=" + strings.Join(c.Addrs(), ","))
+	s = s.with("DRIFTPROOF_ADDR="+strings.Join(c.Addrs(), ","), "DRIFTPROOF_CA="+c.CAFile, "DRIFTPROOF_KEY="+c.Key)
 	s.ok("status", "--wait")
 	return s, c
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/driftproof/driftproof/internal/local"
 )
 
 // TestSecuredCluster follows docs/deploying.md and docs/security.md, on one machine.
@@ -114,4 +116,24 @@ func TestTLSWithoutKeysStaysOnLoopback(t *testing.T) {
 	s.equal(open.Stop(), nil)
 	s.start("server")
 	s.healthy()
+}
+
+// An empty disk holds no keys, which must not pass for a cluster that has none.
+func TestWipedServerLetsNobodyIn(t *testing.T) {
+	s, c := openCluster(t, local.Config{Servers: 3, Secure: true})
+	s.pipe("private\n", "append", "s").exits(0)
+	for _, n := range c.Servers {
+		n.Kill()
+	}
+	wiped := c.Servers[0]
+	s.equal(os.RemoveAll(wiped.Dir), nil)
+	s.equal(wiped.Start(t.Context()), nil)
+	keyless := s.with("DRIFTPROOF_KEY=", "DRIFTPROOF_ADDR="+wiped.Door)
+	for _, args := range []string{"status", "read s --stale", "member vouch 1 --accept-risk"} {
+		s.equal(keyless.pipe("", append(strings.Fields(args), "--timeout=2s")...).exits(1), "")
+	}
+	s.equal(c.Start(t.Context()), nil)
+	s.healthy()
+	keyless.pipe("", "read", "s", "--stale").exits(1, "--key-file")
+	s.equal(s.ok("read", "s", "--addr", wiped.Door, "--no-discovery"), "private\n")
 }
