@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var (
@@ -33,6 +34,25 @@ func options() Options {
 	return Options{Trace: os.Stdout, Messages: *tracing > 1}
 }
 
+// runWatched runs a seed. A loop inside one call of the code under test would never return to the
+// simulation, so this ends the program instead, with the seed and all stacks.
+func runWatched(seed uint64) Result {
+	done := make(chan Result)
+	go func() { done <- Run(seed, options()) }()
+	for seconds := 0; ; seconds++ {
+		select {
+		case r := <-done:
+			return r
+		case <-time.After(time.Second):
+			var memory runtime.MemStats
+			if runtime.ReadMemStats(&memory); memory.HeapAlloc > 4<<30 || seconds > 300 && *tracing == 0 {
+				debug.SetTraceback("all")
+				panic(fmt.Sprintf("seed %d does not end, and %d MiB are in use", seed, memory.HeapAlloc>>20))
+			}
+		}
+	}
+}
+
 func TestSeeds(t *testing.T) {
 	var (
 		taken  atomic.Uint64
@@ -44,7 +64,7 @@ func TestSeeds(t *testing.T) {
 		wg.Go(func() {
 			for n := taken.Add(1); n <= *seedCount; n = taken.Add(1) {
 				seed := *firstSeed + n - 1
-				r := Run(seed, options())
+				r := runWatched(seed)
 				if r.Err != nil {
 					t.Errorf("seed %d %v\nreplay: go test ./internal/sim -run TestSeeds -sim.seed %[1]d -sim.count 1 -sim.trace 1", seed, r.Err)
 				}

@@ -67,8 +67,8 @@ func (w *world) after(d time.Duration, do func()) {
 	heap.Push(&w.queue, &event{w.now + d, w.order, do})
 }
 
-// maxAtOnce is far more events than any instant has, unless something is spinning.
-const maxAtOnce = 100_000
+// storm is far more events than ever wait, or fall on one instant, unless they breed.
+const storm = 50_000
 
 // run lets d of true time pass.
 func (w *world) run(d time.Duration) {
@@ -77,8 +77,9 @@ func (w *world) run(d time.Duration) {
 		e := heap.Pop(&w.queue).(*event)
 		if atOnce++; e.at > w.now {
 			atOnce = 0
-		} else if atOnce > maxAtOnce {
-			w.failf("time does not pass: %d events at one instant", atOnce)
+		}
+		if atOnce > storm || len(w.queue) > storm {
+			w.failf("a storm: %d events wait, and %d fell on this instant\n%s", len(w.queue), atOnce, w.describeServers())
 		}
 		w.now = e.at
 		w.mix(uint64(e.at))
