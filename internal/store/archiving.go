@@ -8,10 +8,15 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/store/run"
 )
+
+// deleteGrace keeps a superseded object while the other servers still read from it. It is cut to
+// KeepLocal if that is shorter.
+const deleteGrace = time.Minute
 
 // Ledger is the replicated record of the runs in object storage.
 type Ledger struct {
@@ -160,28 +165,41 @@ func (s *Store) upload(ctx context.Context, r catalog.Run) error {
 	return nil
 }
 
+// collector is what the leader knows of the objects that are no longer needed.
+type collector struct {
+	listedAt []string         // the ledger at the last listing
+	needless map[string]int64 // since which service time, by name
+}
+
 // collect deletes the objects that committed runs have made needless, whoever uploaded them.
 func (s *Store) collect(ctx context.Context, archived catalog.Runs, superseded []string, ledger Ledger) error {
-	if slices.Equal(ledger.Runs, s.collected) {
-		return nil
+	c, now := &s.collector, s.serviceMilli.Load()
+	if !slices.Equal(ledger.Runs, c.listedAt) {
+		names, err := s.archive.List(ctx)
+		if err != nil {
+			return err
+		}
+		needless := map[string]int64{}
+		for _, name := range names {
+			stem, _, _ := strings.Cut(name, ".")
+			info, isRun := run.ParseName(stem)
+			// Other names with a committed run's stem are left over from broken uploads.
+			if a, ok := archived.Next(info.After); isRun && ok && name != objectName(a.Info) && (a.Info == info || a.Supersedes(info)) {
+				needless[name] = cmp.Or(c.needless[name], now)
+			}
+		}
+		c.listedAt, c.needless = ledger.Runs, needless
 	}
-	names, err := s.archive.List(ctx)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		stem, _, _ := strings.Cut(name, ".")
-		info, isRun := run.ParseName(stem)
-		// Other names with a committed run's stem are left over from broken uploads.
-		if a, ok := archived.Next(info.After); isRun && ok && name != objectName(a.Info) && (a.Info == info || a.Supersedes(info)) {
+	for name, since := range c.needless {
+		if now-since >= min(deleteGrace, s.cfg.KeepLocal).Milliseconds() {
 			if err := s.archive.Delete(ctx, name); err != nil {
 				return err
 			}
+			delete(c.needless, name)
 		}
 	}
 	if len(superseded) > 0 {
 		return ledger.Commit(ctx, nil, superseded)
 	}
-	s.collected = ledger.Runs
 	return nil
 }

@@ -241,3 +241,45 @@ func TestADamagedIndexOfAnArchivedRunIsRepaired(t *testing.T) {
 	eventually(t, "the index is repaired", func() bool { return n.readAll() == nil })
 	n.check()
 }
+
+func TestASupersededObjectOutlivesItsReaders(t *testing.T) {
+	h, objects, r := newHistory(6, 40), newMem(9), new(record)
+	options := withBucket(archive.Folder{FS: objects})
+	options.KeepLocal = time.Second
+	leader, follower := newNode(t, h, newMem(1), options), newNode(t, h, newMem(2), options)
+	h.grow(400)
+	for _, n := range []*node{leader, follower} {
+		n.settle()
+		must(t, n.tryArchive(r, n == leader))
+	}
+	h.trimSome()
+	leader.settle()
+	leader.reclaim(true)
+	must(t, leader.tryArchive(r, true))
+	follower.apply()
+	follower.check() // from the old objects
+	if len(objects.Files()) <= len(r.runs) {
+		t.Fatalf("nothing was superseded: the bucket has %v", objects.Files())
+	}
+	h.grow(100)
+	leader.settle()
+	must(t, leader.tryArchive(r, true))
+	if len(objects.Files()) != len(r.runs) {
+		t.Errorf("the bucket has %v for the runs %v", objects.Files(), r.runs)
+	}
+}
+
+func TestTheScrubReportsALostObjectUntilItIsBack(t *testing.T) {
+	h, objects, r := newHistory(7, 40), newMem(9), new(record)
+	options := withBucket(archive.Folder{FS: objects})
+	options.ScrubPause = time.Millisecond
+	n := newNode(t, h, newMem(1), options)
+	h.grow(400)
+	n.settle()
+	must(t, n.tryArchive(r, true))
+	name := objects.Files()[1]
+	must(t, objects.Rename(name, "away"))
+	eventually(t, "the loss is reported", func() bool { return strings.Contains(n.Stats().Problem, name) })
+	must(t, objects.Rename("away", name))
+	eventually(t, "the report ends", func() bool { return n.Stats().Problem == "" })
+}

@@ -264,3 +264,19 @@ func BenchmarkReadRecent(b *testing.B) {
 		must(b, n.Read(b.Context(), wire.ShardID(hot), seq, seq+1, func(Event) bool { return true }))
 	}
 }
+
+// BenchmarkFetch copies history to an empty server over loopback, with every checksum checked.
+func BenchmarkFetch(b *testing.B) {
+	n := newBench(b, Options{})
+	for _, batch := range n.batches(5_000_000) {
+		n.add(batch)
+	}
+	must(b, n.WaitSealed(b.Context(), n.cut))
+	n.wait(func() bool { return n.unmerged() == [topLevel + 1]int{} })
+	must(b, n.Close())
+	peer := newNode(b, newHistory(1, 1), n.fs, Options{})
+	b.SetBytes(int64(peer.Stats().SealedBytes))
+	for b.Loop() {
+		must(b, newNode(b, newHistory(1, 1), disk.Dir(b.TempDir()), Options{}).Fetch(b.Context(), peer.member, n.cut))
+	}
+}

@@ -123,23 +123,34 @@ func (s *Store) scrub() {
 			_ = clock.Sleep(s.ctx, s.cfg.Clock, scrubPause)
 		}
 	}
+	// A pass may take days, so an object that could not be reached is tried again all along.
+	var unreached catalog.Run
 	clock.Every(s.ctx, s.cfg.Clock, s.cfg.ScrubPause, func() {
 		runs := s.catalog.Runs()
 		start := rand.IntN(len(runs) + 1)
-		var failure error
 		for _, r := range slices.Concat(runs[start:], runs[:start]) {
 			if s.catalog.Verify(s.ctx, r, pace) != nil {
 				s.suspect(&run.Error{Run: r.Info})
-			} else if r.Archived {
-				// Object storage guards its own bytes. This checks that the object is still there.
-				if _, err := run.Open(r.Info, s.object(s.ctx, r.Info, oneStream)); err != nil && s.catalog.Has(r) {
-					failure = s.problems.report(scrubbing, err)
-				}
 			}
 			if s.ctx.Err() != nil {
 				return
 			}
+			err := s.reach(unreached)
+			if err == nil {
+				unreached, err = r, s.reach(r)
+			}
+			if s.problems.report(scrubbing, err) == nil {
+				unreached = catalog.Run{}
+			}
 		}
-		_ = s.problems.report(scrubbing, failure)
 	})
+}
+
+// reach checks that the object of a current, archived run is there. Object storage guards its bytes itself.
+func (s *Store) reach(r catalog.Run) error {
+	if !r.Archived || !s.catalog.Has(r) {
+		return nil
+	}
+	_, err := run.Open(r.Info, s.object(s.ctx, r.Info, oneStream))
+	return err
 }

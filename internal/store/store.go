@@ -97,7 +97,7 @@ type Store struct {
 	repairs   repairs
 	problems  problems
 	surveys   map[run.Info]survey // belongs to the caller of Reclaim
-	collected []string            // belongs to the caller of Archive: the ledger at the last clean-up
+	collector collector           // belongs to the caller of Archive
 }
 
 var errClosed = unavailable(errors.New("the server is shutting down"))

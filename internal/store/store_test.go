@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -208,18 +209,37 @@ func (c countingFile) WriteAt(b []byte, offset int64) (int, error) {
 	return c.File.WriteAt(b, offset)
 }
 
-func TestMergingStopsAtThreeWrites(t *testing.T) {
-	h, fs := newHistory(8, 50), countingFS{newMem(1), new(atomic.Int64)}
+// namingFS notes each run that is installed.
+type namingFS struct {
+	disk.FS
+	installed chan<- catalog.Run
+}
+
+func (n namingFS) Rename(from, to string) error {
+	r, _ := catalog.ParseFile(path.Base(to))
+	n.installed <- r
+	return n.FS.Rename(from, to)
+}
+
+func TestEachEventIsWrittenAtMostThreeTimes(t *testing.T) {
+	installed := make(chan catalog.Run, 1000)
+	h, fs := newHistory(8, 50), countingFS{namingFS{newMem(1), installed}, new(atomic.Int64)}
 	n := newNode(t, h, fs, Options{WindowBytes: 64 << 10, FanIn: 2})
 	h.grow(4000)
 	n.settle()
 	must(t, n.Reclaim(t.Context(), true))
-	runs := n.catalog.Runs()
-	if len(runs) < 8 || slices.ContainsFunc(runs, func(r catalog.Run) bool { return r.Level > topLevel }) {
-		t.Errorf("the runs are %v", runs)
+	close(installed)
+	writes, bytes := make([]int, h.last()+1), int64(0)
+	for r := range installed {
+		for index := r.After + 1; index <= r.Through; index++ {
+			writes[index]++
+		}
+		bytes += r.Bytes
 	}
-	// Runs are a little larger before they are merged.
-	if ratio := float64(fs.written.Load()) / float64(n.Stats().SealedBytes); ratio > 3.2 {
-		t.Errorf("wrote %.2f times the stored bytes", ratio)
+	if most := slices.Max(writes); most != 3 || len(n.catalog.Runs()) < 8 {
+		t.Errorf("a log entry's events were written %d times, and the runs are %v", most, n.catalog.Runs())
+	}
+	if fs.written.Load() != bytes {
+		t.Errorf("wrote %d bytes, of which %d became runs", fs.written.Load(), bytes)
 	}
 }
