@@ -16,7 +16,7 @@ import (
 // Both are settings of a thread, which the runtime's own threads can only inherit. So on a crowded
 // host, the first call executes the program again. Call it before anything else.
 func MakeRoom(hostMachines int) error {
-	const slack, niceness = 3 * time.Millisecond, 10
+	const slack, niceness = 3 * time.Millisecond, 5
 	if paceOf(hostMachines, runtime.NumCPU()) < 2*slack {
 		return nil
 	}
