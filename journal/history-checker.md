@@ -56,6 +56,24 @@ Every lease is also asked when it is granted, recalled, released or lost. A samp
 two readings of the true clock, and the checker uses the less accusing one. The only exemption is a clock outside the
 bound, on that machine or on a server, until two lease durations after it is back.
 
+## Can it fail?
+
+Unit tests spoil a made-up history in some forty ways. Four bugs were also planted in a real server, one at a time,
+with `go build -overlay` and `driftlab run --program`:
+
+| Bug | Scenario in `scenarios/ci` | Found by |
+| --- | --- | --- |
+| The holder keeps no drift margin | `bad-clocks` | Promise 5: overlaps of about 0.2 s |
+| No fence check | `paused-holders` | Promises 1 and 3, a reader, Porcupine |
+| A read does not wait for apply | `rolling-deploy` | Fresh reads, Porcupine |
+| One append in 50 leaves the cursor behind | `rolling-deploy` | Cursors, bytes, a reader, Porcupine |
+
+The missing fence first showed in only two events, because a woken worker mostly read of its loss before it wrote.
+Its connections now stay deaf until it has tried its late writes, and the same run shows nearly 400 violations.
+
+Reading back costs far more than checking the records: 10 million events from each of three servers took 12 s at a
+load average of 150, with about 115 s of CPU, a fifth of it for merges that were going on.
+
 ## Figures
 
 Where the format leaves room, we chose the reading that cannot flatter the service.
@@ -73,6 +91,7 @@ Where the format leaves room, we chose the reading that cannot flatter the servi
 - `takeover_ms` runs from the first of any faults that overlap. A recall is no takeover.
 - `stale_writes_refused` counts appends that had been given a number and were then reported as not stored.
 - `generator_lag_ms` covers events whose shard was held and up to date. Backlog is the service's delay, and is in the waits.
+  What a machine sends on waking from a pause longer than its lease is left out: it is part of no wait.
 - `tail_lag_ms` and `feed_lag_ms` run from when an event was due, so they include the append's wait.
   `history_read_ms` runs from when a read was due until the stream's end.
 - `pick = "traffic"` follows the Zipf skew, without the hot shards, which have `pick = "hot"`.

@@ -55,7 +55,7 @@ func ReadBack(ctx context.Context, in Input, w io.Writer) error {
 }
 
 func (b *readBack) write(w io.Writer) error {
-	z, err := zstd.NewWriter(w)
+	z, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 		running   sync.WaitGroup
 	)
 	src := source.New(in.Scenario)
-	shares := max(1, min(runtime.GOMAXPROCS(0)/2/len(in.Servers), 8))
+	shares := max(1, min(runtime.GOMAXPROCS(0)/len(in.Servers), 12))
 	for _, addr := range in.Servers {
 		running.Go(func() {
 			s := &server{in: in, copyOf: newCopy("the server at "+addr, src, &v, shares), addr: addr}

@@ -71,7 +71,7 @@ func Pack(s *scenario.Scenario, src, dst string) error {
 	statuses, err1 := Statuses(src)
 	epoch, err2 := Epoch(src)
 	text, err3 := s.Marshal()
-	encoder, err4 := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(1<<17))
+	encoder, err4 := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1))
 	if err := errors.Join(err1, err2, err3, err4, os.MkdirAll(dst, 0o755)); err != nil {
 		return err
 	}
