@@ -32,7 +32,7 @@ func (m *Message) numbers() [11]*uint64 {
 	return [...]*uint64{&m.Nonce, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint, &m.Echo, &m.Round, &m.Beat, &m.Matched, &m.Snapshot}
 }
 
-func (m *Message) flags() [3]*bool { return [...]*bool{&m.Sick, &m.Lost, &m.Reject} }
+func (m *Message) flags() [4]*bool { return [...]*bool{&m.Sick, &m.Lost, &m.Reject, &m.Frozen} }
 
 // encoder writes messages. The connection says who sends and who receives them.
 type encoder struct {

@@ -163,7 +163,7 @@ func (c *Core) send(m Message) {
 	if m.To == ghost {
 		return
 	}
-	m.From, m.Sick, m.Lost = c.id, c.sick(), c.state.Lost
+	m.From, m.Sick, m.Lost, m.Frozen = c.id, c.sick(), c.state.Lost, c.time.frozen
 	if m.Kind != KindHeartbeat {
 		m.Snapshot = c.snapshot.index
 	}

@@ -72,6 +72,8 @@ type Message struct {
 	Sick bool
 	// Lost says that the sender knows that its disk has lost writes.
 	Lost bool
+	// Frozen says that the sender runs on borrowed time, which it cannot lend on.
+	Frozen bool
 
 	Term, Index, LogTerm, Commit, Hint uint64
 	// Reject refuses an append or a vote. In a KindVote it marks a handover, which no voter may ignore.

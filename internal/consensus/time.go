@@ -23,7 +23,8 @@ const (
 // its peers for a silence that it could not have heard them break, and a step of the clock counts for
 // little. A clock that stands still gives no ticks at all. Such a server would refuse every vote
 // for the sake of a leader long dead, so it borrows time from the messages that its peers send
-// on their own timers.
+// on their own timers. Only a running clock lends: among frozen servers, each message would call
+// forth several more.
 type timekeeper struct {
 	age   time.Duration
 	beats uint64 // rounds of heartbeats that the server's own clock has called for
@@ -52,6 +53,8 @@ func (c *Core) Tick(now clock.Instant) {
 func (c *Core) borrowTime(m *Message, now clock.Instant) {
 	var period time.Duration
 	switch {
+	case m.Frozen:
+		return
 	case m.Kind == KindNudge, m.Kind == KindHeartbeat && m.Beat != c.election.beat:
 		period = beatEvery
 	case m.Kind == KindPreVote:
