@@ -57,7 +57,8 @@ func startWorker(name string, addrs []string) (*worker, error) {
 
 // await returns once the worker has told count more news of one kind.
 func (w *worker) await(ctx context.Context, count int, kind string) (n news, err error) {
-	for open := true; count > 0; {
+	for count > 0 {
+		var open bool
 		select {
 		case n, open = <-w.news:
 		case <-ctx.Done():
