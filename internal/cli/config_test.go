@@ -71,7 +71,7 @@ func TestExamplesParse(t *testing.T) {
 	}
 	_ = kong.Visit(parser.Model, func(v kong.Visitable, next kong.Next) error {
 		if command, ok := v.(*kong.Node); ok {
-			for line := range strings.Lines(command.Detail) {
+			for line := range strings.Lines(strings.ReplaceAll(command.Detail, " && ", "\n    ")) {
 				example, isExample := strings.CutPrefix(line, "    driftproof ")
 				if example, _, _ = strings.Cut(example, "|"); !isExample || strings.Contains(example, "--config") {
 					continue
