@@ -56,6 +56,11 @@ func RunIfChild() {
 }
 
 func (c *child) run() error {
+	if c.Role == machineRole {
+		if err := fleet.MakeRoom(c.HostMachines); err != nil {
+			return err
+		}
+	}
 	s, err := scenario.Load(c.Scenario)
 	if err != nil {
 		return err

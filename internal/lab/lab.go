@@ -14,6 +14,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/lab/report"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
@@ -65,8 +68,10 @@ func Run(ctx context.Context, s *scenario.Scenario, o RunOptions) (r *report.Rep
 		return nil, err
 	}
 	h.say("reading everything back")
-	if r, err = merge(ctx, s, MergeOptions{Records: []string{h.record}}, h.access); err != nil {
-		return nil, errors.Join(err, h.crashed())
+	if r, err = merge(ctx, s, MergeOptions{Records: []string{h.record}}, h.access); r == nil || ctx.Err() != nil {
+		return nil, errors.Join(err, ctx.Err())
+	} else if err != nil {
+		r.Violations = append(r.Violations, fmt.Sprintf("the history could not be checked: %v; %s", err, h.diagnose(ctx)))
 	}
 	h.killAll(h.processes)
 	for _, crash := range h.allCrashes() {
@@ -75,6 +80,27 @@ func Run(ctx context.Context, s *scenario.Scenario, o RunOptions) (r *report.Rep
 		}
 	}
 	return r, nil
+}
+
+// diagnose returns what a cluster that is stuck says of itself. It ends the nodes so that their
+// logs show their goroutines.
+func (h *host) diagnose(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	status, err := h.client.Admin().Status(ctx)
+	for _, p := range h.own(serverRole, gatewayRole) {
+		if l := p.life.Load(); l != nil {
+			p.signal(syscall.SIGQUIT)
+			select {
+			case <-l.judged:
+			case <-time.After(time.Second):
+			}
+		}
+	}
+	if err != nil {
+		return "the cluster gives no status: " + err.Error()
+	}
+	return strings.Join(append([]string{"the cluster is " + string(status.Health)}, status.Reasons...), "; ")
 }
 
 // tidy ends a run on one machine, and deletes what is not worth keeping.

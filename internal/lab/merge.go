@@ -32,7 +32,11 @@ type MergeOptions struct {
 
 // Merge checks the records of a run across hosts, and reports on it.
 func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.Report, error) {
-	return merge(ctx, s, o, access{})
+	r, err := merge(ctx, s, o, access{})
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
 }
 
 // ReadBack reads every event from each server that is up, once the hosts have ended their fleets,
@@ -58,6 +62,7 @@ func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, w io.Wr
 	return check.ReadBack(ctx, in, w)
 }
 
+// merge returns a report without figures, beside the error, if it was the check that could not be made.
 func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) (*report.Report, error) {
 	run, err := readRun(s, o.Records)
 	if err != nil {
@@ -76,10 +81,11 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) 
 		return nil, err
 	}
 	r := &report.Report{Name: s.Name, Seed: s.Seed, Violations: append([]string{}, run.crashes...)}
-	if err := check.Run(ctx, in, r); err != nil {
-		return nil, err
-	}
 	run.fillSetup(r)
+	if err := check.Run(ctx, in, r); err != nil {
+		run.fillFaults(r)
+		return r, err
+	}
 	run.fillLeaders(r)
 	run.fillUsage(r)
 	run.fillFaults(r)

@@ -197,7 +197,7 @@ func (s *scheduler) play(ctx context.Context, o *occurrence, unchosen error) {
 		}
 	}
 	s.journal.add(entry{Blow: &blow})
-	s.say("%s %s", o.Do, summarize(blow.Hit))
+	s.say("%s %s", o.Do, cmp.Or(summarize(blow.Hit), o.Target.String()))
 
 	err, lasts := unchosen, o.Do != scenario.ClockStep
 	operate, isOperation := operations[o.Do]

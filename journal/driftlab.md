@@ -1,0 +1,37 @@
+# driftlab: one kind of host for one machine and for many
+
+## Decisions
+
+**A run on one machine is a run across hosts with one host.** Each host starts its own processes, applies the faults that
+fall on them, and writes a journal. The report is always made by merging journals. The other way, a controller with
+agents, would have been a second code path and a channel of commands that a partition under test can cut.
+
+**Hosts agree on targets without talking.** Machines and shards are drawn from the seed and the fault's number. "One that
+no other fault is hitting" is judged by the schedule, not by what happened. The leader must be asked for, and that is a race:
+one host kills the leader, the next looks a moment later, sees a successor, and kills that too. So hosts choose 300 ms
+ahead, from what an observer last heard. The observer also means that no fault waits on a cluster that another has stalled.
+
+**Faults are a set, not a sequence of do and undo.** Scenarios overlap them: `paused-holders` may pause one machine twice.
+Each process keeps the faults in force, and its clock, network, disk and scheduling are worked out afresh from that set.
+
+**The warm-up waits for an even pool,** not only for every shard to be held. Otherwise the pool's own rebalancing would count
+in `tokens_changed`.
+
+**`elections` counts terms that had a leader,** so a leader that is deposed and wins again counts. A term shorter than the
+observer's 100 ms can be missed, but then its successor is counted.
+
+**Servers' faults are all undone before the read-back,** even those without a `for`. The figures are fixed by then, and one
+more server gets checked.
+
+**A cluster that cannot be read back is a violation,** with its own status as the reason and its goroutines in the logs. At
+first this was a plain error with no report, which told us nothing when it happened.
+
+**The small scenarios** shorten the lease to 4 s, and the faults with it. The first small `service-stalls` had 40 workers and lost
+all 2,000 leases in its partition, rightly: the grace for a silent fleet starts at 100 sessions. It now has 200, and loses
+none. On two cores of a shared machine the package's tests took 2 minutes.
+
+`stale_writes_refused` can be 0 in the small `paused-holders`. A worker that wakes finds the notice of its session's end
+already in its socket, and may read it before it sends anything. We saw 0 and 3. The small `bad-clocks` had 1,722.
+
+## What the runs found
+
