@@ -23,13 +23,13 @@ const stopLimit = 30 * time.Second
 func (p *process) apply(o *occurrence) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.retired {
-		return nil
+	l := p.life.Load()
+	if p.retired || l == nil {
+		return errors.New("it was not part of the run at the time")
 	}
 	if o.Do != scenario.ClockStep || o.until != never {
 		p.faults = append(p.faults, o)
 	}
-	l := p.life.Load()
 	switch o.Do {
 	case scenario.Stop:
 		p.signal(syscall.SIGTERM)
@@ -52,7 +52,7 @@ func (p *process) apply(o *occurrence) error {
 func (p *process) undo(o *occurrence) (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.retired {
+	if p.retired || !slices.Contains(p.faults, o) {
 		return nil
 	}
 	l := p.life.Load()
@@ -82,7 +82,11 @@ func (p *process) undo(o *occurrence) (err error) {
 	return err
 }
 
+// awaitStop kills a process that another fault keeps from stopping, as a supervisor would.
 func (p *process) awaitStop(l *life) {
+	if l.paused.Load() {
+		p.kill()
+	}
 	select {
 	case <-l.judged:
 		// Before a process has set up its handler, the signal itself ends it.
@@ -93,9 +97,7 @@ func (p *process) awaitStop(l *life) {
 			p.host.crash(fmt.Sprintf("%s did not stop cleanly: %v", p.name, exit))
 		}
 	case <-time.After(stopLimit):
-		if !l.paused.Load() {
-			p.host.crash(fmt.Sprintf("%s did not stop within %v", p.name, stopLimit))
-		}
+		p.host.crash(fmt.Sprintf("%s did not stop within %v", p.name, stopLimit))
 		p.kill()
 	}
 }

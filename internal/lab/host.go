@@ -147,7 +147,8 @@ func (h *host) startCluster(ctx context.Context) error {
 		if err := h.prepare(p); err != nil {
 			return err
 		}
-		if p.role == gatewayRole || p.member {
+		// A spare server has a folder if it was added before this host lost power.
+		if _, err := os.Stat(p.dir); p.role == gatewayRole || p.member || err == nil {
 			if err := p.start(); err != nil {
 				return err
 			}

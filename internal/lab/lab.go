@@ -59,7 +59,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o RunOptions) (r *report.Rep
 	}
 	defer func() {
 		failed := ctx.Err() == nil && (err != nil || r.ExitCode() != 0)
-		err = errors.Join(err, h.tidy(o.Keep, failed, r != nil && len(r.Violations) > 0))
+		err = errors.Join(err, h.tidy(o.Keep, failed, r != nil && (len(r.Violations) > 0 || r.HealthyLeasesLost > 0)))
 	}()
 	if err := h.layOutHere(o.TLS); err != nil {
 		return nil, err
@@ -104,10 +104,10 @@ func (h *host) diagnose(ctx context.Context) string {
 }
 
 // tidy ends a run on one machine, and deletes what is not worth keeping.
-func (h *host) tidy(keep, failed, violated bool) error {
+func (h *host) tidy(keep, failed, keepRecord bool) error {
 	h.killAll(h.processes)
 	var errs []error
-	if keep || violated {
+	if keep || failed && keepRecord {
 		errs = append(errs, os.CopyFS(filepath.Join(h.Dir, "record"), os.DirFS(h.record)))
 	}
 	errs = append(errs, h.close())
