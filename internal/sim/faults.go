@@ -124,8 +124,13 @@ func (w *world) breakLinks() {
 }
 
 func (w *world) cutOffWorker() {
-	k, deafOnly := &pick(w, w.workers...).process, w.chance(0.5)
-	w.cutFor(2*w.outage(), func(from, to *process) bool { return to == k || from == k && !deafOnly })
+	k := pick(w, w.workers...)
+	if w.now < k.deafUntil {
+		return
+	}
+	if k.deafUntil = w.now + w.between(0, 2*k.duration); w.chance(0.7) {
+		k.muteUntil = k.deafUntil
+	}
 }
 
 func (w *world) spoilNetwork() {

@@ -15,7 +15,7 @@ type network struct {
 // send runs deliver in the receiver. A late message may find a later life of it.
 func (w *world) send(from, to *process, deliver func()) {
 	n := &w.net
-	if n.cut != nil && n.cut(from, to) || w.chance(n.lose) {
+	if w.now < from.muteUntil || w.now < to.deafUntil || n.cut != nil && n.cut(from, to) || w.chance(n.lose) {
 		return
 	}
 	arrive := func() { to.do(deliver) }

@@ -14,6 +14,8 @@ type process struct {
 	up          bool
 	life        int // counts its starts and stops
 	pausedUntil time.Duration
+	// Until these times it hears nothing, and nothing that it sends leaves, whatever the partition.
+	deafUntil, muteUntil time.Duration
 
 	// The clock read origin at the true time since, and has run at rate from then.
 	origin clock.Instant

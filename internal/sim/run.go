@@ -143,14 +143,14 @@ func (w *world) misbehave() {
 	}
 }
 
-// heal ends the faults. Pauses and hung disks run out, and delayed messages still arrive.
+// heal ends the faults. Hung disks and slow applications recover by themselves, and delayed messages still arrive.
 func (w *world) heal() {
 	w.tracef("healing")
 	w.healed = true
 	w.net = network{arrival: w.net.arrival}
 	for _, p := range w.processes() {
 		p.setRate(w.clockRate())
-		p.pausedUntil = min(p.pausedUntil, w.now)
+		p.pausedUntil, p.deafUntil, p.muteUntil = 0, 0, 0
 	}
 	for _, s := range w.servers {
 		s.disk.SetFull(false)
@@ -162,7 +162,7 @@ func (w *world) heal() {
 }
 
 func (w *world) demandProgress() {
-	w.await(healLimit, func() string {
+	w.await(func() string {
 		if w.admin.replacing {
 			return "the replacement of a server does not finish"
 		}
@@ -173,7 +173,7 @@ func (w *world) demandProgress() {
 	for i := range w.admin.pool.GetShards() {
 		s := w.ledger.stream(fmt.Sprint(pool, "/", i))
 		before := s.confirmed
-		w.await(healLimit, func() string {
+		w.await(func() string {
 			if s.confirmed > before {
 				return ""
 			}
@@ -188,7 +188,7 @@ func (w *world) demandProgress() {
 	}
 
 	w.quiet = true
-	w.await(healLimit, func() string {
+	w.await(func() string {
 		for _, k := range w.workers {
 			if k.pending > 0 {
 				return fmt.Sprintf("promise 6: %v has %d appends with no answer", k, k.pending)
@@ -197,7 +197,7 @@ func (w *world) demandProgress() {
 		return ""
 	})
 	last := w.ledger.last()
-	w.await(healLimit, func() string { return w.laggard(last + 1) })
+	w.await(func() string { return w.laggard(last + 1) })
 }
 
 // laggard names a member that is not a sure, undamaged voter that has applied an entry.

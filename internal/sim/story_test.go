@@ -33,7 +33,7 @@ func tell(t *testing.T, story func(w *world)) {
 }
 
 func (w *world) until(what string, happened func() bool) {
-	w.await(healLimit, func() string {
+	w.await(func() string {
 		if happened() {
 			return ""
 		}

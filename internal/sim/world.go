@@ -88,11 +88,11 @@ func (w *world) run(d time.Duration) {
 	w.now = end
 }
 
-// await runs until missing returns "", and fails with what it says if that takes longer than limit.
-func (w *world) await(limit time.Duration, missing func() string) {
-	for end := w.now + limit; missing() != ""; w.run(10 * time.Millisecond) {
+// await runs until missing returns "", and fails with what it says if that takes longer than healLimit.
+func (w *world) await(missing func() string) {
+	for end := w.now + healLimit; missing() != ""; w.run(10 * time.Millisecond) {
 		if w.now >= end {
-			w.failf("no progress in %v: %s\n%s", limit, missing(), w.describeServers())
+			w.failf("no progress in %v: %s\n%s", healLimit, missing(), w.describeServers())
 		}
 	}
 }
