@@ -38,7 +38,7 @@ func (s setup) snapshotsAt(index uint64) bool { return index%s.snapshotEvery == 
 
 // Options say what a run reports as it goes.
 type Options struct {
-	// Trace, if not nil, gets the story of the run, and with Messages every message between servers.
+	// Trace, if not nil, gets the story of the run, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
 }

@@ -192,8 +192,8 @@ func (s *server) advance() {
 		}
 		to := s.w.servers[m.To-1]
 		s.w.send(&s.process, &to.process, func() {
-			if s.w.traceMessages {
-				s.w.tracef("%v: gets %+v", to, m)
+			if s.w.traceMessages { // saves boxing the message
+				s.w.traceMessage(to, "gets", m)
 			}
 			to.core.Step(m, to.clock())
 			to.advance()

@@ -19,7 +19,7 @@ import (
 var (
 	firstSeed = flag.Uint64("sim.seed", 1, "the first seed")
 	seedCount = flag.Uint64("sim.count", 400, "how many seeds to run")
-	tracing   = flag.Int("sim.trace", 0, "1 prints the story of each run, and 2 also the messages between servers")
+	tracing   = flag.Int("sim.trace", 0, "1 prints the story of each run, and 2 also every message")
 )
 
 func TestMain(m *testing.M) {

@@ -87,6 +87,7 @@ func (k *worker) step(f func()) {
 			k.step(func() {
 				for i, ack := range acks {
 					ack.Status = r.statuses[i]
+					k.w.traceMessage(k, "gets", ack)
 					k.core.Ack(ack)
 				}
 			})
@@ -114,13 +115,18 @@ func (k *worker) SendAppend(item []byte) {
 		k.fromDoor(func() { k.core.Ack(ack) })
 		return
 	}
+	k.w.traceMessage(k, "sends", a)
 	k.outgoing.Add(&a, events)
 	k.acks = append(k.acks, ack)
 }
 
 // SendRequest implements holder.Host.
 func (k *worker) SendRequest(id uint64, r *pb.Request) {
-	k.door.request(r, func(response *pb.Response) { k.step(func() { k.core.Reply(id, response) }) })
+	k.w.traceMessage(k, "sends", r)
+	k.door.request(r, func(response *pb.Response) {
+		k.w.traceMessage(k, "gets", response)
+		k.step(func() { k.core.Reply(id, response) })
+	})
 }
 
 // SendProbe implements holder.Host.

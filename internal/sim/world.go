@@ -122,6 +122,12 @@ func (w *world) tracef(format string, args ...any) {
 	}
 }
 
+func (w *world) traceMessage(who any, verb string, message any) {
+	if w.traceMessages {
+		w.tracef("%v: %s %+v", who, verb, message)
+	}
+}
+
 // note counts something that a set of seeds should reach, and traces it.
 func (w *world) note(what string, who any) {
 	w.counts[what]++
