@@ -73,12 +73,13 @@ type Core struct {
 	host Host
 	rand *rand.Rand
 
-	// now never goes back: it is the boot clock plus every backward step seen, which is lostTime.
+	// now starts at origin and never goes back: it is the boot clock plus shift, which grows by every
+	// backward step seen.
 	// All instants in this package are on that scale, so a step delays no timer.
-	now      clock.Instant
-	lostTime time.Duration
-	started  bool
-	timers   timerHeap
+	now     clock.Instant
+	shift   time.Duration
+	started bool
+	timers  timerHeap
 
 	connected bool
 	aborted   error
@@ -103,14 +104,17 @@ func New(host Host, random *rand.Rand) *Core {
 	return c
 }
 
+// origin puts an instant that was never set in the distant past, whatever the clock reads.
+const origin = clock.Instant(24 * time.Hour)
+
 // Advance takes a reading of the boot clock, and does all that is due.
 func (c *Core) Advance(boot clock.Instant) {
-	now := boot.Add(c.lostTime)
+	now := boot.Add(c.shift)
 	switch {
 	case !c.started:
-		c.started, c.now = true, now
+		c.started, c.now, c.shift = true, origin, origin.Sub(boot)
 	case now < c.now:
-		c.lostTime += c.now.Sub(now)
+		c.shift += c.now.Sub(now)
 		for _, s := range c.sessions {
 			s.distrustClock()
 		}
@@ -129,11 +133,11 @@ func (c *Core) Wake() (clock.Instant, bool) {
 	if len(c.timers) == 0 {
 		return 0, false
 	}
-	return c.timers[0].at.Add(-c.lostTime), true
+	return c.timers[0].at.Add(-c.shift), true
 }
 
 // Until returns the time from the last Advance to a reading that Wake gave.
-func (c *Core) Until(boot clock.Instant) time.Duration { return boot.Add(c.lostTime).Sub(c.now) }
+func (c *Core) Until(boot clock.Instant) time.Duration { return boot.Add(c.shift).Sub(c.now) }
 
 // Connected says that a new connection has replaced the last. Whatever is unanswered is sent again.
 func (c *Core) Connected() {

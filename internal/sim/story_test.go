@@ -160,6 +160,27 @@ func TestElectionsDoNotKeepADeadWorkerAlive(t *testing.T) {
 	})
 }
 
+func TestTheDriftMarginHoldsAtItsEdge(t *testing.T) {
+	tell(t, func(w *world) {
+		for _, s := range w.servers {
+			s.setRate(1.1)
+		}
+		slow := w.addWaiter(20 * time.Second)
+		slow.setRate(0.9)
+		slow.awaitGrant()
+		next := w.addWaiter(20 * time.Second)
+
+		// Its last renewal arrives at once, and the confirmation is read late.
+		slow.step(slow.core.Connected)
+		slow.pause(time.Second)
+		slow.muteUntil = time.Hour
+		w.after(time.Second, func() { slow.deafUntil = time.Hour })
+		w.run(19900 * time.Millisecond)
+		w.assert(slow.holds(slow.leases[0]), "the holder gave up sooner than it must")
+		next.awaitGrant() // the ledger checks that the two never overlap
+	})
+}
+
 func TestBatchesInFlightAreSettledExactly(t *testing.T) {
 	for arrive := range 6 {
 		t.Run(fmt.Sprint(arrive, " of 5 arrive"), func(t *testing.T) {
