@@ -61,9 +61,11 @@ func (c *Core) tickLeader() {
 	if !majority(c.members.GetMembers(), func(id uint64) bool {
 		return id == c.id || c.since(c.peer(id).countedAt) < quorumLimit
 	}) {
-		c.logger.Warn("stepping down: no majority of sure servers answers", "term", c.state.Term)
-		c.local(raftpb.MsgCheckQuorum) // the first check clears Raft's own marks of activity
-		c.local(raftpb.MsgCheckQuorum)
+		c.stepDown("no majority of sure servers answers")
+		return
+	}
+	if c.tailDamaged() {
+		c.stepDown("an entry that is not yet committed is damaged")
 		return
 	}
 	if c.since(c.election.beatAt) >= beatEvery {
@@ -77,6 +79,12 @@ func (c *Core) tickLeader() {
 		c.local(raftpb.MsgBeat)
 	}
 	c.tickHandover()
+}
+
+func (c *Core) stepDown(because string) {
+	c.logger.Warn("stepping down", "because", because, "term", c.state.Term)
+	c.local(raftpb.MsgCheckQuorum) // the first check clears Raft's own marks of activity
+	c.local(raftpb.MsgCheckQuorum)
 }
 
 func (c *Core) present(id uint64) bool { return c.since(c.peer(id).heardAt) < presentFor }

@@ -50,6 +50,12 @@ func (c *Core) Damaged(damage []wal.Damage) {
 
 func (c *Core) snapshotDamaged() bool { return len(c.repair.damage) > 0 && c.repair.damage[0].Snapshot }
 
+// tailDamaged reports whether an entry that is not known to be committed is damaged. No other server
+// may have it. This one then could commit nothing more as leader, nor bring a successor up to date.
+func (c *Core) tailDamaged() bool {
+	return slices.ContainsFunc(c.repair.damage, func(d wal.Damage) bool { return !d.Snapshot && d.Last > c.state.Commit })
+}
+
 // readableAfter returns how far the entries after an index can be read without meeting damage.
 func (c *Core) readableAfter(index uint64) uint64 {
 	last := c.log.last().index
