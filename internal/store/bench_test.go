@@ -185,8 +185,11 @@ func BenchmarkHistory(b *testing.B) {
 		for _, batch := range n.batches(100_000) {
 			n.add(batch)
 		}
-		// Letting a full merge finish first bounds the space that the benchmark needs.
-		n.wait(func() bool { groups := n.unmerged(); return groups[0] < 3 && groups[1] == 0 })
+		// A full merge needs 4.4 GB for a while, so the last one must finish before the disk fills further.
+		n.wait(func() bool {
+			groups := n.unmerged()
+			return groups[0] < 3 && (groups[1] == 0 || n.Stats().SealedBytes < 15e9)
+		})
 	}
 	for n.cut != n.index {
 		n.add(n.batches(benchBundle)[0])

@@ -20,8 +20,9 @@ const (
 	// A level gets one more merge at a time for each so many groups that wait.
 	backlogGroups = 16
 	mergeRetry    = time.Second
-	// A merge must leave this many windows' worth of the disk free.
-	mergeReserve = 8
+	// A merge must leave this many windows' worth of the disk free. Reclaiming may go lower, since it
+	// is the way out of a full disk.
+	mergeReserve, reclaimReserve = 8, 1
 )
 
 // merges are the merges under way.
@@ -73,17 +74,20 @@ func (m *merges) finish(level int, after uint64) {
 }
 
 func (s *Store) merge(group catalog.Runs) {
-	need := uint64(mergeReserve * s.cfg.WindowBytes)
-	for _, r := range group {
-		need += uint64(r.Bytes)
-	}
 	// With too little room the runs just stay as they are. The server warns of its disk by itself.
-	if free, err := s.cfg.FS.Free(); err == nil && free >= need && !s.anySuspect(group) {
+	if s.hasRoom(group.Bytes(), mergeReserve) && !s.anySuspect(group) {
 		if s.problems.report(merging, s.rewrite(s.ctx, group, group[0].Level+1)) == nil {
 			return
 		}
 	}
 	_ = clock.Sleep(s.ctx, s.cfg.Clock, mergeRetry)
+}
+
+// hasRoom reports whether a run of this size would leave so many windows' worth of the disk free.
+// Finding that out by writing would take the last of the space from the log.
+func (s *Store) hasRoom(bytes int64, reserve int) bool {
+	free, err := s.cfg.FS.Free()
+	return err == nil && free >= uint64(bytes)+uint64(reserve*s.cfg.WindowBytes)
 }
 
 func (s *Store) anySuspect(runs catalog.Runs) bool {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/store/catalog"
@@ -16,6 +17,7 @@ type survey struct {
 	// kept and dead estimate the bytes of the events in the run that are wanted and that are not.
 	kept, dead uint64
 	marks      uint64 // spans whose events have been left out
+	indexBytes int64
 }
 
 // Reclaim frees the space of trimmed events. It rewrites each run that is at least half trimmed, so
@@ -43,7 +45,7 @@ func (s *Store) Reclaim(ctx context.Context, leading bool) error {
 		if err == nil {
 			surveys[r.Info] = v
 			if v.dead > 0 && v.dead >= v.kept {
-				err = s.rewrite(ctx, catalog.Runs{r}, r.Level)
+				err = s.shrink(ctx, r, v)
 			}
 		}
 		if failure = cmp.Or(failure, err); ctx.Err() != nil {
@@ -56,11 +58,20 @@ func (s *Store) Reclaim(ctx context.Context, leading bool) error {
 		for _, r := range group {
 			events, marks = events+r.Events, marks+surveys[r.Info].marks
 		}
-		if group[0].Level >= topLevel && events <= marks && !slices.ContainsFunc(group, func(r catalog.Run) bool { return !mine(r) }) {
+		if group[0].Level >= topLevel && events <= marks && s.hasRoom(group.Bytes(), mergeReserve) &&
+			!slices.ContainsFunc(group, func(r catalog.Run) bool { return !mine(r) }) {
 			failure = cmp.Or(failure, s.rewrite(ctx, group, group[0].Level+1))
 		}
 	}
 	return s.problems.report(reclaiming, failure)
+}
+
+func (s *Store) shrink(ctx context.Context, r catalog.Run, v survey) error {
+	need := v.indexBytes + int64(float64(r.Bytes-v.indexBytes)*float64(v.kept)/float64(v.kept+v.dead))
+	if !s.hasRoom(need, reclaimReserve) {
+		return fmt.Errorf("the disk has no room for the %d MiB that run %s keeps: trim more, or add space", need>>20+1, r.Name())
+	}
+	return s.rewrite(ctx, catalog.Runs{r}, r.Level)
 }
 
 func (s *Store) survey(ctx context.Context, r catalog.Run) (v survey, _ error) {
@@ -73,6 +84,7 @@ func (s *Store) survey(ctx context.Context, r catalog.Run) (v survey, _ error) {
 			return err
 		}
 		defer c.Close()
+		v.indexBytes = r.Bytes - c.handle.IndexOffset()
 		var shard wire.ShardID
 		for first := wire.Seq(0); c.Next(); {
 			span := c.Span()

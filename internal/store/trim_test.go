@@ -3,9 +3,11 @@ package store
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -157,5 +159,35 @@ func TestDigestsAgreeExactlyWhenHistoriesDo(t *testing.T) {
 	}
 	if digests[2] == digests[0] {
 		t.Error("one changed event left the digest as it was")
+	}
+}
+
+// crowdedFS claims to have only so much room.
+type crowdedFS struct {
+	disk.FS
+	free *atomic.Uint64
+}
+
+func (c crowdedFS) Free() (uint64, error) { return c.free.Load(), nil }
+
+func TestReclaimTakesNoMoreRoomThanThereIs(t *testing.T) {
+	h, fs := newHistory(4, 6), crowdedFS{newMem(1), new(atomic.Uint64)}
+	fs.free.Store(1 << 30)
+	n := newNode(t, h, fs, small)
+	h.grow(400)
+	n.settle()
+	for id := range wire.ShardID(2) {
+		h.trim(id, 1<<40)
+	}
+	n.settle()
+	oldest := n.catalog.Runs()[0]
+	fs.free.Store(uint64(small.WindowBytes) + 1000)
+	if err := n.Reclaim(t.Context(), false); err == nil || !n.catalog.Has(oldest) {
+		t.Fatalf("with no room for the kept events, Reclaim gave %v for %s", err, oldest.Name())
+	}
+	h.trimAll()
+	n.apply()
+	if n.reclaim(false); n.catalog.Runs()[0].Events != 0 || n.Stats().Problem != "" {
+		t.Errorf("after a full trim the runs are %v, and the problem %q", n.catalog.Runs(), n.Stats().Problem)
 	}
 }

@@ -42,6 +42,14 @@ func ParseFile(name string) (Run, bool) {
 // Runs are sorted by log index and do not overlap. There may be holes between them.
 type Runs []Run
 
+// Bytes adds up the runs' sizes.
+func (rs Runs) Bytes() (sum int64) {
+	for _, r := range rs {
+		sum += r.Bytes
+	}
+	return sum
+}
+
 // From returns the runs that end above an index.
 func (rs Runs) From(after uint64) Runs {
 	return rs[sort.Search(len(rs), func(i int) bool { return rs[i].Through > after }):]
