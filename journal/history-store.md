@@ -1,0 +1,60 @@
+# The history store: sorted runs that depend on the log alone
+
+## Problem
+
+A week at 500,000 events/s is 300 billion events in 2 to 10 million streams, mostly one event to an append.
+They arrive in log order and are read in stream order. Storing them must cost far less than the rest of the
+server, and memory, open files and restart time must not grow with history.
+
+## Options
+
+A throwaway spike came first: 30 million events of 195 bytes, 2 million streams, 6 cores of a shared machine.
+
+| Store | CPU µs an event | Times written | Bytes on disk | Cold read p50, µs |
+| --- | --- | --- | --- | --- |
+| Pebble, payloads as values | 6.0 to 7.5 | 4.8 to 5.8 | 83 | 151 |
+| Pebble, positions in a log kept for good | 4.1 to 4.2 | 3.2 to 5.4 | 14, and the whole log | 78 |
+| Pebble, ingested tables | 4.1 | 3.7 | 82 | 308 |
+| **Own runs, MinLZ** | 0.53, and 0.43 a merge | 1, and 1 a merge | 79 | 238 |
+| **Own runs, zstd** | 1.22, and 0.92 a merge | the same | 49 | 248 |
+
+Pebble's files are also not divided by age, so expiry and object storage would mean more rewriting.
+
+## What was chosen
+
+- **Cuts and merges are functions of the log.** So two runs of a cluster are apart or nested, and repair,
+  catch-up and archiving are all "copy the file that holds index *i*". Groups are counted from the end of a
+  run of a higher level, which needs no window numbers and survives a hole.
+- **No manifest.** A run's name holds its extent, event count, size and root checksum. Recovery keeps the runs
+  that no other supersedes. That removed a file that could itself be damaged or disagree with the folder.
+- **The index lists spans, not blocks.** The spike skipped runs with a bitmap of streams: 61 GB a week
+  unmerged by its estimate, and worse when streams come and go. One entry for each stream in each block replaces both that and
+  the heads' stream and number. It says exactly whether a run has a stream and on which side of a number, so
+  runs can be bisected. Retention, reclaiming and a feed's share then work on the index with no block read.
+- **Times and log indexes are in each event's head,** as differences. A table of entries for each run would be
+  smaller, but a merged run has close to a million entries, and the table would need its own index and its own reads.
+- **The tail has a hash table keyed by (stream, number).** The spike chained each stream's events backward, and
+  walking the hot stream's chain took 0.2 to 0.8 ms. After a failover tens of thousands of repeats are compared,
+  so that would not do. The table needs no state for each stream.
+- **The tail is mapped outside the Go heap.** The collector lets the heap double, so 320 MiB on it would cost 640.
+- **One goroutine seals each window.** That uses several cores exactly when sealing is behind, with no pool to tune.
+
+## Wrong guesses and bugs
+
+- **zstd for sealing.** The spike's 1.2 µs became 3.4 µs an event with driftlab's payloads (224 bytes on
+  average) on a saturated shared machine, more than half of it in zstd. It gave 68.9 bytes an event unmerged and
+  66.7 merged. Level 0 now uses MinLZ, and is rewritten within seconds anyway.
+- **A read failed with "the run is missing"** under the race detector. Windows are sealed in parallel, so a listing
+  could have run *n*+1 and not *n*, and window *n* could leave the tail before the read got there. A read now
+  stops at a hole, looks in the tail, and lists again.
+- **A page of the feed reached 4.6 MB.** The tail's spans were bounded in events and not in bytes.
+- **The test of "written at most three times" compared bytes,** which stopped meaning that once the levels had
+  different codecs. It now counts the runs that cover each log entry. In bytes, more than three times the final
+  size is written.
+
+## Not done
+
+- Merges recompress every block. By arithmetic on the traffic's skew, copying a hot stream's whole blocks would save
+  about a third of the last merge.
+- Nothing points from a stream to the last run that has it, so reading a long-silent stream is linear in the newer
+  runs. A pointer would need 8 bytes a stream in the snapshot.
