@@ -35,3 +35,30 @@ already in its socket, and may read it before it sends anything. We saw 0 and 3.
 
 ## What the runs found
 
+All of these ran on a shared machine, at load averages from 50 to 800 on 32 cores, so the times say little about the product.
+
+| Run | Outcome |
+| --- | --- |
+| `bad-clocks`, twice | Passed both times: 6.5 million events checked, no healthy lease lost, 46,000 and 55,000 stale writes refused |
+| `bad-disks`, four times | Never a violation, an unconfirmed event or a lost lease. The longest wait, bounded at 8 s, was 19.6 s and 39.2 s, and then 3.6 s and 3.9 s |
+| `mayhem`, five times | Never passed: see below |
+
+The two misses of `bad-disks` came when other work had filled the machine: writes took 300 ms, and throughput had
+collapsed or the load average was near 800. To tell that from a slow recovery we ran the power loss alone, at a quieter moment.
+Of its 3.6 s, 2 s were the outage, 0.4 s the lab's own undoing, 0.7 s starting and electing, and the rest catching up.
+
+**A true clock was taken for a frozen one.** Those runs' logs showed leaders handing over "because its clock stands still".
+A batch of messages was stepped with one reading of the clock, so two timed messages in a batch looked like time standing still.
+It needs a backlog, so it showed only under load. It is fixed in `consensus`.
+
+**`mayhem`.** Its first two runs, before that fix, ended with five servers that elected nobody for two minutes after a power loss. We had
+no goroutine dump then. The simulator later found that servers that think their clocks frozen breed census messages without
+bound, which would explain it, but we did not confirm that. The three later runs all came back and checked clean. But
+they had a share of ten starved cores (a server took up to 8 s to start), and ended with events unconfirmed after the 30 s drain.
+Two things in them are not explained:
+
+- One run lost 2,059 healthy leases, about one machine's share. Its record was not kept; such a run now keeps it.
+- On starved cores the leader was deposed every second or two for half a minute, and almost nothing was confirmed. The limit on silence
+  is a fixed 250 ms, and does not grow when it keeps proving wrong.
+
+After stalls, servers also warned of workers whose clocks ran 15 to 22% fast, when the true drift was 0.1%.
