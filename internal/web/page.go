@@ -7,7 +7,7 @@ import (
 
 // The status page holds no data. Its script asks the API, with the key that the visitor gives.
 //
-//go:embed page/index.html page/page.css page/page.js
+//go:embed page/index.html page/page.css page/page.js page/icon.svg
 var page embed.FS
 
 func servePage(mux *http.ServeMux) {

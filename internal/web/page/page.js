@@ -33,6 +33,13 @@ const make = (tag, text) => Object.assign(document.createElement(tag), { textCon
 /** @param {unknown} error */
 const describe = (error) => error instanceof Error ? error.message : String(error);
 
+/** Shows a cursor as text if it is that, and else in hex. @param {string} base64 */
+function cursorText(base64) {
+  const bytes = atob(base64);
+  if (/^[ -~]*$/.test(bytes)) return bytes || "none";
+  return `0x${Array.from(bytes, (c) => c.charCodeAt(0).toString(16).padStart(2, "0")).join("")}`;
+}
+
 /** @param {string} id @param {string[][]} rows */
 function fill(id, rows) {
   element(id).replaceChildren(...(rows.length ? rows : [["none", ""]]).map((cells) => {
@@ -49,8 +56,9 @@ async function call(method, request) {
     headers: { "Content-Type": "application/json", Authorization: `Bearer ${key}` },
     body: JSON.stringify(request),
     signal: AbortSignal.timeout(5000),
-  });
+  }).catch(() => { throw new Error(`${location.host} does not answer, so the figures below are old`); });
   element("login").hidden = response.status !== 401;
+  element("figures").hidden = response.status === 401;
   const body = await response.json();
   if (!response.ok) throw new Error(body.message);
   return body;
@@ -60,6 +68,7 @@ async function call(method, request) {
 function showHealth(health, reasons) {
   show("health", health);
   element("health").className = `badge ${health}`;
+  element("figures").classList.toggle("old", health === "unknown");
   element("reasons").replaceChildren(...reasons.map((reason) => make("li", reason)));
 }
 
@@ -67,7 +76,7 @@ function showHealth(health, reasons) {
 function showStatus(status) {
   showHealth(status.health, status.reasons);
   show("cluster", `cluster ${status.cluster}, term ${status.term}`);
-  show("gateways", `and ${status.gateways.length} gateways`);
+  show("gateways", `and ${status.gateways.length || "no"} gateway${status.gateways.length === 1 ? "" : "s"}`);
   fill("members", status.members.map((m) => m.role === "unreachable"
     ? [m.member.id, m.member.doorAddr, m.role, "–", "–", "–", m.problem]
     : [m.member.id, m.member.doorAddr, m.role, count(m.lag), size(m.sealedBytes), size(m.diskFreeBytes), m.problem]));
@@ -104,7 +113,8 @@ function showActivity(activity) {
   fill("hot", activity.hotShards.map((s) => [s.shard, `${(100 * s.share).toFixed(1)}%`]));
   fill("clocks", activity.oddClocks.map((c) => [c.worker, `${(100 * Math.abs(c.rate - 1)).toFixed(1)}% ${c.rate > 1 ? "fast" : "slow"}`]));
   const waits = activity.waitCounts.map(Number);
-  const recent = waits.map((n, i) => n - (lastWaits?.[i] ?? 0));
+  const since = waits.map((n, i) => n - (lastWaits?.[i] ?? 0));
+  const recent = since.some((n) => n < 0) ? waits : since; // a door that was restarted counts from zero
   show("p50", percentile(activity.waitBoundsMs, recent, 0.5));
   show("p99", percentile(activity.waitBoundsMs, recent, 0.99));
   lastWaits = waits;
@@ -113,16 +123,18 @@ function showActivity(activity) {
 async function refresh() {
   try {
     showStatus(/** @type {Status} */ (await call("Status", {})));
-    showActivity(/** @type {Activity} */ (await call("Activity", {})));
+    // This fails only if no server answers, and the status then says so.
+    const activity = await call("Activity", {}).catch(() => undefined);
+    if (activity) showActivity(/** @type {Activity} */ (activity));
   } catch (error) {
-    showHealth("unknown", [describe(error)]);
+    showHealth("unknown", key || element("login").hidden ? [describe(error)] : []);
   }
   setTimeout(refresh, 1000);
 }
 
 element("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  key = element("key").value.trim();
+  key = encodeURIComponent(element("key").value.trim()); // a header cannot hold every character
 });
 
 element("lookup").addEventListener("submit", async (event) => {
@@ -133,7 +145,7 @@ element("lookup").addEventListener("submit", async (event) => {
       ["Holder", s.held ? s.worker : "nobody"],
       ["Token", s.token === "0" ? "never granted" : s.token],
       ["Events", s.first === s.next ? "none" : `${count(s.first)} to ${count(Number(s.next) - 1)}`],
-      ["Cursor (base64)", s.cursor || "none"],
+      ["Cursor", cursorText(s.cursor)],
       ["Waiting", count(s.waiters)],
     ]);
   } catch (error) {

@@ -1,0 +1,149 @@
+# Alerts for clusters that are scraped as in prometheus.yml. Each has an entry in docs/runbook.md.
+#
+# The cluster's own counters are replicated: a restarted server's fall back and then catch up, which
+# rate() would take for a burst. So their growth is the difference of the servers' maximum.
+groups:
+  - name: driftproof
+    rules:
+      - alert: DriftproofNoLeader
+        expr: >-
+          max by (job) (driftproof_has_leader) == 0
+          or max by (job) (up{job=~"driftproof.*"}) unless max by (job) (driftproof_has_leader)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No server knows of a leader, so nothing can be appended."
+          runbook: docs/runbook.md#driftproofnoleader
+
+      - alert: DriftproofNoSpareServer
+        expr: sum by (job) (driftproof_sure * driftproof_has_leader) == floor(max by (job) (driftproof_members > 1) / 2) + 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "One more failure would leave the cluster without a majority."
+          runbook: docs/runbook.md#driftproofnospareserver
+
+      - alert: DriftproofNodeDown
+        expr: up{job=~"driftproof.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          runbook: docs/runbook.md#driftproofnodedown
+
+      - alert: DriftproofServerProblem
+        expr: driftproof_problem == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} reports a problem; `driftproof status` names it."
+          runbook: docs/runbook.md#driftproofserverproblem
+
+      - alert: DriftproofDoorCutOff
+        expr: driftproof_door_in_touch == 0 and on (job) max by (job) (driftproof_has_leader) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the leader."
+          runbook: docs/runbook.md#driftproofdoorcutoff
+
+      - alert: DriftproofFrequentElections
+        expr: max by (job) (driftproof_terms_total) - max by (job) (driftproof_terms_total offset 15m) > 8
+        labels: {severity: ticket}
+        annotations:
+          summary: "Leadership keeps moving."
+          runbook: docs/runbook.md#driftprooffrequentelections
+
+      - alert: DriftproofDiskFull
+        expr: sum by (job) (rate(driftproof_door_pushed_back_total{reason="disk_full"}[2m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Appends are refused for lack of disk space."
+          runbook: docs/runbook.md#driftproofdiskfull
+
+      - alert: DriftproofDiskFillingUp
+        expr: driftproof_disk_until_full_seconds < 4 * 3600
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} will refuse appends within four hours."
+          runbook: docs/runbook.md#driftproofdiskfillingup
+
+      - alert: DriftproofSlowAppends
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(driftproof_door_append_wait_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The slowest 1% of appends wait over 250 ms."
+          runbook: docs/runbook.md#driftproofslowappends
+
+      - alert: DriftproofSlowDisk
+        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(driftproof_log_sync_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of log syncs on {{ $labels.instance }} take over 50 ms."
+          runbook: docs/runbook.md#driftproofslowdisk
+
+      - alert: DriftproofOverloaded
+        expr: sum by (job) (rate(driftproof_door_pushed_back_total{reason="busy"}[2m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Doors keep pushing appends back."
+          runbook: docs/runbook.md#driftproofoverloaded
+
+      - alert: DriftproofSealingBehind
+        expr: driftproof_unsealed_windows >= 4
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} seals history more slowly than it arrives."
+          runbook: docs/runbook.md#driftproofsealingbehind
+
+      - alert: DriftproofDoorNearlyFull
+        expr: driftproof_door_connections / driftproof_door_connections_limit > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is near its limit of connections."
+          runbook: docs/runbook.md#driftproofdoornearlyfull
+
+      - alert: DriftproofSessionsSuspended
+        expr: max by (job) (driftproof_sessions_suspended) / max by (job) (driftproof_sessions) > 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over a tenth of the sessions are not renewing in time."
+          runbook: docs/runbook.md#driftproofsessionssuspended
+
+      - alert: DriftproofFencedAppends
+        expr: max by (job) (driftproof_fenced_appends_total) - max by (job) (driftproof_fenced_appends_total offset 5m) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Workers keep appending under leases that they have lost."
+          runbook: docs/runbook.md#driftprooffencedappends
+
+      - alert: DriftproofClockNearBound
+        expr: max by (job) (driftproof_odd_clocks) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some workers' clocks run near the drift bound or past it."
+          runbook: docs/runbook.md#driftproofclocknearbound
+
+      - alert: DriftproofClockPastBound
+        expr: max by (job, worker) (abs(driftproof_odd_worker_clock_rate - 1)) > on (job) group_left max by (job) (driftproof_drift_bound)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The clock of {{ $labels.worker }} is past the drift bound, so its leases may overlap with others."
+          runbook: docs/runbook.md#driftproofclockpastbound
+
+      - alert: DriftproofCertificateExpiring
+        expr: driftproof_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks."
+          runbook: docs/runbook.md#driftproofcertificateexpiring

@@ -1,0 +1,292 @@
+# Run with `promtool test rules alerts_test.yml`. In each case all is well for half an hour, and then not.
+rule_files: [alerts.yml]
+
+tests:
+  - name: NoLeader
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_has_leader{job="driftproof",instance="a"}', values: '1x29 0x60'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="b"}', values: '0x90'}
+    alert_rule_test:
+      - {alertname: DriftproofNoLeader, eval_time: 29m}
+      - alertname: DriftproofNoLeader
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "No server knows of a leader, so nothing can be appended."
+              runbook: docs/runbook.md#driftproofnoleader
+
+  - name: NoLeader, when every server is gone
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_has_leader{job="driftproof",instance="a"}', values: '1x29 stale'}
+      - {series: 'up{job="driftproof",instance="a"}', values: '1x29 0x60'}
+    alert_rule_test:
+      - {alertname: DriftproofNoLeader, eval_time: 29m}
+      - alertname: DriftproofNoLeader
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "No server knows of a leader, so nothing can be appended."
+              runbook: docs/runbook.md#driftproofnoleader
+
+  - name: NoSpareServer
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_sure{job="driftproof",instance="a"}', values: '1x90'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="a"}', values: '1x90'}
+      - {series: 'driftproof_members{job="driftproof",instance="a"}', values: '3x90'}
+      - {series: 'driftproof_sure{job="driftproof",instance="b"}', values: '1x90'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="b"}', values: '1x90'}
+      - {series: 'driftproof_members{job="driftproof",instance="b"}', values: '3x90'}
+      - {series: 'driftproof_sure{job="driftproof",instance="c"}', values: '1x29 0x60'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="c"}', values: '1x90'}
+      - {series: 'driftproof_members{job="driftproof",instance="c"}', values: '3x90'}
+    alert_rule_test:
+      - {alertname: DriftproofNoSpareServer, eval_time: 29m}
+      - alertname: DriftproofNoSpareServer
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "One more failure would leave the cluster without a majority."
+              runbook: docs/runbook.md#driftproofnospareserver
+
+  - name: NodeDown
+    interval: 1m
+    input_series:
+      - {series: 'up{job="driftproof",instance="a"}', values: '1x29 0x60'}
+      - {series: 'up{job="other",instance="z"}', values: '0x90'}
+    alert_rule_test:
+      - {alertname: DriftproofNodeDown, eval_time: 29m}
+      - alertname: DriftproofNodeDown
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "a cannot be scraped."
+              runbook: docs/runbook.md#driftproofnodedown
+
+  - name: ServerProblem
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_problem{job="driftproof",instance="a"}', values: '0x29 1x60'}
+    alert_rule_test:
+      - {alertname: DriftproofServerProblem, eval_time: 29m}
+      - alertname: DriftproofServerProblem
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "a reports a problem; `driftproof status` names it."
+              runbook: docs/runbook.md#driftproofserverproblem
+
+  - name: DoorCutOff
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_door_in_touch{job="driftproof",instance="a"}', values: '1x29 0x60'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="b"}', values: '1x90'}
+    alert_rule_test:
+      - {alertname: DriftproofDoorCutOff, eval_time: 29m}
+      - alertname: DriftproofDoorCutOff
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "a cannot reach the leader."
+              runbook: docs/runbook.md#driftproofdoorcutoff
+
+  - name: FrequentElections
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_terms_total{job="driftproof",instance="a"}', values: '1x9 6x19 7+1x60'}
+    alert_rule_test:
+      - {alertname: DriftproofFrequentElections, eval_time: 29m}
+      - alertname: DriftproofFrequentElections
+        eval_time: 42m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: ticket}
+            exp_annotations:
+              summary: "Leadership keeps moving."
+              runbook: docs/runbook.md#driftprooffrequentelections
+
+  - name: DiskFull
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_door_pushed_back_total{job="driftproof",instance="a",reason="disk_full"}', values: '0+0x29 5+5x60'}
+      - {series: 'driftproof_door_pushed_back_total{job="driftproof",instance="a",reason="busy"}', values: '0+9x90'}
+    alert_rule_test:
+      - {alertname: DriftproofDiskFull, eval_time: 29m}
+      - alertname: DriftproofDiskFull
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "Appends are refused for lack of disk space."
+              runbook: docs/runbook.md#driftproofdiskfull
+
+  - name: DiskFillingUp
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_disk_until_full_seconds{job="driftproof",instance="a"}', values: '90000x29 3600x60'}
+    alert_rule_test:
+      - {alertname: DriftproofDiskFillingUp, eval_time: 29m}
+      - alertname: DriftproofDiskFillingUp
+        eval_time: 46m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: page}
+            exp_annotations:
+              summary: "a will refuse appends within four hours."
+              runbook: docs/runbook.md#driftproofdiskfillingup
+
+  - name: SlowAppends
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_door_append_wait_seconds_bucket{job="driftproof",instance="a",le="0.005"}', values: '0+1000x29 29000+900x60'}
+      - {series: 'driftproof_door_append_wait_seconds_bucket{job="driftproof",instance="a",le="0.25"}', values: '0+1000x29 29000+900x60'}
+      - {series: 'driftproof_door_append_wait_seconds_bucket{job="driftproof",instance="a",le="5"}', values: '0+1000x29 29000+1000x60'}
+      - {series: 'driftproof_door_append_wait_seconds_bucket{job="driftproof",instance="a",le="+Inf"}', values: '0+1000x29 29000+1000x60'}
+    alert_rule_test:
+      - {alertname: DriftproofSlowAppends, eval_time: 29m}
+      - alertname: DriftproofSlowAppends
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "The slowest 1% of appends wait over 250 ms."
+              runbook: docs/runbook.md#driftproofslowappends
+
+  - name: SlowDisk
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_log_sync_seconds_bucket{job="driftproof",instance="a",le="0.005"}', values: '0+1000x29 29000+900x60'}
+      - {series: 'driftproof_log_sync_seconds_bucket{job="driftproof",instance="a",le="0.05"}', values: '0+1000x29 29000+900x60'}
+      - {series: 'driftproof_log_sync_seconds_bucket{job="driftproof",instance="a",le="5"}', values: '0+1000x29 29000+1000x60'}
+      - {series: 'driftproof_log_sync_seconds_bucket{job="driftproof",instance="a",le="+Inf"}', values: '0+1000x29 29000+1000x60'}
+    alert_rule_test:
+      - {alertname: DriftproofSlowDisk, eval_time: 29m}
+      - alertname: DriftproofSlowDisk
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The slowest 1% of log syncs on a take over 50 ms."
+              runbook: docs/runbook.md#driftproofslowdisk
+
+  - name: Overloaded
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_door_pushed_back_total{job="driftproof",instance="a",reason="busy"}', values: '0+0x29 5+5x60'}
+    alert_rule_test:
+      - {alertname: DriftproofOverloaded, eval_time: 29m}
+      - alertname: DriftproofOverloaded
+        eval_time: 42m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: ticket}
+            exp_annotations:
+              summary: "Doors keep pushing appends back."
+              runbook: docs/runbook.md#driftproofoverloaded
+
+  - name: SealingBehind
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_unsealed_windows{job="driftproof",instance="a"}', values: '1x29 5x60'}
+    alert_rule_test:
+      - {alertname: DriftproofSealingBehind, eval_time: 29m}
+      - alertname: DriftproofSealingBehind
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "a seals history more slowly than it arrives."
+              runbook: docs/runbook.md#driftproofsealingbehind
+
+  - name: DoorNearlyFull
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_door_connections{job="driftproof",instance="a"}', values: '700x29 900x60'}
+      - {series: 'driftproof_door_connections_limit{job="driftproof",instance="a"}', values: '1000x90'}
+    alert_rule_test:
+      - {alertname: DriftproofDoorNearlyFull, eval_time: 29m}
+      - alertname: DriftproofDoorNearlyFull
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "a is near its limit of connections."
+              runbook: docs/runbook.md#driftproofdoornearlyfull
+
+  - name: SessionsSuspended
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_sessions_suspended{job="driftproof",instance="a"}', values: '5x29 200x60'}
+      - {series: 'driftproof_sessions{job="driftproof",instance="a"}', values: '1000x90'}
+    alert_rule_test:
+      - {alertname: DriftproofSessionsSuspended, eval_time: 29m}
+      - alertname: DriftproofSessionsSuspended
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "Over a tenth of the sessions are not renewing in time."
+              runbook: docs/runbook.md#driftproofsessionssuspended
+
+  - name: FencedAppends
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_fenced_appends_total{job="driftproof",instance="a"}', values: '50x29 51+1x60'}
+      - {series: 'driftproof_fenced_appends_total{job="driftproof",instance="b"}', values: '50x4 0 10 50 0 10 50 0 10 50 0 10 50 0 10 50 0 10 50 0 10 50'}
+    alert_rule_test:
+      - {alertname: DriftproofFencedAppends, eval_time: 29m}
+      - alertname: DriftproofFencedAppends
+        eval_time: 46m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: ticket}
+            exp_annotations:
+              summary: "Workers keep appending under leases that they have lost."
+              runbook: docs/runbook.md#driftprooffencedappends
+
+  - name: ClockNearBound
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_odd_clocks{job="driftproof",instance="a"}', values: '0x29 2x60'}
+    alert_rule_test:
+      - {alertname: DriftproofClockNearBound, eval_time: 29m}
+      - alertname: DriftproofClockNearBound
+        eval_time: 33m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: ticket}
+            exp_annotations:
+              summary: "Some workers' clocks run near the drift bound or past it."
+              runbook: docs/runbook.md#driftproofclocknearbound
+
+  - name: ClockPastBound
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_odd_worker_clock_rate{job="driftproof",instance="a",worker="w1"}', values: '0.91x29 0.85x60'}
+      - {series: 'driftproof_drift_bound{job="driftproof",instance="a"}', values: '0.1x90'}
+    alert_rule_test:
+      - {alertname: DriftproofClockPastBound, eval_time: 29m}
+      - alertname: DriftproofClockPastBound
+        eval_time: 33m
+        exp_alerts:
+          - exp_labels: {job: driftproof, worker: w1, severity: page}
+            exp_annotations:
+              summary: "The clock of w1 is past the drift bound, so its leases may overlap with others."
+              runbook: docs/runbook.md#driftproofclockpastbound
+
+  - name: CertificateExpiring
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_certificate_expiry_timestamp_seconds{job="driftproof",instance="a"}', values: '1211400x90'}
+    alert_rule_test:
+      - {alertname: DriftproofCertificateExpiring, eval_time: 29m}
+      - alertname: DriftproofCertificateExpiring
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The certificate of a expires within two weeks."
+              runbook: docs/runbook.md#driftproofcertificateexpiring
