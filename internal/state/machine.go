@@ -150,7 +150,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 		m.work()
 	default:
 		if entry == nil {
-			m.clock.gaps++ // perhaps a new leader, and time without one is not counted
+			m.clock.gap = m.clock.now // perhaps a new leader, and time without one is not counted
 		}
 	}
 	m.finishEntry()

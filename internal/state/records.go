@@ -19,7 +19,7 @@ type counts struct{ keys, rules, runs, slots uint64 }
 func (m *Machine) appendHead(b []byte) []byte {
 	c, t := &m.clock, &m.totals
 	b = appendNumbers(b, m.index, uint64(m.drift), uint64(m.floor), m.tickets,
-		uint64(c.now), uint64(c.grace), uint64(c.linger), c.gaps,
+		uint64(c.now), uint64(c.grace), uint64(c.linger), uint64(c.gap),
 		t.Grants, t.Revokes, t.Expired, t.Appends, t.Fenced, t.Events,
 		uint64(len(m.keys.all)), uint64(len(m.rules)), uint64(len(m.archive)), uint64(len(m.sessions)-1),
 		uint64(m.shardCount), uint64(len(m.pools)))
@@ -36,7 +36,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 
 func (m *Machine) readHead(d *decoder) counts {
 	m.index, m.drift, m.floor, m.tickets = d.any(), int64(d.upTo(maxDriftPPM)), d.token(), d.count()
-	m.clock = serviceClock{d.duration(), d.duration(), d.duration(), d.count()}
+	m.clock = serviceClock{d.duration(), d.duration(), d.duration(), d.duration()}
 	m.totals = Totals{d.count(), d.count(), d.count(), d.count(), d.count(), d.count()}
 	n := counts{d.count(), d.upTo(maxRules), d.count(), d.upTo(maxSessions)}
 	m.shardCount = int(d.upTo(maxShards))
@@ -105,7 +105,7 @@ func appendSession(b []byte, s *session) []byte {
 		return append(b, 0)
 	}
 	b = appendNumbers(b, uint64(s.secret), s.opened, s.key, uint64(s.lease.Milliseconds()), uint64(s.renewed), s.number,
-		s.heard, uint64(s.deaf), s.rate.millis, uint64(s.rate.at), s.rate.gaps, s.rate.ppm,
+		s.heard, uint64(s.deaf), s.rate.millis, uint64(s.rate.at), s.rate.ppm,
 		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
 	b = appendNumbers(appendBytes(b, s.worker), uint64(len(s.holdings)-1))
 	for _, h := range s.holdings[1:] {
@@ -137,7 +137,7 @@ func (m *Machine) readSession(d *decoder, at slot) *session {
 	s, now := newSession(at), uint64(m.clock.now)
 	s.secret, s.opened, s.key = secret, d.any(), d.upTo(uint64(len(m.keys.all)))
 	s.lease, s.renewed, s.number = time.Duration(d.uint32())*time.Millisecond, time.Duration(d.upTo(now)), d.any()
-	s.heard, s.deaf, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count(), d.count()}
+	s.heard, s.deaf, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
 	overdue := d.bool()
 	s.ended, s.counter, s.worker = d.bool(), d.count(), d.text(wire.MaxNameBytes)
 	m.setOverdue(s, overdue)

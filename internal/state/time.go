@@ -24,8 +24,8 @@ type serviceClock struct {
 	now    time.Duration // only grows
 	grace  time.Duration // what is left of it
 	linger time.Duration // above zero while the fleet is silent, and shortly after
-	// gaps counts the moments at which service time may have fallen behind the leader's clock.
-	gaps uint64
+	// gap is the last service time at which it may have fallen behind the leader's clock.
+	gap time.Duration
 }
 
 func (c *serviceClock) tick(d time.Duration, silent bool) {
@@ -40,10 +40,9 @@ func (c *serviceClock) tick(d time.Duration, silent bool) {
 	} else {
 		c.grace = min(c.grace+d/graceRefill, maxGrace)
 	}
-	if spent > 0 || d == wire.TickCap {
-		c.gaps++
+	if c.now += d - spent; spent > 0 || d == wire.TickCap {
+		c.gap = c.now
 	}
-	c.now += d - spent
 }
 
 func (c *serviceClock) inGrace() bool { return c.linger > 0 && c.grace > 0 }
@@ -73,21 +72,28 @@ func (m *Machine) holdMillis(s *session) uint32 {
 	return uint32(realMillis * (million - m.drift) / million)
 }
 
-// rateWindow is the least service time over which a worker's clock is measured.
-const rateWindow = 10 * time.Second
+const (
+	// rateWindow is the least service time over which a worker's clock is measured.
+	rateWindow = 10 * time.Second
+	// rateSettle is how long after a gap no window starts. The renewals that arrive then may have
+	// waited out the gap, and a window that starts with an old reading makes the clock look fast.
+	rateSettle = time.Second
+)
 
 // rateMeter compares a worker's clock with service time. It feeds a metric and decides nothing.
 type rateMeter struct {
 	// The start of the current window. millis is 0 if there is none.
 	millis uint64
 	at     time.Duration
-	gaps   uint64
 	// ppm is the rate over the last whole window, where a million is in step. It is 0 until there was one.
 	ppm uint64
 }
 
 func (r *rateMeter) observe(millis uint64, c *serviceClock) {
-	if r.millis != 0 && millis != 0 && r.gaps == c.gaps {
+	if r.at <= c.gap && c.gap <= r.at+wire.TickCap {
+		r.ppm = 0 // the last window ended in a stall that only the next tick showed
+	}
+	if r.millis != 0 && millis != 0 && r.at >= c.gap+rateSettle {
 		elapsed := c.now - r.at
 		if elapsed < rateWindow {
 			return
@@ -97,7 +103,7 @@ func (r *rateMeter) observe(millis uint64, c *serviceClock) {
 		moved := min(millis-min(r.millis, millis), fastest*window)
 		r.ppm = max(moved*million/window, 1)
 	}
-	r.millis, r.at, r.gaps = millis, c.now, c.gaps
+	r.millis, r.at = millis, c.now
 }
 
 // odd says whether the clock is near the drift bound or past it.
