@@ -120,7 +120,7 @@ func one(b bool) float64 {
 // worker holds a shard from a process whose clock runs at a rate, and returns its label.
 func (c cluster) worker(shard string, rate float64) (label string) {
 	c.t.Helper()
-	cmd := command(append(c.env(), falseClock(c.t, func(c *clock.Control) { c.SetRate(rate) })...), "append", shard, "--lease", "4s")
+	cmd := command(append(c.env(), falseClock(c.t, func(c *clock.Control) { c.SetRate(rate - 1) })...), "append", shard, "--lease", "4s")
 	_, err := cmd.StdinPipe()
 	check(c.t, err)
 	background(c.t, cmd)
