@@ -13,7 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// NoteFile, in the folder of a backup, holds the token floor of the last restore from that folder.
+// NoteFile lies in the folder of a backup, and holds the token floor of the last restore from that folder.
 const NoteFile = "driftproof-last-restore"
 
 // restoreGap is how many grants of one shard an earlier restored cluster is allowed, whatever the clocks say.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -353,4 +354,65 @@ func TestRestoreOfBareFolders(t *testing.T) {
 	if info := readAll(t, dial(t, driftproof.Config{Addrs: []string{door}}), "s"); info.Next != 11 {
 		t.Errorf("the stream is %+v", info)
 	}
+}
+
+// A fault may fail a backup. It must not spoil one, leave a file behind, or fail an append.
+func TestBackupsWhileServersFail(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{})
+	busy := c.load(8, "a", "b", "c")
+	var last string
+	var lastTails map[string]driftproof.Seq
+	for round := range 8 {
+		source, victim := c.Servers[round%3], c.Servers[c.healthy().Leader-1]
+		if round%4 < 2 {
+			victim = source
+		}
+		dir, tails := t.TempDir(), busy.tails()
+		file := filepath.Join(dir, "b")
+		taking := c.command("backup", file, "--server", fmt.Sprint(source.ID))
+		check(t, taking.Start())
+		ended := make(chan error, 1)
+		go func() { ended <- taking.Wait() }()
+		// The command makes its file just before it asks for the cut.
+		for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Microsecond) {
+			if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+				break
+			}
+		}
+		if round%2 == 0 {
+			victim.Kill()
+			busy.advance(20)
+			check(t, victim.Start(deadline(t)))
+		} else {
+			check(t, victim.Signal(syscall.SIGSTOP))
+			busy.advance(20)
+			check(t, victim.Signal(syscall.SIGCONT))
+		}
+		if err := <-ended; err != nil {
+			t.Logf("round %d: the backup failed", round)
+			if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+				t.Errorf("round %d: a failed backup left %v", round, entries)
+			}
+			continue
+		}
+		data, err := os.ReadFile(file)
+		check(t, err)
+		b, err := backup.Open(t.Context(), bytes.NewReader(data))
+		check(t, err)
+		for shard, tail := range tails {
+			id, _ := b.State.Lookup(shard)
+			if _, next := b.State.Bounds(id); uint64(next) <= uint64(tail) {
+				t.Errorf("round %d: %s was confirmed through %d, and the backup ends before %d", round, shard, tail, next)
+			}
+		}
+		last, lastTails = file, tails
+	}
+	busy.stop()
+	c.healthy()
+	succeeds(t, c.command("verify"))
+	if last == "" {
+		t.Fatal("no backup outlasted even a pause")
+	}
+	restore(t, last, freePort(t), nil).holds(lastTails)
 }

@@ -278,6 +278,11 @@ func (c cluster) load(batch int, shards ...string) *load {
 	l := &load{t: c.t, shards: shards, confirmed: make([]atomic.Uint64, len(shards))}
 	var workers sync.WaitGroup
 	var stopped atomic.Bool
+	l.stop = func() {
+		stopped.Store(true)
+		workers.Wait()
+	}
+	c.t.Cleanup(l.stop) // after the clients have closed, which ends appends that wait for a dead cluster
 	for i, shard := range shards {
 		lease, err := c.client().Acquire(deadline(c.t), shard)
 		check(c.t, err)
@@ -288,7 +293,9 @@ func (c cluster) load(batch int, shards ...string) *load {
 					events[j] = payload(shard, next+driftproof.Seq(j))
 				}
 				last := uint64(next) + uint64(len(events)) - 1
-				if seq, err := lease.Append(fmt.Append(nil, last), events...); err != nil || seq != next {
+				if seq, err := lease.Append(fmt.Append(nil, last), events...); c.t.Context().Err() != nil {
+					return
+				} else if err != nil || seq != next {
 					c.t.Errorf("the append of %d to %s gave %d, %v", next, shard, seq, err)
 					return
 				}
@@ -296,11 +303,6 @@ func (c cluster) load(batch int, shards ...string) *load {
 			}
 		})
 	}
-	l.stop = func() {
-		stopped.Store(true)
-		workers.Wait()
-	}
-	c.t.Cleanup(l.stop)
 	return l
 }
 

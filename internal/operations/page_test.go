@@ -62,7 +62,7 @@ func browse(t *testing.T, url string) browser {
 	b := browser{t, fmt.Sprintf("http://127.0.0.1:%d", port)}
 	eventually(t, func() error { return b.try(http.MethodGet, "/status", nil, nil) })
 	args := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--window-size=1200,1080", "--user-data-dir=" + t.TempDir()}
+		"--disable-component-update", "--disable-sync", "--window-size=1200,990", "--user-data-dir=" + t.TempDir()}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox")
 	}

@@ -30,7 +30,7 @@ func TestPrometheusScrapesASecuredCluster(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Secure: true, Gateways: 1})
 	c.worker("fast", 1.2)
-	c.load(4, "a")
+	busy := c.load(4, "a")
 	_, exposed := c.http(c.Servers[0], "GET /metrics", "")
 	lint := exec.Command("promtool", "check", "metrics")
 	lint.Stdin = strings.NewReader(exposed)
@@ -79,6 +79,7 @@ func TestPrometheusScrapesASecuredCluster(t *testing.T) {
 		}
 	}
 	finds(`ALERTS{alertname="DriftproofClockPastBound"}`)
+	busy.stop()
 	c.Servers[0].Kill()
 	finds(`ALERTS{alertname="DriftproofNoSpareServer"}`)
 	c.Servers[1].Kill()

@@ -1,0 +1,34 @@
+# Monitoring
+
+## A stall made true clocks look fast
+
+The rate meter already dropped any window in which service time had stood still. But the next window began with
+the first renewal after the stall, which is exactly one that had waited it out, and so carried an old reading.
+With six true clocks and a server paused for 2 s, three read 13%, 14% and 18% fast: past the drift bound, which pages.
+
+Now no window starts within a second of a gap. A window can also *end* in a stall, when the leader's disk is stuck and
+renewals enter the log before the tick that reports it; that reading is dropped at the next renewal. The same
+experiment then read no clock as odd, with a mean of 0.998. `TestAStallMakesNoTrueClockLookOdd` tries both kinds of stall at every moment.
+A renewal that is delayed on the worker's side still skews one window, so the alerts wait two minutes.
+
+This was found by a wrong guess. A test saw a true clock as odd, and a stall was suspected and shown. That test's real
+fault was to pass the shim a rate where it takes a rate error.
+
+The leader looked for odd clocks every 30 s, and could miss a reading, which lasts ten. It now looks each second, and
+is quiet for a minute after a warning.
+
+## Replicated counters
+
+Totals such as `events_total` are part of the state, so they are equal on all servers and survive restarts. But a restarted
+server goes back to its snapshot's values, and `rate()` reads that as a reset followed by the whole total. Rules and dashboard
+take the difference of the servers' maximum instead; the unit test of `DriftproofFencedAppends` has a server that keeps restarting.
+
+## What is checked
+
+A test scrapes a live server, and fails if the rules, the dashboard or the docs name a metric that it lacks, or if
+the docs leave one out. Another has a real Prometheus scrape a secured cluster with the shipped config, requires a
+result from every query of the dashboard, and sees alerts become pending as servers are killed. Nothing has rendered the dashboard.
+
+The status page is driven through chromedriver's HTTP protocol, which takes about 60 lines and adds no module to `go.mod`.
+Reading it for those tests showed that a dead door left old figures looking live, that a failed request for the hottest
+shards hid the reasons why the cluster was down, and that cursors were shown in base64.
