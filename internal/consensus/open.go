@@ -134,7 +134,7 @@ func (c *Core) recover(l *wal.Log) error {
 			c.log.base = position{index, term}
 			continue
 		}
-		_, size := l.Describe(index)
+		size := l.Size(index)
 		if slices.ContainsFunc(damage, func(d wal.Damage) bool { return !d.Snapshot && d.First <= index && index <= d.Last }) {
 			size = max(size, 1) // its size may be lost too, and an empty entry would never be read
 		}

@@ -107,8 +107,8 @@ func TestSurvivesARestartOnARealDisk(t *testing.T) {
 	if l.State() != state || l.Mark() != mark {
 		t.Errorf("got %+v and %+v, want %+v and %+v", l.State(), l.Mark(), state, mark)
 	}
-	if kind, size := l.Describe(41); kind != 0 || size != 6<<20 {
-		t.Errorf("entry 41 has type %d and size %d", kind, size)
+	if size := l.Size(41); size != 6<<20 {
+		t.Errorf("entry 41 has size %d", size)
 	}
 }
 
@@ -190,7 +190,7 @@ func TestSegmentsAreRecycled(t *testing.T) {
 			check(t, l.Maintain())
 		}
 	}
-	if fs.creates > 20 || len(mem.Files()) > 20 || l.Bytes() > 20*tiny.MaxSegment {
+	if fs.creates > 20 || len(mem.Files()) > 20 || l.active.size > tiny.MaxSegment {
 		t.Errorf("%d files made and %d left, for %d segments", fs.creates, len(mem.Files()), l.active.id)
 	}
 }
@@ -336,7 +336,8 @@ func BenchmarkOpen(b *testing.B) {
 	const size = 1500 << 20
 	dir := disk.Dir(b.TempDir())
 	l := open(b, dir, Options{})
-	for batch := benchmarkEntries(256, 4<<10); l.Bytes() < size; {
+	batch := benchmarkEntries(256, 4<<10)
+	for range size >> 20 {
 		saveNext(b, l, batch)
 	}
 	check(b, l.Close())

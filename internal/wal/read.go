@@ -68,16 +68,15 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	}
 }
 
-// Describe returns the type of an entry and the size of its data, without I/O. Both are zero for an
-// entry that is not in the log, or whose write was lost together with both copies of its header.
-func (l *Log) Describe(index uint64) (entryType uint8, size int) {
+// Size returns the size of an entry's data, without I/O. It is zero for an entry that is not in the
+// log, or whose write was lost together with both copies of its header.
+func (l *Log) Size(index uint64) int {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if index <= l.terms.base || index > l.terms.last {
-		return 0, 0
+		return 0
 	}
-	p := l.placeOf(index)
-	return p.kind, int(p.size)
+	return int(l.placeOf(index).size)
 }
 
 // Damage lists what was found damaged, by Open or by a read since, and is neither repaired nor dropped.

@@ -71,16 +71,6 @@ func (l *Log) obsolete(s *segment) bool {
 	return l.active != nil && s.id < l.active.id && s.highest <= l.syncedBase
 }
 
-// Bytes returns the size of the segments in use.
-func (l *Log) Bytes() (bytes int64) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for _, s := range l.segments {
-		bytes += s.size
-	}
-	return bytes
-}
-
 // NeedsMaintenance reports whether Maintain has work. Only a write turns it true.
 func (l *Log) NeedsMaintenance() bool {
 	_, _, next := l.following()

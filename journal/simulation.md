@@ -1,0 +1,81 @@
+# Deterministic simulation
+
+## Problem
+
+The bugs that break the promises need three or four faults in the right order within milliseconds. Real
+processes reach such orders rarely and never twice. So `internal/sim` runs the production code of a whole
+cluster and its workers in one goroutine, from one seed.
+
+```sh
+go test ./internal/sim                                                   # 400 fixed seeds, the stories, and the replay check
+go test ./internal/sim -run TestSeeds -sim.count 100000 -timeout 0 -v    # many seeds, on all cores
+go test ./internal/sim -run TestSeeds -sim.seed 242 -sim.count 1 -sim.trace 1   # replay one; 2 adds every message
+```
+
+A seed replays exactly on the same commit. Any change to the code under test may change its course, so the
+seeds named below show their bugs only on the commit before the fix.
+
+## What is real
+
+| Real | Stand-in |
+| --- | --- |
+| `consensus.Core` and `consensus.Disk`, with Raft and the witness | `consensus.Node`'s goroutines and connections |
+| `wal`, on `disk.Mem` | the front door, and the wiring of `replica` |
+| `state`, `lanes`, `wire`'s entries and bundles | the history store: sealing, merging and uploading are **not** simulated here |
+| `holder`, the client's core | the application, which copies a numbered source into its shards |
+
+A seed has 3 or 5 servers, 2 to 4 workers and 10 s of faults. It draws a random subset of 25 kinds of fault, so that
+pairs of rare ones come up often. Then it heals, and every member must catch up, every shard of the pool take an append,
+and every append get its answer. Two seeds in five have clocks far outside the drift bound, and skip promise 5 only.
+At most a minority of disks is wiped, old or damaged at a time; all may lose power at once.
+
+## Choices
+
+- **Events over pure cores,** rather than the real goroutines under `testing/synctest`, which fakes time but does not
+  fix the order in which goroutines run. The price is the stand-ins above.
+- **Raft's jitter.** It comes from `crypto/rand`, and we expected to need `cryptotest.SetGlobalRandom` and one process
+  for each core. The Core never ticks Raft and keeps its own timers, so that number decides nothing, and seeds run side by
+  side. `TestReplayIsExact` compares whole traces.
+- **Promise 1 is checked on the disks.** At a sample of commits, every disk is copied, loses power and is opened, and a
+  majority must have the entry. Believing each server's own "synced" would test nothing.
+- **Promise 5 is checked against true time,** also for a paused worker: what would `Held` say if it woke now?
+- A seed takes about 55 ms of one core (measured on a shared machine). The profile is flat; a third is allocation.
+
+## Bugs found
+
+| Seeds | Where | What happened | Fix |
+| --- | --- | --- | --- |
+| 1692 | `wal` | A truncated segment made the log give a write's number and place to another write. Sectors of the first came back after a power cut, and the two passed for one. The header did not parse; with less luck an entry would have read back wrong. | Each sector carries the checksum of its write's header. |
+| 242, and 12 more of 3,000 | `consensus` | Unsure servers with frozen clocks borrowed time from each other's census messages, and each loan sent more of them. The run reached 42 GB, and was at first blamed on a planted bug. | Only a running clock lends time. The simulation now fails on a storm of events, and names a seed that does not end. |
+| 2030, 2402 | `holder` | A worker started with its clock below zero, after a backward step. Instants that were never set then lay in the future, and lost appends were never sent again. | The client's time scale starts at a fixed origin. |
+| 4035 | `consensus` | The leader's only copy of an uncommitted entry was damaged. It could neither commit nor finish a handover, and led for ever. | It steps down, and does not campaign until the entry is repaired or overwritten. |
+
+One check was itself wrong. Seeds 3302 and 3519 removed a received snapshot from under a running server, which stopped
+with a clear error, as it should. The simulation excused a stop only after an I/O error or a full disk. It now also excuses
+"file does not exist", in just that run of a server from under which it removed a file.
+
+## Can the checks fail?
+
+Each bug was planted alone, with `go test -overlay`, and the package's 400 seeds and its stories were run.
+
+| Planted bug | Seeds that fail | Most often as | A story fails too |
+| --- | --- | --- | --- |
+| No fence check | 60 | promise 3 | yes |
+| The log does not sync | 237 | promise 1 | yes |
+| A retry is stored twice | 295 | promise 2 | no |
+| The cursor is stored apart from its append | 26 | a grant with the wrong cursor | no |
+| A read skips ReadIndex | 25 | a stale tail | yes |
+| Every disk is trusted at the start | 27 | two leaders in a term, or two histories | yes |
+| An unsure server votes | 5 | two histories | yes |
+| The census does without one server's answer | 3 | two histories | yes |
+| No drift margin | 1 | promise 5 | yes |
+| The holder counts from the reply | 1 | promise 5 | yes |
+| An unsure server's acknowledgements count | **0** | | no |
+| No term floor | **0** | | no |
+
+Promise 5 is weakly covered by chance: leases here last at most 4 s, and one tick's cap of slack hides most of a missing
+margin. Longer cut-offs of workers did not help, so `TestTheDriftMarginHoldsAtItsEdge` scripts the worst case. The last two rules are not
+shown to be needed by these 400 seeds.
+
+## Seeds run
+
