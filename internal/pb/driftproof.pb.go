@@ -1173,8 +1173,9 @@ func (x *SessionUpdate) GetHoldMs() uint32 {
 type AppendRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	ShardId uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Token   uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	// Required. It is marked optional so that leaving it out is not taken for shard 0.
+	ShardId *uint32 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3,oneof" json:"shard_id,omitempty"`
+	Token   uint64  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// The number that the first event must get.
 	Seq           uint64   `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	Events        [][]byte `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
@@ -1221,8 +1222,8 @@ func (x *AppendRequest) GetSession() *Session {
 }
 
 func (x *AppendRequest) GetShardId() uint32 {
-	if x != nil {
-		return x.ShardId
+	if x != nil && x.ShardId != nil {
+		return *x.ShardId
 	}
 	return 0
 }
@@ -3680,14 +3681,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.driftproof.v1.ChangeR\achanges\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\xb4\x01\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\xc6\x01\n" +
 	"\rAppendRequest\x120\n" +
-	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x19\n" +
-	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x14\n" +
+	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x1e\n" +
+	"\bshard_id\x18\x02 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06events\x18\x05 \x03(\fR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x06 \x01(\fR\x06cursor\"6\n" +
+	"\x06cursor\x18\x06 \x01(\fR\x06cursorB\v\n" +
+	"\t_shard_id\"6\n" +
 	"\x0eAppendResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
@@ -4074,6 +4076,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 	if File_driftproof_v1_driftproof_proto != nil {
 		return
 	}
+	file_driftproof_v1_driftproof_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

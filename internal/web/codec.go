@@ -3,6 +3,7 @@ package web
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -27,7 +28,30 @@ func (jsonCodec) Marshal(m any) ([]byte, error) {
 }
 
 func (jsonCodec) Unmarshal(data []byte, m any) error {
-	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), m.(proto.Message))
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	if len(data) == 0 {
+		return nil
+	}
+	err := protojson.Unmarshal(data, m.(proto.Message))
+	if err == nil {
+		return nil
+	}
+	// The parser quotes the value that it refuses, which may be a whole event.
+	why := strings.ToValidUTF8(err.Error()[:min(len(err.Error()), maxQuoted)], "")
+	if strings.Contains(why, "for bytes") {
+		return fmt.Errorf("%s (bytes are written in base64)", why)
+	}
+	var names []string
+	for fields, i := m.(proto.Message).ProtoReflect().Descriptor().Fields(), 0; i < fields.Len(); i++ {
+		names = append(names, fields.Get(i).JSONName())
+	}
+	return fmt.Errorf("%s (the request's fields are %v)", why, names)
+}
+
+const maxQuoted = 200
+
+func invalid(format string, args ...any) error {
+	return connectError(pb.Errorf(pb.Code_CODE_INVALID, format, args...))
 }
 
 // codeHeader carries the exact pb.Code, for clients that do not decode error details.

@@ -19,6 +19,8 @@ const (
 	callTimeout = 10 * time.Second
 	// followPause lets events gather between the pages of a follower who is keeping up.
 	followPause = 2 * time.Millisecond
+	// followTries is how many reads in a row may find no server. The door gives each about a second.
+	followTries = 5
 )
 
 // service passes each call to the door, where it meets the native protocol's requests.
@@ -29,10 +31,21 @@ type service struct {
 
 func call[T any](ctx context.Context, s service, req *pb.Request, body func(*pb.Response) *T) (*T, error) {
 	wait := req.GetRead().GetWaitMs() | req.GetFeed().GetWaitMs() | req.GetDescribe().GetWaitMs() | req.GetChanges().GetWaitMs()
-	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout+time.Duration(wait)*time.Millisecond)
+	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout+min(time.Duration(wait)*time.Millisecond, wire.MaxWait))
 	defer cancel()
 	resp, err := s.door.Call(ctx, keyOf(ctx), req)
 	return body(resp), connectError(err)
+}
+
+// requireSession refuses a request that leaves out its session, or half of it. The service would
+// take that for a session that has ended, and so confirm a close that closed nothing.
+func requireSession(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		if r, ok := req.Any().(interface{ GetSession() *pb.Session }); ok && (r.GetSession().GetSecret() == 0 || r.GetSession().GetOpened() == 0) {
+			return nil, invalid("the request needs the session that OpenSession returned, with both secret and opened")
+		}
+		return next(ctx, req)
+	}
 }
 
 func done(*pb.Response) *pb.Done { return &pb.Done{} }
@@ -40,8 +53,8 @@ func done(*pb.Response) *pb.Done { return &pb.Done{} }
 func (s service) Append(ctx context.Context, req *pb.AppendRequest) (*pb.AppendResponse, error) {
 	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
 	defer cancel()
-	if req.GetSession().GetSecret() == 0 || req.GetToken() == 0 || req.GetSeq() == 0 {
-		return nil, connectError(pb.Errorf(pb.Code_CODE_INVALID, "an append needs its session, and the token and next number of its grant"))
+	if req.ShardId == nil || req.GetToken() == 0 || req.GetSeq() == 0 {
+		return nil, invalid("an append needs the shard_id and token of its grant, and as seq the stream's next number")
 	}
 	status, err := s.door.Append(ctx, keyOf(ctx), wire.Append{Secret: wire.Secret(req.GetSession().GetSecret()),
 		Shard: wire.ShardID(req.GetShardId()), Token: wire.Token(req.GetToken()), Seq: wire.Seq(req.GetSeq()), Cursor: req.GetCursor()}, req.GetEvents())
@@ -70,16 +83,19 @@ func appendError(status wire.Status, req *pb.AppendRequest) error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the append was pushed back (%v): send it again unchanged", status)
 }
 
+// Follow goes on through a failover. If the door stays cut off it fails, so that the caller tries another.
 func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect.ServerStream[pb.ReadResponse]) error {
-	for first := true; ; first = false {
+	for failures := 0; ; {
 		page, err := s.Read(ctx, req)
-		if err != nil && (first || ctx.Err() != nil || connect.CodeOf(err) != connect.CodeUnavailable) {
-			return err
-		}
-		if err == nil {
+		if err != nil {
+			if failures++; failures == followTries || ctx.Err() != nil || connect.CodeOf(err) != connect.CodeUnavailable {
+				return err
+			}
+		} else {
 			if err := pages.Send(page); err != nil {
 				return err
 			}
+			failures = 0
 			req = &pb.ReadRequest{Shard: req.GetShard(), From: page.GetNext(), Limit: req.GetLimit(), Stale: req.GetStale(),
 				WaitMs: uint32(wire.MaxWait.Milliseconds())}
 		}

@@ -10,18 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/door"
-	"github.com/driftproof/driftproof/internal/pb/pbconnect"
 )
-
-// maxRequestBytes fits the largest append in base64.
-const maxRequestBytes = 7 << 20
 
 // Config sets up a Site.
 type Config struct {
@@ -46,9 +41,7 @@ type Site struct {
 // Start returns a Site that is ready for Serve.
 func Start(c Config) *Site {
 	mux := http.NewServeMux()
-	path, api := pbconnect.NewDriftproofHandler(service{c.Door, c.Clock},
-		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes), strictJSON())
-	mux.Handle(path, authenticated(c.Door, api))
+	mux.Handle(apiPath, authenticated(c.Door, newAPI(service{c.Door, c.Clock})))
 	mux.Handle("GET /metrics", authenticated(c.Door, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
 	mux.Handle("POST "+backup.Path, authenticated(c.Door, adminOnly(http.HandlerFunc(c.serveBackup))))
 	servePage(mux)
@@ -73,6 +66,7 @@ func Start(c Config) *Site {
 	s.server = &http.Server{
 		Handler: guard(c.LocalOnly, mux), Protocols: &protocols, MaxHeaderBytes: 16 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute,
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		ErrorLog: slog.NewLogLogger(c.Logger.Handler(), slog.LevelDebug),
 	}
 	go s.server.Serve(listener{s}) //nolint:errcheck // it only ever says that the site closed

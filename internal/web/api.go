@@ -1,0 +1,60 @@
+package web
+
+import (
+	"mime"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/pb/pbconnect"
+)
+
+const (
+	apiPath = "/" + pbconnect.DriftproofName + "/"
+	// maxRequestBytes fits the largest append in base64.
+	maxRequestBytes = 7 << 20
+	// maxStreams bounds the calls in flight on one HTTP/2 connection. A client queues any more, so
+	// with too few its long polls would hold up its renewals.
+	maxStreams = 4096
+)
+
+// newAPI serves the .proto's service. Connect answers a newcomer's first mistakes with a bare
+// status, or with one that invites a retry, so those are caught first and explained.
+func newAPI(s service) http.Handler {
+	_, api := pbconnect.NewDriftproofHandler(s, strictJSON(), connect.WithInterceptors(connect.UnaryInterceptorFunc(requireSession)),
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes))
+	refusals := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkCall(r); err != nil {
+			_ = refusals.Write(w, r, err)
+			return
+		}
+		api.ServeHTTP(w, r)
+	})
+}
+
+var methods = pb.File_driftproof_v1_driftproof_proto.Services().Get(0).Methods()
+
+func checkCall(r *http.Request) error {
+	name := strings.TrimPrefix(r.URL.Path, apiPath)
+	method := methods.ByName(protoreflect.Name(name))
+	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	switch {
+	case method == nil:
+		names := make([]protoreflect.Name, methods.Len())
+		for i := range names {
+			names[i] = methods.Get(i).Name()
+		}
+		return connectError(pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "there is no call %q: this node has %v", name, names))
+	case r.Method != http.MethodPost || kind == "" || kind == "application/x-www-form-urlencoded" || kind == "text/plain":
+		return invalid("a call is a POST with Content-Type: application/json, as from curl --json '{}'")
+	case method.IsStreamingServer() && kind == "application/json":
+		return invalid("%s streams, which takes a gRPC or Connect client: with plain JSON, call Read with from and waitMs in a loop", name)
+	case r.ContentLength > maxRequestBytes:
+		return invalid("a request is at most %d bytes (7 MiB), and this one has %d", maxRequestBytes, r.ContentLength)
+	}
+	return nil
+}
