@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/wire"
@@ -210,6 +211,10 @@ func (w *writer) endGroup() {
 // beginPage opens a page unless one is open.
 func (w *writer) beginPage(first key) {
 	if len(w.pages) == w.pageStart {
+		// A merge's pages reach tens of MB. Left to append, which grows by a quarter, they would make five times that in garbage.
+		if cap(w.pages)-len(w.pages) < maxPage {
+			w.pages = slices.Grow(w.pages, max(cap(w.pages), maxPage))
+		}
 		w.page, w.pageShard = pageRef{first: first, offset: w.indexSize, block: w.offset}, 0
 	}
 }
