@@ -147,7 +147,8 @@ func (c *Core) recover(l *wal.Log) error {
 		return fmt.Errorf("the log's changes of membership: %w", err)
 	}
 	for _, m := range changes.Changes {
-		if m.Index > c.log.base.index && m.Index <= last {
+		// If the log has since moved on to a snapshot, what it held before that may never have been committed.
+		if (m.Index > c.log.base.index || changes.Base == c.log.base.index) && m.Index <= last {
 			c.log.learn(m)
 		}
 	}

@@ -51,6 +51,8 @@ type writer struct {
 	stuckAt            time.Duration // when a write last ended that had been stuck
 	saved              wal.State
 	synced             uint64 // the log is on disk as it is in memory through this index
+	memberships        *pb.Memberships
+	coded              string // memberships
 }
 
 const notDue = -never
@@ -123,13 +125,20 @@ func (c *Core) startWrite() {
 	job := w.next
 	job.state, job.last = c.state, c.log.last().index
 	job.witnessed, job.inspect = c.trust.trusted || job.trusts, len(c.repair.damage) > 0
-	// Changes of membership ride in every write, so that neither a start nor a damaged stretch
-	// calls for reading the log to find them.
-	if changes := c.log.membershipsAfter(c.log.base.index); len(changes) > 0 {
-		job.state.Extra = string(wire.AppendMessage(nil, &pb.Memberships{Changes: changes}))
-	}
+	job.state.Extra = c.codedMemberships()
 	w.next, w.current, w.startedAt, w.retryAt = Write{}, &job, c.time.age, notDue
 	c.out.Write = &job
+}
+
+// codedMemberships rides in every write. So a start need not read the log to find the members, and
+// a server whose snapshot is damaged still knows whom to ask for another.
+func (c *Core) codedMemberships() string {
+	w := &c.writer
+	if w.memberships.GetBase() != c.log.base.index || !slices.Equal(w.memberships.GetChanges(), c.log.memberships) {
+		w.memberships = &pb.Memberships{Changes: slices.Clone(c.log.memberships), Base: c.log.base.index}
+		w.coded = string(wire.AppendMessage(nil, w.memberships))
+	}
+	return w.coded
 }
 
 // Written ends a Write with what Disk.Write returned.

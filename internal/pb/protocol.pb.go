@@ -1779,10 +1779,12 @@ func (x *Membership) GetMembers() []*Member {
 	return nil
 }
 
-// Memberships lists the changes of membership that a log holds, oldest first.
+// Memberships lists the membership at the start of a log and the changes that it holds, oldest first.
 type Memberships struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*Membership          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Membership          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The entry before the log's first.
+	Base          uint64 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1822,6 +1824,13 @@ func (x *Memberships) GetChanges() []*Membership {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *Memberships) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
 }
 
 var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
@@ -1941,9 +1950,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12/\n" +
-	"\amembers\x18\x03 \x03(\v2\x15.driftproof.v1.MemberR\amembers\"H\n" +
+	"\amembers\x18\x03 \x03(\v2\x15.driftproof.v1.MemberR\amembers\"\\\n" +
 	"\vMemberships\x129\n" +
-	"\achanges\x18\x01 \x03(\v2\x1f.driftproof.internal.MembershipR\achangesB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\achanges\x18\x01 \x03(\v2\x1f.driftproof.internal.MembershipR\achanges\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\x04R\x04baseB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_protocol_proto_rawDescOnce sync.Once
