@@ -48,8 +48,9 @@ At most a minority of disks is wiped, old or damaged at a time; all may lose pow
 | 1692 | `wal` | A truncated segment made the log give a write's number and place to another write. Sectors of the first came back after a power cut, and the two passed for one. The header did not parse; with less luck an entry would have read back wrong. | Each sector carries the checksum of its write's header. |
 | 242, and 12 more of 3,000 | `consensus` | Unsure servers with frozen clocks borrowed time from each other's census messages, and each loan sent more of them. The run reached 42 GB, and was at first blamed on a planted bug. | Only a running clock lends time. The simulation now fails on a storm of events, and names a seed that does not end. |
 | 2030, 2402 | `holder` | A worker started with its clock below zero, after a backward step. Instants that were never set then lay in the future, and lost appends were never sent again. | The client's time scale starts at a fixed origin. |
-| 4035 | `consensus` | The leader's only copy of an uncommitted entry was damaged. It could neither commit nor finish a handover, and led for ever. | It steps down, and does not campaign until the entry is repaired or overwritten. |
+| 4035 | `consensus` | The leader's only copy of an uncommitted entry was damaged. It could neither commit nor finish a handover, and led for ever. | It steps down. |
 | 26218 | `consensus` | A server lost its snapshot in a blackout, and with it the membership. It asked only the founders for another, but the one server that had one had joined later. | Every write of the log carries the membership at its start, not only the changes since. |
+| 41152 | `consensus` | The same damage, found while running, and then the other two rebooted. They waited for ever to copy the freshest log. Only a server that had *started* damaged could drop an entry that nobody else ever had. | Damage to an uncommitted entry makes a running server unsure too, and so lets it drop the entry. |
 
 One check was itself wrong. Seeds 3302 and 3519 removed a received snapshot from under a running server, which stopped
 with a clear error, as it should. The simulation excused a stop only after an I/O error or a full disk. It now also excuses

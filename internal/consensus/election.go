@@ -142,7 +142,7 @@ func (c *Core) turn() time.Duration {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.sure() && !c.diskStuck() && !c.tailDamaged() && !c.handover.retiring &&
+	return c.sure() && !c.diskStuck() && !c.handover.retiring &&
 		slices.ContainsFunc(c.members.GetMembers(), func(m *pb.Member) bool { return m.Id == c.id && !m.Learner })
 }
 

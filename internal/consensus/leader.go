@@ -64,7 +64,7 @@ func (c *Core) tickLeader() {
 		c.stepDown("no majority of sure servers answers")
 		return
 	}
-	if c.tailDamaged() {
+	if c.repair.abstains {
 		c.stepDown("an entry that is not yet committed is damaged")
 		return
 	}

@@ -91,7 +91,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 		c.logger.Info("starting unsure of the disk", "because", c.trust.doubt)
 	}
 	c.Damaged(l.Damage())
-	c.repair.sinceStart = len(c.repair.damage) > 0
+	c.repair.abstains = len(c.repair.damage) > 0
 	if len(c.conf.Voters) > 1 {
 		c.election.campaignAt = silenceLimit + c.turn()
 	} else if l.Mark().Run != 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -22,10 +23,10 @@ const (
 // compacted it, its snapshot takes the entry's place.
 type repair struct {
 	damage []wal.Damage // the snapshot's first, then by index
-	// sinceStart keeps a server that started damaged unsure until it is whole.
-	sinceStart bool
-	asked      uint64
-	askAt      time.Duration
+	// abstains keeps a server unsure until it is whole, if it started damaged or its tail was damaged.
+	abstains bool
+	asked    uint64
+	askAt    time.Duration
 	// lacking holds the servers that have said, since there was last a leader, that they do not have
 	// the first damaged entry. The value is true for one that has lost writes, and so may have had it.
 	lacking map[uint64]bool
@@ -45,7 +46,7 @@ func (c *Core) Damaged(damage []wal.Damage) {
 	}
 	clear(r.lacking)
 	r.damage, r.askAt = damage, c.time.age
-	r.sinceStart = r.sinceStart && len(damage) > 0
+	r.abstains = r.abstains && len(damage) > 0 || c.tailDamaged()
 }
 
 func (c *Core) snapshotDamaged() bool { return len(c.repair.damage) > 0 && c.repair.damage[0].Snapshot }
@@ -71,7 +72,7 @@ func (c *Core) readableAfter(index uint64) uint64 {
 // not committed, no leader counts on it, and it can never be repaired.
 func (c *Core) orphaned() bool {
 	r := &c.repair
-	if !r.sinceStart || c.members == nil || r.damage[0].First <= c.state.Commit || r.damage[0].First > c.log.last().index {
+	if !r.abstains || c.members == nil || r.damage[0].First <= c.state.Commit || r.damage[0].First > c.log.last().index {
 		return false
 	}
 	for _, membership := range append([]*pb.Membership{c.members}, c.log.membershipsAfter(c.settled)...) {
@@ -99,6 +100,7 @@ func (c *Core) dropOrphans() {
 		c.log.compact(keep)
 		c.writer.next.reset = c.log.base
 	}
+	c.role = raft.StateFollower
 	if err := c.startRaft(); err != nil { // Raft has no way to shorten its own log
 		c.fail(err)
 	}

@@ -30,7 +30,7 @@ type trust struct {
 }
 
 // sure reports whether the server votes and counts.
-func (c *Core) sure() bool { return c.trust.trusted && !c.repair.sinceStart }
+func (c *Core) sure() bool { return c.trust.trusted && !c.repair.abstains }
 
 func (c *Core) doubting() bool { return !c.trust.trusted && !c.trust.pending }
 
@@ -70,7 +70,7 @@ func (c *Core) checkNonce(heartbeat *Message) {
 // Vouch takes the operator's word that the disk holds all that this server ever acknowledged.
 // The server is sure once the next write has finished.
 func (c *Core) Vouch() error {
-	if c.repair.sinceStart {
+	if c.repair.abstains {
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which no word can mend (%s): start a server that has the data, "+
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
 	}

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/holder"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -236,6 +239,65 @@ func TestAStaleHolderIsRefusedBeforeTheNewOneWrites(t *testing.T) {
 		w.assert(len(w.ledger.stream("a").events) == 1 && taken.Next() == 2, "the stream has grown")
 		next.store(taken)
 	})
+}
+
+func TestAServerWithoutItsSnapshotStillKnowsTheMembers(t *testing.T) {
+	tell(t, func(w *world) {
+		w.setup.limits.KeepBytes = 1
+		w.admin.replace()
+		w.until("the replacement", func() bool { return !w.admin.replacing })
+		w.until("a leader", func() bool { return w.laggard(w.ledger.last()) == "" })
+		s, added := w.servers[w.leader().view.Members[0].GetId()-1], w.servers[len(w.servers)-1]
+		s.kill()
+		s.start()
+		w.until("the log to be compacted", func() bool { return s.applied > w.setup.snapshotEvery+50 })
+
+		s.kill()
+		names, err := s.disk.List("snapshot")
+		w.check(errors.Join(err, s.disk.Remove("snapshot/"+names[0])), "removing the snapshot")
+		s.harm = &harm{}
+		s.start()
+		w.assert(!s.view.Sure && added.isVoterIn(s.view.Members), "it starts with %+v", s.view)
+		w.until("the repair", func() bool { return w.laggard(w.ledger.last()) == "" })
+	})
+}
+
+// The leader's only copy of an entry is damaged while it runs.
+func TestADamagedEntryThatNobodyElseHas(t *testing.T) {
+	for _, reboot := range []bool{false, true} {
+		tell(t, func(w *world) {
+			w.setup.limits.TailBytes = 1 // so that entries are read back from the disk
+			for _, s := range w.servers {
+				s.kill()
+				s.start()
+			}
+			k := w.addWaiter(10 * time.Second)
+			l := k.awaitGrant()
+			leader := w.leader()
+			w.isolate(&leader.process, &k.process)
+			marker := bytes.Repeat([]byte{0xA5}, 100)
+			leader.enqueue(leader.view.Term, append(wire.BeginEntry(nil, wire.KindCommands, 0), marker...))
+			w.run(20 * time.Millisecond)
+			for _, name := range leader.disk.Files() {
+				data, _ := disk.ReadFile(leader.disk, name)
+				if at := bytes.Index(data, marker[:40]); at >= 0 {
+					leader.harm = &harm{}
+					w.check(leader.disk.Corrupt(name, int64(at), 1), "damaging the entry")
+				}
+			}
+			w.net.cut = nil
+			w.until("the damage to be found", func() bool { return len(leader.jobs.Damage()) > 0 })
+			for _, s := range w.servers {
+				if reboot && s != leader {
+					s.losePower()
+					s.start()
+				}
+			}
+			k.awaitGrant()
+			k.store(l)
+			w.until("all to be well", func() bool { return w.laggard(w.ledger.last()) == "" })
+		})
+	}
 }
 
 func TestALostDiskFormsNoNewHistory(t *testing.T) {
