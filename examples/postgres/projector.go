@@ -47,6 +47,7 @@ func (p *projector) run(ctx context.Context) error {
 }
 
 func (p *projector) project(ctx context.Context, lease *driftproof.Lease) error {
+	defer context.AfterFunc(ctx, lease.StartRelease)() // which ends Draining, and so the read
 	next, err := p.claim(ctx, lease.Token())
 	if err != nil {
 		return err

@@ -57,7 +57,9 @@ func TestMain(m *testing.M) {
 			return countScan(ctx, tx, e)
 		}
 	}
-	log.Fatal(p.run(context.Background()))
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	log.Print("exiting: ", p.run(ctx))
 }
 
 func freeze() {
@@ -164,6 +166,9 @@ func TestPausedHolder(t *testing.T) {
 			must(t, bo.Kill())
 			add()
 			expect(2 * events)
+
+			must(t, ada.Signal(syscall.SIGTERM))
+			adaSays("exiting")
 		})
 	}
 }

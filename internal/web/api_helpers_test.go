@@ -76,8 +76,8 @@ func apiMust[Q, R any](c apiClient, call func(context.Context, *Q) (*R, error), 
 	return resp
 }
 
-// apiRefused checks that both the header and the details of the error carry the code.
-func apiRefused[Q, R any](c apiClient, want pb.Code, call func(context.Context, *Q) (*R, error), req *Q) *pb.Error {
+// apiRefused checks that both the header and the details of the error carry the code. It returns the error's `first`.
+func apiRefused[Q, R any](c apiClient, want pb.Code, call func(context.Context, *Q) (*R, error), req *Q) uint64 {
 	c.t.Helper()
 	_, err := apiTry(c, call, req)
 	refusal, ok := errors.AsType[*connect.Error](err)
@@ -86,10 +86,10 @@ func apiRefused[Q, R any](c apiClient, want pb.Code, call func(context.Context, 
 	}
 	detail, err := refusal.Details()[0].Value()
 	if cause, ok := detail.(*pb.Error); ok && cause.GetCode() == want {
-		return cause
+		return cause.GetFirst()
 	}
 	c.t.Fatalf("%T: the detail is %v, %v", req, detail, err)
-	return nil
+	return 0
 }
 
 func (c apiClient) open() *pb.Session {

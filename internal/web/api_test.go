@@ -147,7 +147,7 @@ func apiReads(c apiClient, shard string) {
 	apiRefused(c, pb.Code_CODE_INVALID, c.Feed, &pb.FeedRequest{Position: []byte("garbage")})
 
 	apiMust(c, c.Trim, &pb.TrimRequest{Shard: shard, Before: 3})
-	apiEqual(c.t, "first", apiRefused(c, pb.Code_CODE_TRIMMED, c.Read, &pb.ReadRequest{Shard: shard, From: 1}).GetFirst(), 3)
+	apiEqual(c.t, "first", apiRefused(c, pb.Code_CODE_TRIMMED, c.Read, &pb.ReadRequest{Shard: shard, From: 1}), 3)
 	apiMust(c, c.PutRetention, &pb.RetentionRule{Name: shard, MaxBytes: 1 << 30})
 	rules := apiMust(c, c.ListRetention, &pb.ListRetentionRequest{}).GetRules()
 	apiEqual(c.t, "the rule is listed", slices.ContainsFunc(rules, func(r *pb.RetentionRule) bool { return r.GetName() == shard }), true)

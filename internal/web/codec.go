@@ -24,6 +24,12 @@ func strictJSON() connect.HandlerOption {
 func (c jsonCodec) Name() string { return string(c) }
 
 func (jsonCodec) Marshal(m any) ([]byte, error) {
+	switch page := m.(type) {
+	case *pb.ReadResponse:
+		return readJSON(page), nil
+	case *pb.FeedResponse:
+		return feedJSON(page), nil
+	}
 	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m.(proto.Message))
 }
 
