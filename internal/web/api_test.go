@@ -313,6 +313,10 @@ func TestAPIWithNoQuorum(t *testing.T) {
 	apiMust(c, c.Append, c.acquire("s").batch(1, "a"))
 	pages := c.follow(&pb.ReadRequest{Shard: "s"})
 	c.receive(pages)
+	_, unused, err := cluster.Client().Admin().CreateKey(t.Context(), driftproof.Key{Name: "unused", Role: driftproof.RoleRead})
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, addr := range cluster.Servers() {
 		if addr != leader {
 			cluster.Stop(addr)
@@ -325,5 +329,6 @@ func TestAPIWithNoQuorum(t *testing.T) {
 	if _, err := c.Read(c.ctx, &pb.ReadRequest{Shard: "s"}); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Fatalf("a read got %v", err)
 	}
+	c = apiDial(t, cluster, leader, unused, false) // the door has not seen this key before
 	apiEqual(t, "a stale read", apiText(apiMust(c, c.Read, &pb.ReadRequest{Shard: "s", Stale: true}).GetEvents()), "a")
 }
