@@ -49,6 +49,7 @@ type Core struct {
 	applier  applier
 	snapshot snapshots
 	election election
+	churn    churn
 	handover handover
 	trust    trust
 	census   census
@@ -90,6 +91,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	if m.Kind != KindHello {
 		p := c.peer(m.From)
 		p.heardAt, p.unsure, p.sick = c.time.age, m.Nonce != 0, m.Sick
+		c.acquit(m.From)
 	}
 	switch m.Kind {
 	case KindAppend, KindHeartbeat:

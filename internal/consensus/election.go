@@ -83,7 +83,7 @@ func (c *Core) tickElection() {
 		} else if c.time.age >= e.campaignAt {
 			c.campaign()
 		}
-	case c.since(e.heardAt) >= silenceLimit:
+	case c.since(e.heardAt) >= c.tolerate(silenceLimit):
 		c.loseLeader()
 	case c.since(e.beatAt) >= doubtAfter && c.since(e.nudgedAt) >= beatEvery:
 		e.nudgedAt = c.time.age
@@ -105,6 +105,9 @@ func (c *Core) loseLeader() {
 // retimeElection follows a change of term, vote or leader, given the old term and leader.
 func (c *Core) retimeElection(term, leader uint64) {
 	e := &c.election
+	if leader != 0 && leader != c.id && leader != c.leader && leader != e.gone && c.since(e.heardAt) >= doubtAfter {
+		c.suspect(leader, term)
+	}
 	if c.leader != 0 {
 		if leader != c.leader || term != c.state.Term {
 			e.lastLeader, e.gone, e.heardAt, e.beatAt = c.leader, 0, c.time.age, c.time.age
@@ -167,7 +170,7 @@ func (c *Core) fromCandidate(m *Message) {
 			c.send(Message{Kind: KindPreVoteReply, To: m.From, Term: c.state.Term, Reject: true})
 		}
 		return
-	case c.leader != 0 && !c.leading() && (m.From == c.leader && m.Term > c.state.Term || c.since(e.heardAt) >= doubtAfter):
+	case c.leader != 0 && !c.leading() && (m.From == c.leader && m.Term > c.state.Term || c.since(e.heardAt) >= c.tolerate(doubtAfter)):
 		c.local(raftpb.MsgForgetLeader)
 	}
 	if m.Kind == KindVote || m.Term <= c.state.Term {

@@ -41,15 +41,18 @@ func (c *Core) beginLeading() {
 	c.election.beatAt, c.commitBefore, c.woken = never, c.log.last().index, true
 }
 
-// endLeading saves the followers their wait for silence, unless a successor is already at work.
+// endLeading tells the others, unless this was a handover. That saves them their wait for silence,
+// or shows them that they gave up on a live leader.
 func (c *Core) endLeading(term uint64) {
-	if c.leader == 0 && c.handover.to == 0 {
+	if c.handover.to == 0 {
 		for _, m := range c.members.GetMembers() {
 			if m.Id != c.id {
 				c.send(Message{Kind: KindResign, To: m.Id, Term: term})
 			}
 		}
-		c.awaitElection()
+		if c.leader == 0 {
+			c.awaitElection()
+		}
 	}
 	c.handover.to = 0
 }
@@ -59,7 +62,7 @@ func (c *Core) established() bool { return c.leading() && c.log.term(c.settled) 
 
 func (c *Core) tickLeader() {
 	if !majority(c.members.GetMembers(), func(id uint64) bool {
-		return id == c.id || c.since(c.peer(id).countedAt) < quorumLimit
+		return id == c.id || c.since(c.peer(id).countedAt) < c.tolerate(quorumLimit)
 	}) {
 		c.stepDown("no majority of sure servers answers")
 		return

@@ -91,5 +91,6 @@ func (c *Core) pass(d time.Duration) {
 		c.time.choresAt = c.time.age
 		c.compact()
 		c.promote()
+		c.calmDown()
 	}
 }
