@@ -179,3 +179,21 @@ func TestTransferLeadership(t *testing.T) {
 	eventually(t, "another term begins", func() bool { return must(admin.Status(ctx))(t).Term > status.Term })
 	wantError(t, admin.TransferLeadership(ctx, 99), driftproof.ErrNotFound)
 }
+
+// A client takes the refusal of its key as final.
+func TestAServerThatIsBehindRefusesNoKey(t *testing.T) {
+	ctx, cluster := start(t, driftprooftest.Options{Secure: true})
+	servers := cluster.Servers()
+	cluster.Stop(servers[0])
+	_, secret, err := cluster.Client(only(servers[1])).Admin().CreateKey(ctx, driftproof.Key{Name: "new", Role: driftproof.RoleRead})
+	check(t, err)
+	cluster.Stop(servers[1])
+	cluster.Stop(servers[2])
+	cluster.Start(servers[0])
+
+	config := cluster.Config()
+	only(servers[0])(&config)
+	config.Key = secret
+	_, err = driftproof.Dial(ctx, config)
+	wantError(t, err, driftproof.ErrUnavailable)
+}

@@ -17,6 +17,7 @@ const (
 	catchUpTimeout = 500 * time.Millisecond
 	// watchPause spaces out the looks of one who waits for a shard's holder, while many holders change.
 	watchPause    = 5 * time.Millisecond
+	freshBeats    = 2
 	memberTimeout = 10 * time.Second
 )
 
@@ -50,12 +51,13 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 
 func (a asked) reply(id uint64, req *pb.Request) {
 	var resp *pb.Response
-	var err error
-	switch body := req.GetBody().(type) {
-	case *pb.Request_Read:
-		err = a.read(id, body.Read)
-	case *pb.Request_Feed:
-		err = a.feed(id, body.Feed)
+	err := a.knowKey(req)
+	switch {
+	case err != nil:
+	case req.GetRead() != nil:
+		err = a.read(id, req.GetRead())
+	case req.GetFeed() != nil:
+		err = a.feed(id, req.GetFeed())
 	default:
 		resp, err = a.respond(req)
 	}
@@ -81,14 +83,7 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 			return resp.GetUpdate().GetVersion() > body.Changes.GetHave()
 		})
 	case *pb.Request_Authenticate:
-		// A known key is accepted with no quorum, so that status and stale reads work then.
-		resp, err := a.askMachine(req)
-		if err == nil && resp.GetError() != nil && a.barrier() == nil {
-			return a.askMachine(req)
-		}
-		return resp, err
-	case *pb.Request_Digest:
-		return a.digest(body.Digest.GetIndex())
+		return a.authenticate(req)
 	case *pb.Request_MemberStatus:
 		return a.status(), nil
 	case *pb.Request_Activity:
@@ -111,6 +106,29 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 	return a.askMachine(req)
 }
 
+// knowKey catches up if the state machine does not know the request's key. Clients take the refusal
+// of a key as final, so it must never come from a server that is only behind.
+func (a asked) knowKey(req *pb.Request) error {
+	if req.GetAuthenticate() != nil || req.GetMemberStatus() != nil || a.authorize(pb.Role_ROLE_UNSPECIFIED, "") == nil {
+		return nil
+	}
+	return a.barrier()
+}
+
+// authenticate answers from the present state if it can. With no leader it accepts the keys that
+// it knows, so that status, vouching and stale reads work then, and refuses none.
+func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
+	if a.standing.Load().Leader == 0 {
+		if resp, err := a.askMachine(req); err != nil || resp.GetError() == nil {
+			return resp, err
+		}
+	}
+	if err := a.barrier(); err != nil {
+		return nil, err
+	}
+	return a.askMachine(req)
+}
+
 func (r *Replica) askMachine(req *pb.Request) (resp *pb.Response, err error) {
 	_, err = r.view(func(m *state.Machine) error {
 		resp = m.Query(req)
@@ -123,11 +141,20 @@ func (r *Replica) askMachine(req *pb.Request) (resp *pb.Response, err error) {
 func (a asked) barrier() error {
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, catchUpTimeout)
 	defer cancel()
+	began := a.beats.Load()
 	index, err := a.node.ReadIndex(ctx)
 	if err != nil {
 		return a.unavailable("cannot confirm with a majority that it is up to date: see `driftproof status`")
 	}
-	return a.waitApplied(ctx, index)
+	if err = a.waitApplied(ctx, index); err == nil {
+		a.freshUntil.Store(began + freshBeats)
+	}
+	return err
+}
+
+// keepingUp reports whether a barrier has passed lately.
+func (r *Replica) keepingUp() bool {
+	return r.standing.Load().serving() && r.beats.Load() < r.freshUntil.Load()
 }
 
 func (r *Replica) waitApplied(ctx context.Context, index uint64) error {

@@ -30,8 +30,9 @@ func (a asked) read(id uint64, req *pb.ReadRequest) error {
 	if err := checkRead(req); err != nil {
 		return err
 	}
-	// A follower of a stream takes events as they come, so it needs the majority's word only for "there are none".
-	following := req.GetWaitMs() > 0 && req.GetFrom() > 0 && a.standing.Load().serving()
+	// A follower of a stream takes events as they come, so it needs the majority's word only for "there are
+	// none", and now and then to leave a server that has fallen behind.
+	following := req.GetWaitMs() > 0 && req.GetFrom() > 0 && a.keepingUp()
 	if err := a.freshen(req.GetStale() || following); err != nil {
 		return err
 	}

@@ -58,17 +58,18 @@ type Replica struct {
 	applied signal  // index rose
 	owners  signal  // a shard's holder or a session's holdings changed
 
-	outcome   state.Outcome // the apply goroutine's
-	lastTrim  atomic.Uint64 // the machine's
-	verifying atomic.Pointer[verification]
-	snapshots snapshots
-	leader    leader
-	doors     doors
-	standing  atomic.Pointer[standing]
-	free      atomic.Uint64 // bytes on the disk
-	fillRate  atomic.Int64  // bytes a second by which free has lately shrunk
-	backups   atomic.Uint64 // sent in full
-	reading   chan struct{} // a slot for each read that is working, not waiting
+	outcome           state.Outcome // the apply goroutine's
+	lastTrim          atomic.Uint64 // the machine's
+	verifying         atomic.Pointer[verification]
+	snapshots         snapshots
+	leader            leader
+	doors             doors
+	standing          atomic.Pointer[standing]
+	free              atomic.Uint64 // bytes on the disk
+	fillRate          atomic.Int64  // bytes a second by which free has lately shrunk
+	backups           atomic.Uint64 // sent in full
+	beats, freshUntil atomic.Int64  // the second is the beat until which the last barrier counts as recent
+	reading           chan struct{} // a slot for each read that is working, not waiting
 }
 
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
@@ -97,6 +98,7 @@ func Start(cfg Config) (*Replica, error) {
 	cfg.Net.Handle(transport.Query, r.serveQueries)
 	r.tasks.Go(func() {
 		clock.Every(r.ctx, cfg.Clock, beat, func() {
+			r.beats.Add(1)
 			r.checkDisk()
 			r.dropSilentDoors()
 		})
