@@ -84,6 +84,8 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 		})
 	case *pb.Request_Authenticate:
 		return a.authenticate(req)
+	case *pb.Request_Digest:
+		return a.digest(body.Digest.GetIndex())
 	case *pb.Request_MemberStatus:
 		return a.status(), nil
 	case *pb.Request_Activity:
