@@ -28,14 +28,23 @@ for flaw in NO_HOLDER_MARGIN NO_SERVICE_MARGIN NO_EXTRA_CAP UNCAPPED_TICKS FROM_
   expect unsafe lease FLAW=$flaw
 done
 
-three=(N=3 TERMS=3 CANDIDATES=3 ROLLBACKS=1)
-five=(N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0)
-expect unsafe unsure RULE=TRUSTING "${three[@]}" REBOOTS=0
-expect unsafe unsure RULE=PLUS_ONE "${three[@]}" REBOOTS=0 ONLY_LEADERS
-expect unsafe unsure RULE=MAJORITY "${five[@]}"
-expect safe unsure RULE=CHOSEN "${three[@]}" REBOOTS=0
-expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=2
-expect safe unsure RULE=CHOSEN N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=1 REBOOTS=0
+three=(N=3 TERMS=3 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0)
+expect unsafe unsure RULE=TRUSTING "${three[@]}"
+expect unsafe unsure RULE=PLUS_ONE "${three[@]}" ONLY_LEADERS
+expect safe unsure RULE=CHOSEN "${three[@]}"
+
+# Two wipes among five. Up to symmetry they hit the two candidates (3), one of them and another
+# server (5), or two others (12).
+five=(N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES NO_NONCE)
+expect unsafe unsure RULE=MAJORITY "${five[@]}" FALLIBLE=12
+expect unsafe unsure RULE=ONE_ROUND "${five[@]}" FALLIBLE=3
+expect unsafe unsure RULE=FORGETFUL "${five[@]}" FALLIBLE=3
+expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=3
 if [ "${1:-}" = --large ]; then
-  expect safe unsure RULE=CHOSEN "${five[@]}"
+  expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=5
+  expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=12
+  expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=1 REBOOTS=1 IN_ORDER
+  expect safe unsure RULE=CHOSEN N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES NO_CENSUS FALLIBLE=12
+  expect safe unsure RULE=CHOSEN N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES NO_CENSUS FALLIBLE=5
+  expect safe unsure RULE=CHOSEN N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES NO_CENSUS FALLIBLE=3
 fi

@@ -15,6 +15,7 @@
  * -DFALLIBLE   a bit for each server that these can happen to; by default all
  * -DWIPES      a disk that goes back goes all the way
  * -DNO_NONCE   leave out rule 2
+ * -DNO_CENSUS  leave out rule 3
  * -DIN_ORDER   a census hears the members from the last to the first, which saves many states
  * -DONLY_LEADERS  check only that no term has two leaders
  */
@@ -199,6 +200,7 @@ end:	do
 		voted[me] = MAX(voted[me], term[me]); setUnsure(me, false) }
 #endif
 
+#ifndef NO_CENSUS
 	/* Rule 3: every member tells its term and last entry, one at a time. The floor stands for
 	 * copying the freshest log, which refuses the same candidates. */
 	:: d_step { ASKS(0) -> hear(0) }
@@ -211,5 +213,6 @@ end:	do
 		voted[me] = MAX(voted[me], term[me] + (RULE == PLUS_ONE));
 		floor[me] = (log[me] >= floor[me] -> 0 : floor[me]);
 		setUnsure(me, false) }
+#endif
 	od
 }
