@@ -81,3 +81,11 @@ shown to be needed by these 400 seeds.
 
 ## Seeds run
 
+| Code | Seeds | Result |
+| --- | --- | --- |
+| Before the fixes for 26218 and 41152 | 1 to 40,000, and a part of the next 5,000 | those two failed |
+| After them | 1 to 400, and 25,001 to 35,000 | all passed |
+
+The 100,000 have not been run yet: they need about 5,500 seconds of one core, and the machine was shared. The last two bugs
+each showed in one seed of about 40,000, so more of that rarity may remain. Their fixes changed the course of the seeds,
+so each has a story of its own, which fails without the fix.
