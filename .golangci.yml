@@ -15,8 +15,8 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      # The clock package wraps real time. Tests, examples and the lab stand outside the product and measure it.
-      - path: '(^internal/clock/|^internal/lab/|^cmd/driftlab/|^examples/|^audit/|^driftprooftest/|_test\.go$)'
+      # The clock package wraps real time. Tests, examples, benchmarks and the lab stand outside the product and measure it.
+      - path: '(^internal/clock/|^internal/lab/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
         linters: [forbidigo]
 formatters:
   enable: [gofmt]

@@ -1,0 +1,72 @@
+# Comparing with peers
+
+## Problem
+
+"Ten times any peer" means something only if the peers do the same job, tuned, under the same driver.
+[bench/peers](../bench/peers/README.md) is that comparison. Current figures are in `docs/performance.md`.
+
+## The first survey, before Driftproof existed
+
+Three servers and the driver shared 14 vCPUs of an AMD EPYC KVM guest and one ext4 virtual disk, with other jobs on
+the machine's other cores. The workload was today's, but with random bytes, 256 connections, `GOGC=200`, and 10 s runs
+on one cluster. Ranges cover three runs. Cores and memory are summed over the servers.
+
+| Peer | Peak events/s | Its p99, ms | Cores | GB | Events/s with p99 <= 10 ms, three times running |
+| --- | --- | --- | --- | --- | --- |
+| etcd, one event a transaction | 22.8-25.2k | 184-218 | 8.9-9.2 | 4.5-5.4 | none; 2,450 passed 1 of 2 |
+| etcd, batched | 39.7-43.5k | 409-471 | 7.0-7.2 | 4.7-6.1 | none; 1,700 passed 2 of 3 |
+| NATS, 1 stream | 51-60k | 1557-1787 | 3.3-3.4 | 3.7-4.0 | 2,100 |
+| NATS, 12 streams | 196-213k | 1631-2320 | 12.3-12.6 | 6.8-8.3 | 5,600 |
+| NATS, 12 streams, one for the hot shard | **206-231k** | 1061-1547 | 12.5-12.7 | 7.1-9.4 | not run |
+| NATS, 12 streams, fast ingest (one run) | 176k | 789 | 11.5 | 6.5 | not run |
+| NATS, 12 streams, plain publishes (one run) | 5.6k | 1852 | 4.1 | 5.0 | not run |
+| *No fsync:* NATS, 1 stream | 63-71k | 1301-1592 | 3.6-3.8 | 4.5-5.1 | 12,250 |
+| *No fsync:* NATS, 12 streams | 186-204k | 2656-3039 | 11.7-11.8 | 6.5-7.7 | 22,750 |
+| *No fsync:* the same, one for the hot shard | 223-249k | 1079-1173 | 11.9-12.4 | 6.8-9.6 | not run |
+| *No consensus:* Valkey 9.1.0, `WAITAOF 1 1` | 103-120k | 968-1149 | 1.8-2.0 | 8.9-10.3 | 10,000 |
+
+The last column moved in steps of 30%, and is on the low side. NATS allows one fenced publish in flight for a subject,
+so the hot shard caps plain publishes. Its fast ingest is not atomic, so the fence is weaker. With 12 streams it nearly
+filled the 14 CPUs. Neither Debian nor conda-forge had a Kafka or Redpanda server. Counts matched, and a stale token
+was refused, on every cluster. Adding 4 KiB to a file and syncing it took 0.36 ms at the median.
+
+Leader faults, at 500 events/s with default election timers and 250 ms client timeouts, three runs each:
+
+| | SIGKILL | SIGSTOP for 8 s |
+| --- | --- | --- |
+| etcd: longest gap in acknowledgements | 1.36-1.81 s | 1.09-1.36 s |
+| NATS, 1 stream: longest gap | 4.77-6.36 s | 4.20-7.11 s |
+| etcd: of 10,000 kept-alive 10 s leases, gone at the server | 0 | 2,700-2,963 |
+
+That loss is near the third of the clients that would be talking to the stopped member. etcd also granted 29.3-30.9k
+leases/s, took 75-84k keepalives/s, and needed 21 s to attach 2 million keys to 40,000 leases.
+`bench/peers` repeats neither the faults nor the lease figures, and leaves out Valkey, which has no consensus and was not
+the fastest.
+
+## What changed for the comparison
+
+**256 connections were unfair to the peers.** The survey never tried fewer, which makes each batch larger. These are
+single 2 s runs on a shared machine, with a load average of 100 to 180 on 32 cores, so they are only a hint:
+
+| | NATS, 12 connections | 45 | 177 | etcd, 4 | 16 | 128 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Peak events/s | 209k | 145k | 115k | 43k | 12k | 25k |
+| p99 in ms at 30,000/s (NATS) or 10,000/s (etcd) | 24 | 42 | 72 | 26 | 357 | 55 |
+
+So every system gets a small and a larger count, on fresh clusters, and keeps its best at each rate.
+
+**The driver.** The survey's had one generator, which woke a connection's goroutine for each event and kept every
+wait in a slice. That cannot offer millions a second.
+
+| Option | Why not |
+| --- | --- |
+| One generator that hands events to senders | A hand-off and a wake-up for each connection at each pass, on top of one thread's limit. |
+| A generator for each connection, with its own distribution | In a closed loop the fast connections run ahead, and a slow hot shard loses its 10%. |
+| A precomputed ring of shards | It repeats, and so never touches many of the cold shards. |
+| **Each generator draws the whole sequence, and keeps its own events** | Chosen. Drawing was 6% of the driver's CPU with 16 generators. |
+
+A profile at Driftproof's peak on that shared machine showed no allocation, and about 3.5 µs of CPU an event. The
+client's `TrySend` and its handling of acknowledgements took the most, and making payloads under a tenth.
+
+**The stale token.** Driftproof's client refuses an append by itself once it knows of a revoke, which would test
+nothing. So the check holds back that client's reads until the append is on its way.
