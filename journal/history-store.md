@@ -58,3 +58,26 @@ Pebble's files are also not divided by age, so expiry and object storage would m
   about a third of the last merge.
 - Nothing points from a stream to the last run that has it, so reading a long-silent stream is linear in the newer
   runs. A pointer would need 8 bytes a stream in the snapshot.
+
+## Growth with history
+
+`BenchmarkHistory` with 300 million events **was not completed**: the shared machine (load average 100 to 200)
+gave it about 280,000 events/s. It was stopped at 134 million, with a level 1 merge still due, and the reads were
+timed on the folder that it left. The two columns ran under different load from other programs.
+
+| | 30 million | 134 million |
+| --- | --- | --- |
+| Runs | 11 | 31 |
+| Bytes an event, highest level | 56.5 | 54.3 |
+| Opening the store | 1.1 ms | 7.5 ms |
+| A cold stream's first event, p50 | 129 µs | 333 µs |
+| A cold stream's last 10, p50 | 249 µs | 937 µs |
+| The hot stream's first 100, p50 | 89 µs | 295 µs |
+
+Resident memory while loading, the generator's included, was 457 to 494 MiB from 48 to 90 million events, and
+541 to 607 MiB from 95 to 129 million. The step came during the first full merge. Open files stayed at or under 44.
+
+So this run does not show the targets of a cold read within 2 times and memory within 25%. A cold read costs an index
+page for each run passed and a block for each run that has the stream, so it follows the number of runs not yet fully
+merged. That swings between 0 and 30 whatever the size of the history. A smaller fan-in would narrow the swing, and
+multiply the runs in a week. Reading one recent event from the tail took 1.1 µs.
