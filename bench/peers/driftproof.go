@@ -51,7 +51,7 @@ func startDriftproof(ctx context.Context, s *site) (cluster, error) {
 		return nil, err
 	}
 	for _, node := range nodes.Servers {
-		s.pids = append(s.pids, node.PID())
+		s.pids, s.logs = append(s.pids, node.PID()), append(s.logs, node.LogFile)
 	}
 	d := &driftproofCluster{site: s, addrs: nodes.Addrs(), workers: make([]driftproofWorker, s.conns)}
 	ctx, cancel := context.WithTimeout(ctx, patience)

@@ -31,7 +31,7 @@ type system struct {
 	conns []int
 	// window is how many events the closed loop keeps unacknowledged.
 	window int
-	// start runs three servers and gives every shard an owner. It stops nothing: see site.cleanups.
+	// start runs three servers and gives every shard an owner. It leaves stopping them to site.onClose.
 	start func(context.Context, *site) (cluster, error)
 }
 
@@ -61,6 +61,7 @@ type site struct {
 	// fail ends the trial, from any goroutine.
 	fail     context.CancelCauseFunc
 	pids     []int
+	logs     []string // the servers' log files
 	cleanups []func()
 }
 
@@ -100,7 +101,7 @@ func (s *site) spawn(program string, args ...string) error {
 	if err != nil {
 		return err
 	}
-	s.pids = append(s.pids, process.PID())
+	s.pids, s.logs = append(s.pids, process.PID()), append(s.logs, log.Name())
 	s.onClose(process.Kill)
 	return nil
 }

@@ -56,7 +56,7 @@ func (p point) String() string {
 
 // run climbs the ladder until the system falls behind, and only then finds its peak, so that the
 // work that a peak leaves behind slows no other run.
-func (t *trial) run(ctx context.Context, sys system, p *plan) error {
+func (t *trial) run(ctx context.Context, sys system, p *plan) (err error) {
 	dir, err := os.MkdirTemp(p.Data, "peers-"+sys.name)
 	if err != nil {
 		return err
@@ -67,6 +67,11 @@ func (t *trial) run(ctx context.Context, sys system, p *plan) error {
 	s := &site{workload: newWorkload(p.Seed, p.Shards, t.Conns), bin: p.Bin, dir: dir, tallies: make([]tally, t.Conns), fail: fail}
 	defer s.close()
 	logger := log.New(os.Stderr, fmt.Sprintf("%s@%d ", sys.name, t.Conns), 0)
+	defer func() {
+		if err != nil {
+			showLogs(logger, s.logs)
+		}
+	}()
 
 	began := now()
 	c, err := sys.start(ctx, s)
@@ -91,6 +96,16 @@ func (t *trial) run(ctx context.Context, sys system, p *plan) error {
 	logger.Printf("peak: %v", t.Peak)
 	t.Events = d.acked()
 	return check(ctx, c, t.Events)
+}
+
+// showLogs prints how each server's log ends, since it is about to be removed with the data.
+func showLogs(logger *log.Logger, paths []string) {
+	const tailBytes = 2000
+	for i, path := range paths {
+		if text, err := os.ReadFile(path); err == nil && len(text) > 0 {
+			logger.Printf("the log of server %d ends:\n%s", i+1, text[max(0, len(text)-tailBytes):])
+		}
+	}
 }
 
 // check counts last, so that it also finds a stale event that was refused but stored.
