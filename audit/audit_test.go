@@ -1,0 +1,159 @@
+//go:build linux
+
+package main
+
+import (
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// TestShortAudit audits a real cluster, and then shows on that record that the checker can fail.
+func TestShortAudit(t *testing.T) {
+	dir := t.TempDir()
+	program := filepath.Join(dir, "audit")
+	if output, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	output, err := exec.Command(program, "run", "--seed=1", "--for=8s", "--rate=50", "--only=amnesia,kill,partition", "--dir", dir).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	t.Logf("%s", output)
+
+	entries, err := load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	victim := entries[slices.IndexFunc(entries, func(e entry) bool { return e.Outcome == stored })].Batch
+	for i := range entries {
+		entries[i].Spans = slices.DeleteFunc(entries[i].Spans, func(s span) bool { return s.Batch == victim })
+	}
+	if len(check(entries, 0).failures["durable"]) != 1 {
+		t.Errorf("the loss of %s went unnoticed", victim)
+	}
+}
+
+// story is a sound record, in which a shard passes from a to b. Entry n is at n seconds.
+type story map[string]*entry
+
+func newStory() story {
+	shard, steady := poolShard(0), steadyPrefix+"s"
+	stream := func() []span { return []span{{1, 2, 1, 0, "a1"}, {3, 1, 1, 0, "a2"}, {4, 2, 2, 0, "b1"}} }
+	s := story{}
+	add := func(name string, e entry) {
+		e.Who, _, _ = strings.Cut(name, " ")
+		e.Who += "@1"
+		e.At = seconds(len(s) + 1)
+		if e.Kind == kindHeld || e.Kind == kindRead || e.Kind == kindDescribe {
+			e.Began = e.At - 1
+		}
+		s[name] = &e
+	}
+	add("a grant", entry{Kind: kindGrant, Shard: shard, Token: 1, Seq: 1})
+	add("a send 1", entry{Kind: kindSend, Shard: shard, Token: 1, Seq: 1, Batch: "a1", Count: 2, Cursor: "2"})
+	add("a result 1", entry{Kind: kindResult, Batch: "a1", Outcome: stored, Seq: 1})
+	add("a held", entry{Kind: kindHeld, Shard: shard, Token: 1})
+	add("a send 2", entry{Kind: kindSend, Shard: shard, Token: 1, Seq: 3, Batch: "a2", Count: 1, Cursor: "3"})
+	add("op revoke", entry{Kind: kindRevoke, Shard: shard, Token: 1})
+	add("a send 3", entry{Kind: kindSend, Shard: shard, Token: 1, Seq: 4, Batch: "a3", Count: 1, Cursor: "4"})
+	add("b grant", entry{Kind: kindGrant, Shard: shard, Token: 2, Seq: 4, Cursor: "3"})
+	add("a result 2", entry{Kind: kindResult, Batch: "a2", Outcome: stored, Seq: 3})
+	add("a result 3", entry{Kind: kindResult, Batch: "a3", Outcome: notStored})
+	add("a stop", entry{Kind: kindStop})
+	add("b send", entry{Kind: kindSend, Shard: shard, Token: 2, Seq: 4, Batch: "b1", Count: 2, Cursor: "5"})
+	add("b result", entry{Kind: kindResult, Batch: "b1", Outcome: stored, Seq: 4})
+	add("r describe", entry{Kind: kindDescribe, Shard: shard, Token: 2, Seq: 6, Cursor: "5"})
+	add("r read", entry{Kind: kindRead, Pass: "read", Shard: shard, Spans: stream()[1:], Complete: true})
+	add("r page 1", entry{Kind: kindRead, Pass: "feed", Shard: shard, Seq: 1, Spans: stream()[:1]})
+	add("r page 2", entry{Kind: kindRead, Pass: "feed", Shard: shard, Seq: 1, Spans: stream()[1:]})
+	add("r caught up", entry{Kind: kindRead, Pass: "feed", Complete: true})
+	add("r final", entry{Kind: kindRead, Pass: "final", Shard: shard, Seq: 1, Spans: stream(), Complete: true, Final: true})
+	add("s grant", entry{Kind: kindGrant, Shard: steady, Token: 1, Seq: 1})
+	return s
+}
+
+func seconds(n int) int64 { return int64(n) * int64(time.Second) }
+
+func (s story) check(skew time.Duration) *verdict {
+	var entries []entry
+	for _, e := range s {
+		entries = append(entries, *e)
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return int(a.At/1e6 - b.At/1e6) })
+	return check(entries, skew)
+}
+
+func TestDoctoredRecords(t *testing.T) {
+	staleHold := func(s story) { s["a held"].Began, s["a held"].At = seconds(9), seconds(9) }
+	wild := func(who string, from, to int) func(story) {
+		return func(s story) {
+			staleHold(s)
+			s["wild"] = &entry{Kind: kindWild, Note: who, Began: seconds(from), At: seconds(to)}
+		}
+	}
+	for _, c := range []struct {
+		name, fails string
+		doctor      func(s story)
+	}{
+		{"sound", "", func(story) {}},
+		{"confirmed append lost", "durable", func(s story) { s["r final"].Spans = s["r final"].Spans[:2] }},
+		{"wrong number confirmed", "durable", func(s story) { s["b result"].Seq = 3 }},
+		{"no final read", "durable", func(s story) { delete(s, "r final") }},
+		{"stream starts late", "gapless", func(s story) { s["r final"].Spans = s["r final"].Spans[1:] }},
+		{"feed skips", "gapless", func(s story) { s["r page 2"].Spans = s["r page 2"].Spans[1:] }},
+		{"feed repeats", "gapless", func(s story) { s["r page 2"].Spans = s["r final"].Spans }},
+		{"stored twice", "once", func(s story) { s["r final"].Spans = append(s["r final"].Spans, span{6, 2, 2, 0, "b1"}) }},
+		{"half a batch", "atomic", func(s story) { s["b send"].Count = 3 }},
+		{"event from nowhere", "genuine", func(s story) { delete(s, "b send") }},
+		{"wrong token stored", "genuine", func(s story) { s["b send"].Token = 3 }},
+		{"one byte changed", "same-order", func(s story) {
+			data := payload("a2", 0)
+			data[50]++
+			s["r read"].Spans[0] = extend(nil, 3, 1, data)[0]
+		}},
+		{"uncommitted event read", "same-order", func(s story) { s["r read"].Spans[1] = span{4, 1, 1, 0, "a3"} }},
+		{"stale read", "fresh", func(s story) { s["r read"].Spans = s["r read"].Spans[:1] }},
+		{"empty read", "fresh", func(s story) { s["r read"].Spans = nil }},
+		{"stale feed", "fresh", func(s story) { delete(s, "r page 2") }},
+		{"stale description", "fresh", func(s story) { s["r describe"].Seq = 4 }},
+		{"write behind the next holder's", "fence", func(s story) { s["r final"].Spans = append(s["r final"].Spans, span{6, 1, 1, 0, "a3"}) }},
+		{"write after the next grant", "fence", func(s story) { s["b grant"].Seq = 3 }},
+		{"token given twice", "tokens", func(s story) { s["b grant"].Token = 1 }},
+		{"token goes down", "tokens", func(s story) { s["r describe"].Token = 1 }},
+		{"lower token granted", "tokens", func(s story) { s["a grant"].Token, s["b grant"].Began = 7, seconds(2) }},
+		{"write after a revoke", "revoke", func(s story) { s["op revoke"].At = seconds(4) }},
+		{"two holders", "held", staleHold},
+		{"two holders, the old one's clock wild", "", wild("a", 5, 8)},
+		{"two holders, a server's clock wild", "", wild("server-1", 5, 8)},
+		{"two holders, a bystander's clock wild", "held", wild("c", 5, 8)},
+		{"two holders, long after a wild clock", "held", wild("a", 1, 2)},
+		{"stored, but told otherwise", "not-stored", func(s story) { s["a result 2"].Outcome = notStored }},
+		{"outcome unknown", "answered", func(s story) { s["a result 2"].Outcome = unknown }},
+		{"never told", "answered", func(s story) { delete(s, "a result 2") }},
+		{"killed before it was told", "", func(s story) { delete(s, "a result 2"); delete(s, "a stop") }},
+		{"old cursor handed on", "cursor", func(s story) { s["b grant"].Cursor = "2" }},
+		{"source item skipped", "cursor", func(s story) { s["b send"].Cursor = "6" }},
+		{"healthy lease lost", "steady", func(s story) { s["lost"] = &entry{Kind: kindLost, Shard: s["s grant"].Shard} }},
+		{"stuck after the faults", "progress", func(s story) { s["calm"] = &entry{Kind: kindCalm, At: seconds(30)} }},
+		{"empty record", "progress", func(s story) { clear(s) }},
+		{"failed probe", "keys", func(s story) { s["probe"] = &entry{Kind: kindProbe, Check: "keys", Note: "let in"} }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStory()
+			c.doctor(s)
+			if failures := s.check(0).failures; c.fails == "" && len(failures) > 0 || c.fails != "" && failures[c.fails] == nil {
+				t.Errorf("want %q to fail, got %q", c.fails, failures)
+			}
+		})
+	}
+
+	s := newStory()
+	staleHold(s)
+	if s.check(900 * time.Millisecond).failures["held"] == nil || s.check(1100 * time.Millisecond).failures["held"] != nil {
+		t.Error("an overlap of 1 s must count exactly if the skew is less")
+	}
+}

@@ -1,0 +1,131 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+)
+
+type checkCmd struct {
+	Paths []string      `arg:"" help:"Record files, or folders to search for them."`
+	Skew  time.Duration `help:"The most by which the wall clocks of the recording machines differ."`
+}
+
+func (c *checkCmd) Run() error {
+	entries, err := load(c.Paths...)
+	if err != nil {
+		return err
+	}
+	return check(entries, c.Skew).print(os.Stdout)
+}
+
+// verdict counts, for each check, the cases that it judged, and describes those that failed.
+type verdict struct {
+	cases    map[string]int
+	failures map[string][]string
+	summary  string
+}
+
+func (v *verdict) require(check string, ok bool, describe func() string) {
+	v.cases[check]++
+	if !ok {
+		v.failures[check] = append(v.failures[check], describe())
+	}
+}
+
+// print returns an error if a check failed.
+func (v *verdict) print(w io.Writer) error {
+	fmt.Fprintln(w, v.summary)
+	for _, check := range slices.Sorted(maps.Keys(v.cases)) {
+		failures := v.failures[check]
+		fmt.Fprintf(w, "%-14s %8d cases, %d failed\n", check, v.cases[check], len(failures))
+		for _, failure := range failures[:min(len(failures), 5)] {
+			fmt.Fprintln(w, "   ", failure)
+		}
+	}
+	if len(v.failures) > 0 {
+		return errors.New("a promise was broken")
+	}
+	return nil
+}
+
+// checker judges a merged record. The longest final read of each stream stands for what was stored, and all
+// else that any client was told must fit it.
+type checker struct {
+	verdict
+	skew    int64
+	entries map[kind][]*entry
+	// sends, results and places are by batch. A batch has a place if it was stored.
+	sends, results map[string]*entry
+	places         map[string]span
+	streams        map[string][]span
+	// confirmed has, for each shard, one past the numbers that writers had been told are stored.
+	confirmed timelines
+}
+
+func check(entries []entry, skew time.Duration) *verdict {
+	c := &checker{
+		verdict: verdict{cases: map[string]int{}, failures: map[string][]string{}},
+		skew:    int64(skew), entries: map[kind][]*entry{}, sends: map[string]*entry{}, results: map[string]*entry{},
+		places: map[string]span{}, streams: map[string][]span{}, confirmed: timelines{},
+	}
+	for i := range entries {
+		e := &entries[i]
+		c.entries[e.Kind] = append(c.entries[e.Kind], e)
+		switch {
+		case e.Kind == kindSend:
+			c.sends[e.Batch] = e
+		case e.Kind == kindResult:
+			c.results[e.Batch] = e
+		case e.Kind == kindProbe:
+			c.require(e.Check, e.Note == "", e.String)
+		case e.Final && len(e.Spans) >= len(c.streams[e.Shard]):
+			c.streams[e.Shard] = e.Spans
+		}
+	}
+	c.checkStreams()
+	c.checkOutcomes()
+	c.checkReads()
+	c.checkTokens()
+	c.checkHeld()
+	c.checkProgress()
+	c.summarize()
+	return &c.verdict
+}
+
+func (c *checker) summarize() {
+	var events uint64
+	for _, place := range c.places {
+		events += place.Count
+	}
+	outcomes := map[outcome]int{}
+	for _, result := range c.results {
+		outcomes[result.Outcome]++
+	}
+	c.summary = fmt.Sprintf("%d events in %d streams; appends: %d stored, %d not stored, %d unanswered; %d grants, %d leases lost, %d faults",
+		events, len(c.streams), outcomes[stored], outcomes[notStored], len(c.sends)-len(c.results),
+		len(c.entries[kindGrant]), len(c.entries[kindLost]), len(c.entries[kindFault]))
+}
+
+func clockTime(t int64) string { return time.Unix(0, t).UTC().Format("15:04:05.000000") }
+
+// String shows an entry as evidence.
+func (e *entry) String() string {
+	text := fmt.Sprintf("[%s %s %s", clockTime(e.At), e.Who, e.Kind)
+	if e.Began != 0 {
+		text += " began=" + clockTime(e.Began)
+	}
+	for _, field := range [][2]any{{"shard", e.Shard}, {"token", e.Token}, {"seq", e.Seq}, {"cursor", e.Cursor},
+		{"batch", e.Batch}, {"outcome", e.Outcome}, {"pass", e.Pass}, {"note", e.Note}} {
+		if value := fmt.Sprint(field[1]); value != "" && value != "0" {
+			text += fmt.Sprintf(" %s=%s", field[0], value)
+		}
+	}
+	return text + "]"
+}

@@ -1,0 +1,163 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// track strikes with one fault after another. Three run at once: on servers, gateways and workers. The seed
+// fixes each track's choices, but not how they interleave nor who leads.
+type track struct {
+	*cluster
+	rng *rand.Rand
+}
+
+// fault strikes its victims, and has undone itself when it returns.
+type fault struct {
+	name   string
+	strike func(t *track, victims []*process)
+}
+
+var processFaults = []fault{
+	{"kill", func(t *track, v []*process) { t.restart(syscall.SIGKILL, v) }},
+	{"terminate", func(t *track, v []*process) { t.restart(syscall.SIGTERM, v) }},
+	{"pause", (*track).pause},
+	{"cut", func(t *track, v []*process) { t.cut(v, t.all(), true, true) }},
+	{"mute", func(t *track, v []*process) { t.cut(v, t.all(), true, false) }},
+	{"deafen", func(t *track, v []*process) { t.cut(v, t.all(), false, true) }},
+	{"reset", (*track).reset},
+	{"wild-clock", (*track).wildClock},
+}
+
+var serverFaults = append([]fault{
+	{"amnesia", (*track).amnesia},
+	{"blackout", (*track).blackout},
+	{"empty-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).emptyDisk) }},
+	{"old-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).oldDisk) }},
+	{"damaged-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).damageDisk) }},
+	{"partition", func(t *track, v []*process) { t.cut(v, t.servers, true, true) }},
+	{"bridge", func(t *track, v []*process) { t.cut(v[:1], t.pick(t.servers, len(t.servers)/2+1), true, true) }},
+	{"transfer", func(t *track, v []*process) {
+		_, _ = t.driftproof("member", "transfer", fmt.Sprint(1+slices.Index(t.servers, v[0])), "--no-discovery")
+	}},
+}, processFaults...)
+
+// play deals the faults like cards, so that each comes once before any comes twice.
+func (t *track) play(ctx context.Context, faults []fault, victims func() []*process, after func() error) error {
+	for {
+		for _, i := range t.rng.Perm(len(faults)) {
+			if !sleep(ctx, between(t.rng, 100, 800)) {
+				return nil
+			}
+			struck := victims()
+			t.note("%s %v", faults[i].name, names(struck...))
+			faults[i].strike(t, struck)
+			if err := after(); err != nil {
+				return fmt.Errorf("after %s of %v: %w", faults[i].name, names(struck...), err)
+			}
+		}
+	}
+}
+
+func (t *track) note(format string, args ...any) {
+	t.rec.add(entry{Kind: kindFault, Note: fmt.Sprintf(format, args...)})
+}
+
+func (t *track) pick(from []*process, count int) (picked []*process) {
+	for _, i := range t.rng.Perm(len(from))[:count] {
+		picked = append(picked, from[i])
+	}
+	return picked
+}
+
+// minority picks servers, more often than not with the leader among them.
+func (t *track) minority() []*process {
+	picked := t.pick(t.servers, 1+t.rng.IntN(len(t.servers)/2))
+	if leader := t.servers[t.leader()]; t.rng.IntN(2) == 0 && !slices.Contains(picked, leader) {
+		picked[0] = leader
+	}
+	return picked
+}
+
+func without(all, some []*process) []*process {
+	return slices.DeleteFunc(slices.Clone(all), func(p *process) bool { return slices.Contains(some, p) })
+}
+
+// linger lets a fault last, for less than a worker's lease or for longer.
+func (t *track) linger() { time.Sleep(between(t.rng, 200, 3500)) }
+
+func (t *track) restart(signal syscall.Signal, victims []*process) {
+	stop(signal, victims...)
+	time.Sleep(between(t.rng, 0, 1500))
+	start(victims...)
+}
+
+func (t *track) pause(victims []*process) {
+	for _, p := range victims {
+		p.signal(syscall.SIGSTOP)
+		defer p.signal(syscall.SIGCONT)
+	}
+	t.linger()
+}
+
+// cut stops what the victims send to the others, or hear from them, or both.
+func (t *track) cut(victims, others []*process, send, hear bool) {
+	inside, outside := names(victims...), names(without(others, victims)...)
+	if send {
+		defer t.net.cut(inside, outside)()
+	}
+	if hear {
+		defer t.net.cut(outside, inside)()
+	}
+	t.linger()
+}
+
+func (t *track) reset(victims []*process) {
+	for range 5 {
+		for _, p := range victims {
+			t.net.reset(p.name)
+		}
+		time.Sleep(between(t.rng, 10, 200))
+	}
+}
+
+func (c *cluster) setClock(p *process, args ...string) {
+	if _, err := c.driftproof(append([]string{"clock", p.clock}, args...)...); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// drift leaves a clock at an edge of the bound, mostly the dangerous one, with its wall time hours off.
+func (t *track) drift(p *process) {
+	rate := -0.1
+	if slices.Contains(t.servers, p) != (t.rng.IntN(4) == 0) {
+		rate = 0.1
+	}
+	t.setClock(p, "--thaw", fmt.Sprint("--rate=", rate), fmt.Sprintf("--offset=%dh", t.rng.IntN(13)-6))
+}
+
+// wildClock takes clocks outside the bound. Half of the time it also cuts the victims off, so that a holder
+// goes on believing in a lease that has moved, and a leader in its office.
+func (t *track) wildClock(victims []*process) {
+	settings := []string{"--freeze", "--freeze", "--rate=-0.9", "--rate=1", "--step-all=1h", "--step-all=-20s"}
+	began := now()
+	for _, p := range victims {
+		setting := settings[t.rng.IntN(len(settings))]
+		t.note("clock of %s %s", p.name, setting)
+		t.setClock(p, setting)
+	}
+	isolated := t.rng.IntN(2) == 0
+	t.cut(victims, t.all(), isolated, isolated)
+	time.Sleep(300 * time.Millisecond)
+	for _, p := range victims {
+		t.drift(p)
+		t.rec.add(entry{Kind: kindWild, Began: began, Note: p.name})
+	}
+}

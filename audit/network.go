@@ -1,0 +1,179 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// network stands between all processes, as a proxy in front of each port. A cut holds bytes back, so what
+// was on its way arrives late when the cut heals.
+type network struct {
+	// callers returns the name of each running process, by its id.
+	callers func() map[int]string
+
+	mu        sync.Mutex
+	changed   *sync.Cond
+	cuts      map[route]int
+	links     map[net.Conn]route
+	listeners []net.Listener
+}
+
+type route struct{ from, to string }
+
+// stranger names a caller that the run did not start itself: the commands that the cli worker runs.
+const stranger = "cli"
+
+func newNetwork(callers func() map[int]string) *network {
+	n := &network{callers: callers, cuts: map[route]int{}, links: map[net.Conn]route{}}
+	n.changed = sync.NewCond(&n.mu)
+	return n
+}
+
+// proxy passes connections to public on to the named node at private.
+func (n *network) proxy(name, public, private string) error {
+	listener, err := net.Listen("tcp", public)
+	if err != nil {
+		return err
+	}
+	n.listeners = append(n.listeners, listener)
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.serve(conn, name, private)
+		}
+	}()
+	return nil
+}
+
+func (n *network) serve(front net.Conn, name, private string) {
+	defer front.Close()
+	back, err := net.DialTimeout("tcp", private, time.Second)
+	if err != nil {
+		return
+	}
+	defer back.Close()
+	r := route{n.caller(front), name}
+	n.mu.Lock()
+	n.links[front] = r
+	n.mu.Unlock()
+	go n.pump(back, front, route{r.to, r.from})
+	n.pump(front, back, r)
+	n.mu.Lock()
+	delete(n.links, front)
+	n.mu.Unlock()
+}
+
+func (n *network) pump(from, to net.Conn, r route) {
+	defer to.Close()
+	for buffer := make([]byte, 64<<10); ; {
+		size, readErr := from.Read(buffer)
+		n.mu.Lock()
+		for n.cuts[r] > 0 {
+			n.changed.Wait()
+		}
+		n.mu.Unlock()
+		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// cut stops all bytes from some processes to others, until heal is called.
+func (n *network) cut(from, to []string) (heal func()) {
+	change := func(by int) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for _, f := range from {
+			for _, t := range to {
+				n.cuts[route{f, t}] += by
+			}
+		}
+		n.changed.Broadcast()
+	}
+	change(1)
+	return func() { change(-1) }
+}
+
+// reset closes every connection of a process.
+func (n *network) reset(name string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for conn, r := range n.links {
+		if r.from == name || r.to == name {
+			conn.Close()
+		}
+	}
+}
+
+func (n *network) close() {
+	for _, listener := range n.listeners {
+		listener.Close()
+	}
+}
+
+// caller finds which of the run's own children opened a connection, since TLS hides that.
+func (n *network) caller(conn net.Conn) string {
+	for pid, name := range n.callers() {
+		if hasSocket(pid, conn) {
+			return name
+		}
+	}
+	return stranger
+}
+
+// hasSocket says whether a child holds the other end of conn.
+func hasSocket(pid int, conn net.Conn) bool {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(process)
+	dir := fmt.Sprintf("/proc/%d/fd/", pid)
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if link, _ := os.Readlink(dir + file.Name()); !strings.HasPrefix(link, "socket:") {
+			continue
+		}
+		number, _ := strconv.Atoi(file.Name())
+		fd, err := unix.PidfdGetfd(process, number, 0)
+		if err != nil {
+			continue
+		}
+		local, _ := unix.Getsockname(fd)
+		remote, _ := unix.Getpeername(fd)
+		unix.Close(fd)
+		if sameAddr(local, conn.RemoteAddr()) && sameAddr(remote, conn.LocalAddr()) {
+			return true
+		}
+	}
+	return false
+}
+
+func sameAddr(socket unix.Sockaddr, addr net.Addr) bool {
+	ip, ok := socket.(*unix.SockaddrInet4)
+	return ok && (&net.TCPAddr{IP: ip.Addr[:], Port: ip.Port}).String() == addr.String()
+}
+
+// knows says whether a connection has been traced to the named process.
+func (n *network) knows(name string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range n.links {
+		if r.from == name {
+			return true
+		}
+	}
+	return false
+}

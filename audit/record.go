@@ -1,0 +1,143 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+)
+
+type kind string
+
+// The kinds of entry, with the fields that each uses.
+const (
+	kindGrant    kind = "grant"    // Shard, Token; Seq and Cursor if known; Began if the shard was asked for by name
+	kindHeld     kind = "held"     // Shard, Token: the lease was held at Began or later
+	kindLost     kind = "lost"     // Shard, Token, Note
+	kindSend     kind = "send"     // Shard, Batch, Count; Token and Seq if known; Cursor. Written before the call
+	kindResult   kind = "result"   // Batch, Outcome, Seq, Note
+	kindRead     kind = "read"     // Pass, Shard, Spans, Began, Complete, Final; Seq is where the pass must start
+	kindDescribe kind = "describe" // Shard, Token, Seq, Cursor, Began
+	kindRevoke   kind = "revoke"   // Shard, Token: the service confirmed the revoke
+	kindFault    kind = "fault"    // Note
+	kindWild     kind = "wild"     // Note names a process whose clock was outside the bound from Began
+	kindCalm     kind = "calm"     // every fault is over
+	kindProbe    kind = "probe"    // Check, and a Note if it failed
+	kindStop     kind = "stop"     // the worker ended in good order
+)
+
+type outcome string
+
+const (
+	stored    outcome = "stored"
+	notStored outcome = "not stored"
+	unknown   outcome = "unknown"
+)
+
+// entry is one line of a record. Times are the machine's true wall clock, in nanoseconds.
+type entry struct {
+	Kind kind
+	// Who names the process, and is unique to one life of it.
+	Who string `json:",omitempty"`
+	// What the entry tells of happened between Began and At.
+	Began   int64 `json:",omitempty"`
+	At      int64
+	Shard   string  `json:",omitempty"`
+	Token   uint64  `json:",omitempty"`
+	Seq     uint64  `json:",omitempty"`
+	Cursor  string  `json:",omitempty"`
+	Batch   string  `json:",omitempty"`
+	Count   uint64  `json:",omitempty"`
+	Outcome outcome `json:",omitempty"`
+	// Pass joins the entries of one read, follow or feed.
+	Pass  string `json:",omitempty"`
+	Spans []span `json:",omitempty"`
+	// Complete says that the pass has reached the end of Shard, or of all shards if that is empty.
+	Complete bool `json:",omitempty"`
+	// Final says that this is a whole stream, read after all writing had stopped.
+	Final bool   `json:",omitempty"`
+	Check string `json:",omitempty"`
+	Note  string `json:",omitempty"`
+}
+
+func now() int64 { return time.Now().UnixNano() }
+
+// recorder writes each entry at once, so that killing the process loses none.
+type recorder struct {
+	who  string
+	file *os.File
+	ids  atomic.Uint64
+}
+
+func newRecorder(dir, name string) (*recorder, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	who := fmt.Sprintf("%s@%x", name, time.Now().UnixMicro()&(1<<36-1))
+	file, err := os.OpenFile(filepath.Join(dir, who+".record"), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o644)
+	return &recorder{who: who, file: file}, err
+}
+
+func (r *recorder) add(e entry) {
+	e.Who, e.At = r.who, now()
+	line, err := json.Marshal(e)
+	if err == nil {
+		_, err = r.file.Write(append(line, '\n'))
+	}
+	if err != nil {
+		log.Fatalf("cannot record: %v", err)
+	}
+}
+
+// probe records whether a rule held when it was tried.
+func (r *recorder) probe(check string, ok bool, format string, args ...any) {
+	e := entry{Kind: kindProbe, Check: check}
+	if !ok {
+		e.Note = fmt.Sprintf(format, args...)
+	}
+	r.add(e)
+}
+
+// newID names a batch or a pass.
+func (r *recorder) newID() string { return fmt.Sprintf("%s.%d", r.who, r.ids.Add(1)) }
+
+// load reads every record file at or below the paths. Each process's entries stay in their order.
+func load(paths ...string) (entries []entry, err error) {
+	for _, root := range paths {
+		err = errors.Join(err, filepath.WalkDir(root, func(path string, _ os.DirEntry, err error) error {
+			if err != nil || filepath.Ext(path) != ".record" {
+				return err
+			}
+			entries, err = loadFile(entries, path)
+			return err
+		}))
+	}
+	return entries, err
+}
+
+func loadFile(entries []entry, path string) ([]entry, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return entries, err
+	}
+	defer file.Close()
+	for lines := bufio.NewReader(file); ; {
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return entries, nil // a last line without its end was torn by a kill
+		}
+		var e entry
+		if err = errors.Join(err, json.Unmarshal(line, &e)); err != nil {
+			return entries, fmt.Errorf("%s: %w", path, err)
+		}
+		entries = append(entries, e)
+	}
+}

@@ -1,0 +1,228 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"hash/fnv"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof"
+)
+
+// A Go worker has up to maxDepth batches of a lease unanswered, of up to maxBatch events each.
+const (
+	maxDepth = 4
+	maxBatch = 20
+)
+
+type workerCmd struct {
+	Target
+	Kind  string        `enum:"go,steady,http,cli,revoker" default:"go" help:"go works the pool and competes for named shards. steady keeps one shard, and must never lose it. http and cli compete through those interfaces. revoker needs an admin key."`
+	Lease time.Duration `default:"2s" help:"The lease."`
+	Rate  int           `default:"500" help:"Events a second for each shard held."`
+	Seed  uint64        `default:"1" help:"Draws shards, batch sizes and holding times."`
+	For   time.Duration `default:"24h" help:"Stop after this long, as on SIGTERM."`
+}
+
+func (w *workerCmd) Run(ctx context.Context) error {
+	if err := w.open(); err != nil {
+		return err
+	}
+	w.config.Lease = w.Lease
+	ctx, cancel := context.WithTimeout(ctx, w.For)
+	defer cancel()
+	work := map[string]func(context.Context) error{
+		"go": w.workGo, "steady": w.workSteady, "http": w.workHTTP, "cli": w.workCLI, "revoker": w.revoke,
+	}[w.Kind]
+	err := work(ctx)
+	if err != nil && !errors.Is(err, ctx.Err()) {
+		w.rec.probe("worker-errors", false, "%v", err)
+		return err
+	}
+	w.rec.add(entry{Kind: kindStop})
+	return nil
+}
+
+// random gives each activity its own numbers from the seed.
+func random(seed uint64, activity string) *rand.Rand {
+	hash := fnv.New64a()
+	hash.Write([]byte(activity))
+	return rand.New(rand.NewPCG(seed, hash.Sum64()))
+}
+
+// between draws a duration, given its limits in milliseconds.
+func between(rng *rand.Rand, low, high int) time.Duration {
+	return time.Duration(low+rng.IntN(high-low)) * time.Millisecond
+}
+
+func (w *workerCmd) workGo(ctx context.Context) error {
+	client, err := dial(ctx, w.config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return client.Work(ctx, poolName, func(l *driftproof.Lease) error { return w.write(l.Draining(), l, 0) })
+	})
+	for i := range 2 {
+		rng := random(w.Seed, w.Name+strconv.Itoa(i))
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				asked := now()
+				l, err := client.Acquire(ctx, namedShard(rng.IntN(namedShards)))
+				if err != nil {
+					return err
+				}
+				turn, cancel := context.WithTimeout(ctx, between(rng, 20, 1200))
+				_ = w.write(turn, l, asked) // the record has the error
+				cancel()
+				_ = l.Release(ctx)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (w *workerCmd) workSteady(ctx context.Context) error {
+	client, err := dial(ctx, w.config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for ctx.Err() == nil {
+		asked := now()
+		l, err := client.Acquire(ctx, steadyPrefix+w.rec.who)
+		if err != nil {
+			return err
+		}
+		_ = w.write(ctx, l, asked) // the record has the error
+	}
+	return nil
+}
+
+// write appends under a lease until ctx ends or an append fails. A pool's shard copies an endless source
+// whose items are numbered from 1, with the last item's number as its cursor.
+func (w *workerCmd) write(ctx context.Context, l *driftproof.Lease, asked int64) error {
+	shard, token := l.Shard(), uint64(l.Token())
+	w.rec.add(entry{Kind: kindGrant, Began: asked, Shard: shard, Token: token, Seq: uint64(l.Next()), Cursor: string(l.Cursor())})
+	go w.watch(l)
+	rng := random(w.Seed+token, shard)
+	position, _ := strconv.ParseUint(string(l.Cursor()), 10, 64)
+	next := func() (e entry, cursor []byte) {
+		e = entry{Kind: kindSend, Shard: shard, Token: token, Seq: uint64(l.Next()), Batch: w.rec.newID(), Count: 1 + rng.Uint64N(maxBatch)}
+		if l.Index() >= 0 {
+			position += e.Count
+			e.Cursor = strconv.FormatUint(position, 10)
+			cursor = []byte(e.Cursor)
+		}
+		w.rec.add(e)
+		return e, cursor
+	}
+	for ctx.Err() == nil {
+		start, first := time.Now(), l.Next()
+		var err error
+		if depth := rng.IntN(maxDepth + 1); depth == 0 {
+			e, cursor := next()
+			var seq driftproof.Seq
+			seq, err = l.Append(cursor, payloads(e.Batch, e.Count)...)
+			w.result(e.Batch, uint64(seq), err)
+		} else {
+			err = w.pipeline(l, depth, next)
+		}
+		if err != nil {
+			return err
+		}
+		sleep(ctx, time.Duration(l.Next()-first)*time.Second/time.Duration(w.Rate)-time.Since(start))
+	}
+	return nil
+}
+
+// pipeline sends several batches, and then asks what became of them.
+func (w *workerCmd) pipeline(l *driftproof.Lease, depth int, next func() (entry, []byte)) error {
+	var sent []entry
+	var refused error
+	for len(sent) < depth && refused == nil {
+		e, cursor := next()
+		if refused = l.Send(context.Background(), cursor, payloads(e.Batch, e.Count)...); refused != nil {
+			w.result(e.Batch, 0, refused)
+		} else {
+			sent = append(sent, e)
+		}
+	}
+	end, err := l.Flush(context.Background())
+	for _, e := range sent {
+		if err == nil || e.Seq < uint64(end) {
+			w.result(e.Batch, e.Seq, nil)
+		} else {
+			w.result(e.Batch, 0, err)
+		}
+	}
+	return errors.Join(refused, err)
+}
+
+func (w *workerCmd) result(batch string, seq uint64, err error) {
+	e := entry{Kind: kindResult, Batch: batch, Outcome: stored, Seq: seq}
+	if err != nil {
+		e.Outcome, e.Note = unknown, err.Error()
+		if errors.Is(err, driftproof.ErrNotStored) && !errors.Is(err, driftproof.ErrOutcomeUnknown) {
+			e.Outcome = notStored
+		}
+	}
+	w.rec.add(e)
+}
+
+// watch asks Held every 2 ms. It records the latest true answer every 50 ms, and when the answer turns false.
+func (w *workerCmd) watch(l *driftproof.Lease) {
+	e := entry{Kind: kindHeld, Shard: l.Shard(), Token: uint64(l.Token())}
+	var recorded int64
+	for {
+		asked := now()
+		held := l.Held()
+		if held {
+			e.Began = asked
+		}
+		if e.Began > recorded && (!held || time.Duration(e.Began-recorded) > 50*time.Millisecond) {
+			w.rec.add(e)
+			recorded = e.Began
+		}
+		if err := l.Err(); err != nil && !held {
+			if errors.Is(err, driftproof.ErrLost) {
+				w.rec.add(entry{Kind: kindLost, Shard: e.Shard, Token: e.Token, Note: err.Error()})
+			}
+			return
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+// revoke plays an operator who takes a shard away about once a second.
+func (w *workerCmd) revoke(ctx context.Context) error {
+	client, err := dial(ctx, w.config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for rng := random(w.Seed, w.Name); sleep(ctx, between(rng, 300, 2000)); {
+		shard := anyShard(rng)
+		info, err := client.Describe(ctx, shard)
+		if err == nil && info.Held && client.Admin().Revoke(ctx, shard, info.Token) == nil {
+			w.rec.add(entry{Kind: kindRevoke, Shard: shard, Token: uint64(info.Token)})
+		}
+	}
+	return nil
+}
+
+func anyShard(rng *rand.Rand) string {
+	if rng.IntN(3) == 0 {
+		return namedShard(rng.IntN(namedShards))
+	}
+	return poolShard(rng.IntN(poolShards))
+}

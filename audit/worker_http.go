@@ -1,0 +1,197 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// jsonAPI calls the HTTP/JSON interface, with none of the product's own types.
+type jsonAPI struct {
+	*Target
+	client *http.Client
+}
+
+type object = map[string]any
+
+// reply has the fields of every answer that the audit reads.
+type reply struct {
+	Session json.RawMessage
+	Version uint64 `json:",string"`
+	HoldMs  int64
+	Changes []struct {
+		Kind                 string
+		ShardID              uint32
+		Version, Token, Next uint64 `json:",string"`
+	}
+	Seq, Next   uint64 `json:",string"`
+	Settlements []struct {
+		Ended bool
+		End   uint64 `json:",string"`
+	}
+	Events []struct {
+		Seq, Token uint64 `json:",string"`
+		Data       []byte
+	}
+	// sent is when the request that this answers left. refusal is the body of an answer other than 200.
+	sent    int64
+	refusal string
+}
+
+func (r reply) is(code string) bool { return strings.Contains(r.refusal, code) }
+
+func newJSONAPI(t *Target) jsonAPI {
+	return jsonAPI{t, &http.Client{Timeout: time.Second, Transport: &http.Transport{TLSClientConfig: t.config.TLS.Clone()}}}
+}
+
+// call sends a request, unchanged, to one door after another until it has a definite answer.
+func (a jsonAPI) call(method string, request object) reply {
+	body, _ := json.Marshal(request)
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		r := reply{sent: now()}
+		post, _ := http.NewRequest(http.MethodPost, "https://"+a.Addr[rand.IntN(len(a.Addr))]+"/driftproof.v1.Driftproof/"+method, bytes.NewReader(body))
+		post.Header.Set("Content-Type", "application/json")
+		post.Header.Set("Authorization", "Bearer "+a.config.Key)
+		response, err := a.client.Do(post)
+		if err != nil {
+			continue
+		}
+		answer, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		if err != nil || response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusGatewayTimeout {
+			continue
+		}
+		if response.StatusCode != http.StatusOK || json.Unmarshal(answer, &r) != nil {
+			r.refusal = response.Status + " " + string(answer)
+			expected := r.is("CODE_SESSION_ENDED") || r.is("CODE_FENCED") || r.is("CODE_CONFLICT")
+			a.rec.probe("http-errors", expected, "%s: %s", method, r.refusal)
+		}
+		return r
+	}
+}
+
+// workHTTP is a rude holder. It sends every append twice, reuses numbers for other bytes, and often stops
+// renewing but writes on until it is fenced.
+func (w *workerCmd) workHTTP(ctx context.Context) error {
+	api := newJSONAPI(&w.Target)
+	for rng := random(w.Seed, w.Name); ctx.Err() == nil; {
+		opened := api.call("OpenSession", object{"secret": 1 + rand.Uint32N(1<<31), "leaseMs": w.Lease.Milliseconds(), "worker": w.Name})
+		if opened.refusal == "" {
+			turn := httpTurn{workerCmd: w, api: api, rng: rng, session: opened.Session, shard: namedShard(rng.IntN(namedShards))}
+			turn.take(ctx)
+			api.call("CloseSession", object{"session": opened.Session})
+		}
+	}
+	return nil
+}
+
+// httpTurn is one session, which asks for one shard.
+type httpTurn struct {
+	*workerCmd
+	api               jsonAPI
+	rng               *rand.Rand
+	session           json.RawMessage
+	shard             string
+	shardID           uint32
+	renewals, version uint64
+	token, next       uint64
+}
+
+func (t *httpTurn) renew() reply {
+	t.renewals++
+	return t.api.call("Renew", object{"session": t.session, "number": t.renewals, "heard": t.renewals - 1, "have": t.version})
+}
+
+func (t *httpTurn) take(ctx context.Context) {
+	asked := now()
+	r := t.api.call("Acquire", object{"session": t.session, "counter": 1, "shards": []string{t.shard}, "wait": true})
+	for len(r.Changes) == 0 {
+		if r.refusal != "" || !sleep(ctx, 50*time.Millisecond) {
+			return
+		}
+		r = t.renew()
+	}
+	grant := r.Changes[0]
+	if grant.Kind != "KIND_GRANTED" {
+		return
+	}
+	t.shardID, t.version, t.token, t.next = grant.ShardID, grant.Version, grant.Token, grant.Next
+	t.rec.add(entry{Kind: kindGrant, Began: asked, Shard: t.shard, Token: t.token, Seq: t.next})
+
+	for range 1 + t.rng.IntN(20) {
+		if r = t.renew(); !t.append() {
+			return
+		}
+	}
+	if t.rng.IntN(2) == 0 {
+		t.api.call("Release", object{"session": t.session, "counter": 2, "have": t.version, "leases": t.ref()})
+		t.rec.probe("fence", !t.append(), "%s took an append under token %d after its release", t.shard, t.token)
+		return
+	}
+	// A holder whose clock is 10% slow, the most that the default bound allows, believes in its lease this long.
+	until := r.sent + r.HoldMs*int64(time.Millisecond)*10/9
+	for ctx.Err() == nil && t.append() {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if r.refusal == "" && r.Version == t.version {
+		time.Sleep(time.Duration(until - now()))
+		t.rec.add(entry{Kind: kindHeld, Began: until, Shard: t.shard, Token: t.token})
+	}
+}
+
+func (t *httpTurn) ref() []object { return []object{{"shardId": t.shardID, "token": t.token}} }
+
+// request records a new batch, and returns the request that carries it.
+func (t *httpTurn) request(count uint64) (string, object) {
+	batch := t.rec.newID()
+	t.rec.add(entry{Kind: kindSend, Shard: t.shard, Token: t.token, Seq: t.next, Batch: batch, Count: count})
+	return batch, object{"session": t.session, "shardId": t.shardID, "token": t.token, "seq": t.next, "events": payloads(batch, count)}
+}
+
+// append stores one batch, and says whether the token is still good.
+func (t *httpTurn) append() bool {
+	count := 1 + t.rng.Uint64N(5)
+	batch, request := t.request(count)
+	go t.api.call("Append", request)
+	r := t.api.call("Append", request)
+	if r.refusal != "" {
+		t.rec.probe("once", !r.is("CODE_CONFLICT"), "an unchanged retry of %s got %s", batch, r.refusal)
+		t.settle(batch)
+		return false
+	}
+	t.rec.add(entry{Kind: kindResult, Batch: batch, Outcome: stored, Seq: r.Seq})
+	if t.rng.IntN(4) == 0 {
+		other, request := t.request(count)
+		result := entry{Kind: kindResult, Batch: other, Outcome: notStored}
+		if r := t.api.call("Append", request); r.refusal == "" {
+			result.Outcome, result.Seq = stored, r.Seq
+		}
+		t.rec.add(result)
+	}
+	t.next += count
+	return true
+}
+
+func (t *httpTurn) settle(batch string) {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		r := t.api.call("Settle", object{"leases": t.ref()})
+		result := entry{Kind: kindResult, Batch: batch, Outcome: notStored}
+		switch {
+		case len(r.Settlements) != 1:
+			result.Outcome, result.Note = unknown, r.refusal
+		case !r.Settlements[0].Ended:
+			continue
+		case t.next < r.Settlements[0].End:
+			result.Outcome, result.Seq = stored, t.next
+		}
+		t.rec.add(result)
+		return
+	}
+}
