@@ -89,6 +89,9 @@ func (s story) check(skew time.Duration) *verdict {
 
 func TestDoctoredRecords(t *testing.T) {
 	staleHold := func(s story) { s["a held"].Began, s["a held"].At = seconds(9), seconds(9) }
+	giveUp := func(s story) {
+		s["a result 2"].Outcome, s["a stopping"] = unknown, &entry{Kind: kindStopping, Who: "a@1", At: seconds(8)}
+	}
 	wild := func(who string, from, to int) func(story) {
 		return func(s story) {
 			staleHold(s)
@@ -133,6 +136,8 @@ func TestDoctoredRecords(t *testing.T) {
 		{"two holders, long after a wild clock", "held", wild("a", 1, 2)},
 		{"stored, but told otherwise", "not-stored", func(s story) { s["a result 2"].Outcome = notStored }},
 		{"outcome unknown", "answered", func(s story) { s["a result 2"].Outcome = unknown }},
+		{"outcome unknown to a worker that is ending", "", giveUp},
+		{"outcome unknown to a worker that ends in calm", "answered", func(s story) { giveUp(s); s["calm"] = &entry{Kind: kindCalm} }},
 		{"never told", "answered", func(s story) { delete(s, "a result 2") }},
 		{"killed before it was told", "", func(s story) { delete(s, "a result 2"); delete(s, "a stop") }},
 		{"old cursor handed on", "cursor", func(s story) { s["b grant"].Cursor = "2" }},

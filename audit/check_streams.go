@@ -45,6 +45,13 @@ func (c *checker) checkOutcomes() {
 	for _, e := range c.entries[kindStop] {
 		stopped[e.Who] = true
 	}
+	// A worker that is told to end while it cannot reach the cluster may give up. Once all is calm, none may.
+	gaveUp := map[string]int64{}
+	for _, e := range c.entries[kindStopping] {
+		if calm := c.entries[kindCalm]; len(calm) == 0 || e.At < calm[0].At {
+			gaveUp[e.Who] = e.At
+		}
+	}
 	for _, send := range c.entries[kindSend] {
 		result := c.results[send.Batch]
 		place, found := c.places[send.Batch]
@@ -53,7 +60,8 @@ func (c *checker) checkOutcomes() {
 			c.require("answered", !stopped[send.Who], describe)
 			continue
 		}
-		c.require("answered", result.Outcome != unknown, describe)
+		since, ending := gaveUp[send.Who]
+		c.require("answered", result.Outcome != unknown || ending && result.At > since, describe)
 		switch result.Outcome {
 		case stored:
 			c.require("durable", found && place.Seq == result.Seq, describe)

@@ -66,12 +66,13 @@ func (n *network) serve(front net.Conn, name, private string) {
 	defer back.Close()
 	r := route{n.caller(front), name}
 	n.mu.Lock()
-	n.links[front] = r
+	n.links[front], n.links[back] = r, r
 	n.mu.Unlock()
 	go n.pump(back, front, route{r.to, r.from})
 	n.pump(front, back, r)
 	n.mu.Lock()
 	delete(n.links, front)
+	delete(n.links, back)
 	n.mu.Unlock()
 }
 

@@ -31,6 +31,7 @@ const (
 	kindWild     kind = "wild"     // Note names a process whose clock was outside the bound from Began
 	kindCalm     kind = "calm"     // every fault is over
 	kindProbe    kind = "probe"    // Check, and a Note if it failed
+	kindStopping kind = "stopping" // the worker was told to end
 	kindStop     kind = "stop"     // the worker ended in good order
 )
 

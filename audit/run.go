@@ -81,7 +81,7 @@ func (r *runCmd) planClients(c *cluster) {
 		worker("http", "write", "http", "1s"), worker(stranger, "write", "cli", "1s"),
 	}
 	c.bystanders = []*process{
-		worker("steady", "write", "steady", "10s"), worker("revoker", "admin", "revoker", "10s"),
+		worker("steady", "write", "steady", "10s"), worker("revoker", "admin", "revoker", "10s"), worker("keys", "admin", "keys", "10s"),
 		c.newProcess("reader", c.client("reader", "read", "reader", seed)...),
 	}
 }

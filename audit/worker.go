@@ -23,7 +23,7 @@ const (
 
 type workerCmd struct {
 	Target
-	Kind  string        `enum:"go,steady,http,cli,revoker" default:"go" help:"go works the pool and competes for named shards. steady keeps one shard, and must never lose it. http and cli compete through those interfaces. revoker needs an admin key."`
+	Kind  string        `enum:"go,steady,http,cli,revoker,keys" default:"go" help:"go works the pool and competes for named shards. steady keeps one shard, and must never lose it. http and cli compete through those interfaces. revoker takes shards away, and keys tries wrong and revoked keys: both need an admin key."`
 	Lease time.Duration `default:"2s" help:"The lease."`
 	Rate  int           `default:"500" help:"Events a second for each shard held."`
 	Seed  uint64        `default:"1" help:"Draws shards, batch sizes and holding times."`
@@ -38,10 +38,11 @@ func (w *workerCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, w.For)
 	defer cancel()
 	work := map[string]func(context.Context) error{
-		"go": w.workGo, "steady": w.workSteady, "http": w.workHTTP, "cli": w.workCLI, "revoker": w.revoke,
+		"go": w.workGo, "steady": w.workSteady, "http": w.workHTTP, "cli": w.workCLI, "revoker": w.revoke, "keys": w.tryKeys,
 	}[w.Kind]
+	defer context.AfterFunc(ctx, func() { w.rec.add(entry{Kind: kindStopping}) })()
 	err := work(ctx)
-	if err != nil && !errors.Is(err, ctx.Err()) {
+	if gaveUp := ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable); err != nil && !errors.Is(err, ctx.Err()) && !gaveUp {
 		w.rec.probe("worker-errors", false, "%v", err)
 		return err
 	}
