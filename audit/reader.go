@@ -38,30 +38,50 @@ func (r *readerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Each of these shows what one server holds.
-	var servers []*driftproof.Client
+	var servers []*view
 	for _, member := range status.Members {
-		config := r.config
-		config.Addrs, config.NoDiscovery, config.LocalReads = []string{member.DoorAddr}, true, true
-		server, err := dial(ctx, config)
-		if err != nil {
-			return err
-		}
-		defer server.Close()
+		server := &view{config: r.config}
+		server.config.Addrs, server.config.NoDiscovery, server.config.LocalReads = []string{member.DoorAddr}, true, true
 		servers = append(servers, server)
 	}
 	if r.Final {
 		return r.readAll(ctx, client, servers)
 	}
 	var group sync.WaitGroup
-	for i, c := range append(servers, client) {
-		group.Go(func() { r.sample(ctx, c, i) })
+	for i, v := range append(servers, &view{config: r.config}) {
+		group.Go(func() { r.sample(ctx, v, i) })
 	}
 	group.Go(func() { r.follow(ctx, client, poolShard(0)) })
 	group.Go(func() { r.follow(ctx, client, namedShard(0)) })
 	group.Go(func() { r.feed(ctx, servers) })
 	group.Wait()
 	return nil
+}
+
+// view is a connection that is made anew if its client has stopped for good, so that reading goes on.
+type view struct {
+	config driftproof.Config
+	mu     sync.Mutex
+	client *driftproof.Client
+}
+
+// use connects if need be, and calls f unless ctx ends first.
+func (v *view) use(ctx context.Context, f func(*driftproof.Client) error) (err error) {
+	v.mu.Lock()
+	if v.client == nil {
+		v.client, err = dial(ctx, v.config)
+	}
+	client := v.client
+	v.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if err = f(client); errors.Is(err, driftproof.ErrUnauthenticated) {
+		v.mu.Lock()
+		v.client = nil
+		v.mu.Unlock()
+	}
+	return err
 }
 
 // failed records an error that neither the end of ctx nor an outage explains.
@@ -76,7 +96,6 @@ func (r *readerCmd) read(ctx context.Context, c *driftproof.Client, shard string
 	defer func() { r.rec.add(e) }()
 	for event, err := range c.Read(ctx, shard, o) {
 		if err != nil {
-			r.failed(ctx, "read of "+shard, err)
 			return err
 		}
 		e.Spans = extend(e.Spans, uint64(event.Seq), uint64(event.Token), event.Data)
@@ -86,19 +105,27 @@ func (r *readerCmd) read(ctx context.Context, c *driftproof.Client, shard string
 }
 
 // sample reads the ends of streams and describes them, again and again.
-func (r *readerCmd) sample(ctx context.Context, c *driftproof.Client, i int) {
+func (r *readerCmd) sample(ctx context.Context, v *view, i int) {
 	for rng := random(r.Seed, fmt.Sprint(r.Name, i)); sleep(ctx, 15*time.Millisecond); {
 		call, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-		shard, began := anyShard(rng), now()
-		if choice := rng.IntN(4); choice > 0 {
-			_ = r.read(call, c, shard, driftproof.ReadOptions{Last: 1 + rng.IntN(40), Stale: choice == 1})
-		} else if info, err := c.Describe(call, shard); err == nil {
-			r.rec.add(entry{Kind: kindDescribe, Began: began, Shard: shard, Token: uint64(info.Token), Seq: uint64(info.Next), Cursor: string(info.Cursor)})
-		} else {
-			r.failed(call, "describe of "+shard, err)
-		}
+		shard, choice := anyShard(rng), rng.IntN(4)
+		r.failed(call, shard, v.use(call, func(c *driftproof.Client) error {
+			if choice == 0 {
+				return r.describe(call, c, shard)
+			}
+			return r.read(call, c, shard, driftproof.ReadOptions{Last: 1 + rng.IntN(40), Stale: choice == 1})
+		}))
 		cancel()
 	}
+}
+
+func (r *readerCmd) describe(ctx context.Context, c *driftproof.Client, shard string) error {
+	began := now()
+	info, err := c.Describe(ctx, shard)
+	if err == nil {
+		r.rec.add(entry{Kind: kindDescribe, Began: began, Shard: shard, Token: uint64(info.Token), Seq: uint64(info.Next), Cursor: string(info.Cursor)})
+	}
+	return err
 }
 
 func (r *readerCmd) follow(ctx context.Context, c *driftproof.Client, shard string) {
@@ -107,35 +134,34 @@ func (r *readerCmd) follow(ctx context.Context, c *driftproof.Client, shard stri
 }
 
 // feed takes one position from server to server.
-func (r *readerCmd) feed(ctx context.Context, servers []*driftproof.Client) {
+func (r *readerCmd) feed(ctx context.Context, servers []*view) {
 	pass, options := r.rec.newID(), driftproof.FeedOptions{Prefix: prefix}
 	for turn := 0; sleep(ctx, 200*time.Millisecond); turn++ {
 		call, cancel := context.WithTimeout(ctx, time.Second)
-		began, complete := now(), true
-		for page, err := range servers[turn%len(servers)].Feed(call, options) {
-			if err != nil {
-				r.failed(call, "feed", err)
-				complete = false
-				break
+		r.failed(call, "feed", servers[turn%len(servers)].use(call, func(c *driftproof.Client) error {
+			began := now()
+			for page, err := range c.Feed(call, options) {
+				if err != nil {
+					return err
+				}
+				spans := map[string][]span{}
+				for _, event := range page.Events {
+					spans[event.Shard] = extend(spans[event.Shard], uint64(event.Seq), uint64(event.Token), event.Data)
+				}
+				for shard := range spans {
+					r.rec.add(entry{Kind: kindRead, Pass: pass, Shard: shard, Seq: 1, Spans: spans[shard], Note: "feed"})
+				}
+				options.Position = page.Position
 			}
-			spans := map[string][]span{}
-			for _, event := range page.Events {
-				spans[event.Shard] = extend(spans[event.Shard], uint64(event.Seq), uint64(event.Token), event.Data)
-			}
-			for shard := range spans {
-				r.rec.add(entry{Kind: kindRead, Pass: pass, Shard: shard, Seq: 1, Spans: spans[shard], Note: "feed"})
-			}
-			options.Position = page.Position
-		}
-		cancel()
-		if complete {
 			r.rec.add(entry{Kind: kindRead, Pass: pass, Began: began, Complete: true, Note: "feed"})
-		}
+			return nil
+		}))
+		cancel()
 	}
 }
 
 // readAll reads every stream from every server, and one of them also through the command line and HTTP.
-func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, servers []*driftproof.Client) error {
+func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, servers []*view) error {
 	var group errgroup.Group
 	group.SetLimit(len(servers))
 	for info, err := range client.Shards(ctx, prefix) {
@@ -143,7 +169,9 @@ func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, serv
 			return err
 		}
 		for _, server := range servers {
-			group.Go(func() error { return r.read(ctx, server, info.Shard, driftproof.ReadOptions{From: 1}) })
+			group.Go(func() error {
+				return server.use(ctx, func(c *driftproof.Client) error { return r.read(ctx, c, info.Shard, driftproof.ReadOptions{From: 1}) })
+			})
 		}
 	}
 	group.Go(func() error { return r.readCLI(namedShard(0)) })
