@@ -173,7 +173,9 @@ func parseMessage(body []byte) (m Message, err error) {
 	}
 	for i, e := range m.Entries {
 		e.Data = c.bytes(sizes[i])
-		if e.GetType() != raftpb.EntryNormal {
+		if isAbridged(e) {
+			c.bad = c.bad || len(e.Data) != abridgedSize
+		} else if e.GetType() != raftpb.EntryNormal {
 			if _, err := membershipOf(e); err != nil {
 				return Message{}, err
 			}

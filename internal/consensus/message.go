@@ -48,6 +48,8 @@ const (
 	// KindSupply answers with the same Echo, Round and Index, and is otherwise like KindAppend.
 	// Hint is the term of the sender's entry after Index, if it has one, readable or not.
 	KindSupply
+	// KindBody has in Entries what the receiver lacked of an abridged message. The Core never sees it.
+	KindBody
 	endOfKinds
 )
 

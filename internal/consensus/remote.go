@@ -99,7 +99,7 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 		if old != nil {
 			go old.Close() // closing TLS may block
 		}
-		if err := n.receive(newDecoder(conn), from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
+		if err := n.receive(conn, from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
 			n.config.Logger.Warn("dropped a connection", "from", from, "err", err)
 		}
 		n.run(func(clock.Instant) {
@@ -114,7 +114,8 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 }
 
 // receive steps all messages that have arrived at once, so that they share a write.
-func (n *Node) receive(d decoder, from uint64, r *remote) error {
+func (n *Node) receive(conn net.Conn, from uint64, r *remote) error {
+	d, restorer := newDecoder(conn), restorer{spread: &n.spread, questions: conn}
 	var batch []Message
 	for {
 		m, err := d.decode()
@@ -122,7 +123,10 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 			return err
 		}
 		m.From = from
-		if batch = append(batch, m); len(batch) < maxBatch && d.ready() {
+		if batch, err = restorer.add(batch, m); err != nil {
+			return err
+		}
+		if len(batch) == 0 || len(batch) < maxBatch && d.ready() {
 			continue
 		}
 		if !n.run(func(now clock.Instant) {
@@ -160,17 +164,19 @@ func (n *Node) startLink(ctx context.Context, to uint64, service transport.Servi
 	return l
 }
 
-func (l *link) send(m *Message) {
+// send reports false if it has dropped the message.
+func (l *link) send(m *Message) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.down || len(l.queue) >= maxQueued || l.bytes >= maxQueuedBytes {
-		return
+		return false
 	}
 	l.queue = append(l.queue, *m)
 	for _, e := range m.Entries {
 		l.bytes += len(e.Data)
 	}
 	signal(l.wake)
+	return true
 }
 
 // revive cuts a pause between dials short. The other server is evidently up, and this one's clock
@@ -226,13 +232,19 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 	n.mu.Lock()
 	self, to := n.core.Member(n.config.ID), n.core.Member(l.to)
 	n.mu.Unlock()
-	conn, err := n.config.Net.Dial(ctx, to.PeerAddr, l.service)
+	dial := n.config.Net.Dial
+	if l.service == transport.RaftBulk {
+		dial = func(ctx context.Context, addr string, s transport.Service) (net.Conn, error) {
+			return n.config.Net.DialStriped(ctx, addr, s, transport.Knob("STRIPES", 1))
+		}
+	}
+	conn, err := dial(ctx, to.PeerAddr, l.service)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	n.group.Go(func() { // nothing comes back, so this only notices the end
-		_, _ = conn.Read(make([]byte, 1))
+	n.group.Go(func() {
+		n.spread.supply(conn, l.send)
 		end()
 	})
 
@@ -253,6 +265,7 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 		l.mu.Unlock()
 		for i := range batch {
 			if err := n.disk.Load(&batch[i]); err == nil {
+				n.spread.abridge(&batch[i])
 				e.encode(&batch[i])
 			} else if !errors.Is(err, errReplaced) {
 				n.reportDamage()

@@ -7,8 +7,13 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
+
+var spreadFrom = transport.Knob("SPREAD", 4<<10)
+
+const maxQueuedCopies = 8 << 20
 
 // upstream keeps a link to every server, so that following a new leader needs no dialling. It
 // holds each bundle until it is answered, and sends them all again, in order, to each new leader.
@@ -49,20 +54,40 @@ func (u *upstream) start() {
 func (u *upstream) nextNumber() uint64 { return u.numbers.Add(1) }
 
 func (u *upstream) submit(number uint64, entry []byte, b bundle) {
+	outs := make([]*wire.Outbox, 0, 8)
 	u.mu.Lock()
 	u.inFlight = append(u.inFlight, sent{number, entry, b})
-	if u.leader == nil {
-		u.mu.Unlock()
-		return
+	if u.leader != nil {
+		t := wire.TypeBundle
+		if outs = u.stageCopies(outs, entry); len(outs) > 0 {
+			t = wire.TypeSpread
+		}
+		u.stage(t, entry)
+		outs = append(outs, u.leader.bundles)
 	}
-	out := u.leader.bundles
-	u.stage(entry)
 	u.mu.Unlock()
-	out.Flush()
+	for _, out := range outs {
+		out.Flush()
+	}
 }
 
-func (u *upstream) stage(entry []byte) {
-	u.leader.bundles.Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
+func (u *upstream) stage(t wire.Type, entry []byte) {
+	u.leader.bundles.Stage(t, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
+}
+
+// stageCopies spreads a large entry, and appends the outboxes that it used to outs. A follower that
+// gets no copy asks the leader, so none is queued for one that is silent or slow.
+func (u *upstream) stageCopies(outs []*wire.Outbox, entry []byte) []*wire.Outbox {
+	if len(entry) < spreadFrom {
+		return outs
+	}
+	for _, l := range u.links {
+		if l != u.leader && l.alive() && l.bundles.Queued() < maxQueuedCopies {
+			l.bundles.Stage(wire.TypeCopy, func(b []byte) []byte { return append(b, entry...) })
+			outs = append(outs, l.bundles)
+		}
+	}
+	return outs
 }
 
 // onResults takes results from any server: a deposed leader's are of committed entries too.
@@ -92,7 +117,7 @@ func (u *upstream) onTopology(l *link, t *pb.Topology) {
 		if u.leader != l || u.term != t.GetTerm() {
 			u.leader, u.term = l, t.GetTerm()
 			for _, s := range u.inFlight {
-				u.stage(s.entry)
+				u.stage(wire.TypeBundle, s.entry)
 			}
 			l.bundles.Flush()
 		}

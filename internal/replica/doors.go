@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -147,10 +148,15 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 		switch t {
 		case wire.TypeProbe:
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
-		case wire.TypeBundle:
+		case wire.TypeCopy:
+			if _, err := wire.ParseEntry(body); err != nil {
+				return err
+			}
+			r.node.KeepCopy(bytes.Clone(body))
+		case wire.TypeBundle, wire.TypeSpread:
 			term, entry, err := wire.SplitID(body)
 			if err == nil {
-				err = r.enqueue(link, term, entry)
+				err = r.enqueue(link, term, entry, t == wire.TypeSpread)
 			}
 			if err != nil {
 				return err

@@ -46,6 +46,8 @@ const (
 	TypeTopology                   // pb.Topology
 	TypeBundle                     // term u64, a log entry
 	TypeResults                    // bundle number u64, then a Status for each append, or pb.Responses
+	TypeSpread                     // as TypeBundle, and the followers were sent a TypeCopy
+	TypeCopy                       // a log entry
 )
 
 // TypePeer and the types above it belong to the services that servers offer each other.
