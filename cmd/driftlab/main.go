@@ -39,7 +39,7 @@ Examples:
 type commands struct {
 	Run      runCommand       `cmd:"" help:"Run a scenario on this machine."`
 	Host     hostCommand      `cmd:"" help:"Run one host's part of a scenario across machines, and leave a record."`
-	ReadBack readBackCommand  `cmd:"" help:"Read everything back from the servers, for a merge that cannot reach them."`
+	ReadBack readBackCommand  `cmd:"" help:"Read everything back from servers, for a merge that is far from them."`
 	Merge    mergeCommand     `cmd:"" help:"Check the hosts' records, and report."`
 	Version  kong.VersionFlag `help:"Print the version."`
 }
@@ -159,7 +159,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 
 type readBackCommand struct {
 	scenarioArgs
-	Addr []string `required:"" placeholder:"HOST:PORT" help:"A server's door. The first server's is on the hosts' --port."`
+	Addr []string `required:"" placeholder:"HOST:PORT" help:"The door of each server to read, with its host as in --servers. The ports count up from the hosts' --port."`
 	Out  string   `required:"" placeholder:"FILE" help:"Where to write the outcome."`
 }
 
@@ -175,7 +175,7 @@ type mergeCommand struct {
 	scenarioArgs
 	Records []string `arg:"" help:"Each host's record."`
 	reportFlags
-	ReadBack string        `type:"existingfile" placeholder:"FILE" help:"What read-back wrote. Without it, the servers are read from now."`
+	ReadBack []string      `type:"existingfile" placeholder:"FILE" help:"What read-back wrote. The servers that these leave out are read from now."`
 	Outside  []lab.Outside `sep:"none" placeholder:"FAULT" help:"A fault that the hosts did not cause, such as 'do=partition on=east1,east2 at=20s for=8s'."`
 	Skew     time.Duration `default:"100ms" help:"How far apart the hosts' wall clocks may be."`
 }
@@ -185,7 +185,7 @@ func (c *mergeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.publish(lab.Merge(ctx, s, lab.MergeOptions{Records: c.Records, ReadBack: c.ReadBack, Outside: c.Outside, Skew: c.Skew}))
+	return c.publish(lab.Merge(ctx, s, lab.MergeOptions{Records: c.Records, ReadBacks: c.ReadBack, Outside: c.Outside, Skew: c.Skew}))
 }
 
 func main() {

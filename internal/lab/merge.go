@@ -24,8 +24,8 @@ type MergeOptions struct {
 	Records []string
 	// Outside lists the faults that something other than the hosts caused.
 	Outside []Outside
-	// ReadBack is a file from the function ReadBack. Without it, the servers are read from now.
-	ReadBack string
+	// ReadBacks are files from the function ReadBack. The servers that they leave out are read from now.
+	ReadBacks []string
 	// Skew is how far apart the hosts' wall clocks may be.
 	Skew time.Duration
 }
@@ -39,27 +39,10 @@ func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.R
 	return r, nil
 }
 
-// ReadBack reads every event from each server that is up, once the hosts have ended their fleets,
-// and writes what Merge needs to know of them. It finds the servers from any one door.
+// ReadBack reads every event from the servers at some doors, once the hosts have ended their fleets,
+// and writes what Merge needs to know of them. On a server's own host, that spares the network.
 func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, w io.Writer) error {
-	asking, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	client, err := access{}.dial(asking, doors, true)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	status, err := client.Admin().Status(asking)
-	if err != nil {
-		return err
-	}
-	in := check.Input{Scenario: s}
-	for _, m := range status.Members {
-		if m.Role != "unreachable" {
-			in.Servers = append(in.Servers, m.DoorAddr)
-		}
-	}
-	return check.ReadBack(ctx, in, w)
+	return check.ReadBack(ctx, check.Input{Scenario: s, Servers: doors}, w)
 }
 
 // merge returns a report without figures, beside the error, if it was the check that could not be made.
@@ -75,7 +58,7 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) 
 	}
 	in := check.Input{
 		Scenario: s, Dirs: fleetRecordsIn(o.Records), Epoch: run.epoch, End: run.ended, Faults: run.faultsToCheck(), Skew: o.Skew,
-		Servers: run.doors, Key: a.Key, ReadBack: o.ReadBack,
+		Servers: run.doors, Key: a.Key, ReadBacks: o.ReadBacks,
 	}
 	if in.TLS, err = a.tls(); err != nil {
 		return nil, err

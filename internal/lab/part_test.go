@@ -68,17 +68,21 @@ func TestAcrossHosts(t *testing.T) {
 	}
 	recorded.Wait()
 
-	back, err := os.Create(filepath.Join(dir, "read-back"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer back.Close()
-	if err := ReadBack(ctx, s, []string{fmt.Sprint("127.0.0.1:", shared.Port)}, back); err != nil {
-		t.Fatal(err)
+	var backs []string
+	for i, host := range shared.Servers {
+		back, err := os.Create(filepath.Join(dir, fmt.Sprint("read-back-", i)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer back.Close()
+		if err := ReadBack(ctx, s, []string{fmt.Sprint(host, ":", shared.Port+i)}, back); err != nil {
+			t.Fatal(err)
+		}
+		backs = append(backs, back.Name())
 	}
 	stop()
 	running.Wait()
-	r, err := Merge(t.Context(), s, MergeOptions{Records: records, ReadBack: back.Name()})
+	r, err := Merge(t.Context(), s, MergeOptions{Records: records, ReadBacks: backs})
 	if err != nil {
 		t.Fatal(err)
 	}

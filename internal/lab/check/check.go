@@ -41,8 +41,8 @@ type Input struct {
 	Servers []string
 	TLS     *tls.Config
 	Key     string
-	// ReadBack, if set, is a file from the function ReadBack, which is used in place of Servers.
-	ReadBack string
+	// ReadBacks are files from the function ReadBack. The servers that they cover are not read again.
+	ReadBacks []string
 }
 
 // Fault is a fault as it happened, on the true clock.
@@ -71,11 +71,7 @@ func Run(ctx context.Context, in Input, r *report.Report) error {
 		return err
 	})
 	group.Go(func() (err error) {
-		if in.ReadBack != "" {
-			back, err = loadReadBack(in.ReadBack)
-		} else {
-			back, err = readServers(ctx, in)
-		}
+		back, err = gather(ctx, in)
 		return err
 	})
 	if err := group.Wait(); err != nil {

@@ -35,6 +35,9 @@ const (
 
 // readBack is what the servers hold. Making it takes no records.
 type readBack struct {
+	Doors      []string // of the servers that were asked
+	Server     string   // the one that Streams, Events and Labels are from
+	Labels     uint64
 	Streams    streams
 	Events     int64          // in them
 	Grants     int64          // that the pool has made
@@ -44,7 +47,7 @@ type readBack struct {
 
 func (b *readBack) stream(shard uint32) stream { return b.Streams.stream(shard) }
 
-// ReadBack does the part of Run that needs the servers, and writes the outcome for Input.ReadBack.
+// ReadBack does the part of Run that needs the servers, and writes the outcome for Input.ReadBacks.
 // It uses the input's Scenario, Servers, TLS and Key.
 func ReadBack(ctx context.Context, in Input, w io.Writer) error {
 	back, err := readServers(ctx, in)
@@ -61,6 +64,37 @@ func (b *readBack) write(w io.Writer) error {
 	}
 	return errors.Join(gob.NewEncoder(z).Encode(b), z.Close())
 }
+
+// gather joins the input's files, and reads the servers that they leave out.
+func gather(ctx context.Context, in Input) (*readBack, error) {
+	var parts []*readBack
+	for _, path := range in.ReadBacks {
+		part, err := loadReadBack(path)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+		in.Servers = slices.DeleteFunc(slices.Clone(in.Servers), func(door string) bool { return slices.Contains(part.Doors, door) })
+	}
+	if len(parts) == 0 || len(in.Servers) > 0 {
+		part, err := readServers(ctx, in)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	var v violations
+	all := parts[0]
+	for _, part := range parts[1:] {
+		all.summary().compare(part.summary(), &v)
+		all.Grants = max(all.Grants, part.Grants)
+		all.Probes, all.Violations = append(all.Probes, part.Probes...), append(all.Violations, part.Violations...)
+	}
+	all.Violations = append(all.Violations, v.list()...)
+	return all, nil
+}
+
+func (b *readBack) summary() summary { return summary{b.Server, b.Streams, b.Events, b.Labels} }
 
 func loadReadBack(path string) (*readBack, error) {
 	f, err := os.Open(path)
@@ -118,7 +152,7 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 		return nil, errors.New(v.list()[0])
 	}
 	back := agree(summaries, &v)
-	back.Probes, back.Grants = probes, grants
+	back.Doors, back.Probes, back.Grants = in.Servers, probes, grants
 	return back, nil
 }
 
@@ -127,7 +161,8 @@ func agree(summaries []summary, v *violations) *readBack {
 	for _, other := range summaries[1:] {
 		summaries[0].compare(other, v)
 	}
-	return &readBack{Streams: summaries[0].streams, Events: summaries[0].events, Violations: v.list()}
+	first := summaries[0]
+	return &readBack{Server: first.server, Streams: first.streams, Events: first.events, Labels: first.labels, Violations: v.list()}
 }
 
 // server is the reading of one server.

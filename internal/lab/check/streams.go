@@ -3,7 +3,6 @@ package check
 import (
 	"bytes"
 	"cmp"
-	"hash/maphash"
 	"slices"
 	"sort"
 
@@ -68,8 +67,6 @@ type share struct {
 	scratch []byte
 }
 
-var labelSeed = maphash.MakeSeed()
-
 func newCopy(server string, src *source.Source, v *violations, shares int) *copyOf {
 	c := &copyOf{server: server, source: src, violations: v, latest: make([]struct{ token, events uint64 }, src.Shards())}
 	for range shares {
@@ -101,7 +98,14 @@ func (s *share) add(e *driftproof.Event) {
 	s.checkBytes(s.shard, e)
 	latest.token, latest.events = token, seq
 	s.events++
-	s.labels += maphash.Comparable(labelSeed, [3]uint64{uint64(s.shard), seq, uint64(e.Time.UnixMilli())})
+	s.labels += mix(mix(mix(uint64(s.shard))^seq) ^ uint64(e.Time.UnixMilli()))
+}
+
+// mix is SplitMix64's finaliser. Unlike maphash, it gives the same in every process.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
 }
 
 // checkBytes finds repeated, reordered and foreign events too, since event n can only be number n+1.

@@ -195,8 +195,8 @@ func (w *world) judge() *report.Report {
 	if w.in.Dirs == nil {
 		w.in.Dirs = []string{w.writeRecords()}
 	}
-	w.in.ReadBack = filepath.Join(w.t.TempDir(), "back")
-	f, err := os.Create(w.in.ReadBack)
+	w.in.ReadBacks = []string{filepath.Join(w.t.TempDir(), "back")}
+	f, err := os.Create(w.in.ReadBacks[0])
 	if err != nil {
 		w.t.Fatal(err)
 	}
