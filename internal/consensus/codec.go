@@ -174,7 +174,7 @@ func parseMessage(body []byte) (m Message, err error) {
 	for i, e := range m.Entries {
 		e.Data = c.bytes(sizes[i])
 		if isAbridged(e) {
-			c.bad = c.bad || len(e.Data) != abridgedSize
+			c.bad = c.bad || len(e.Data) != abridgedSize || m.Kind != KindAppend && m.Kind != KindLack
 		} else if e.GetType() != raftpb.EntryNormal {
 			if _, err := membershipOf(e); err != nil {
 				return Message{}, err

@@ -48,7 +48,8 @@ const (
 	// KindSupply answers with the same Echo, Round and Index, and is otherwise like KindAppend.
 	// Hint is the term of the sender's entry after Index, if it has one, readable or not.
 	KindSupply
-	// KindBody has in Entries what the receiver lacked of an abridged message. The Core never sees it.
+	// KindLack asks for the bodies of the abridged Entries, and KindBody has one. The Core sees neither.
+	KindLack
 	KindBody
 	endOfKinds
 )
@@ -96,7 +97,9 @@ type Message struct {
 
 // Bulk reports whether the message belongs on the connection for entries. The others never wait
 // behind those.
-func (m *Message) Bulk() bool { return m.Kind == KindAppend || m.Kind == KindSupply }
+func (m *Message) Bulk() bool {
+	return m.Kind == KindAppend || m.Kind == KindSupply || m.Kind == KindBody
+}
 
 func (m *Message) position() position { return position{m.Index, m.LogTerm} }
 

@@ -31,6 +31,8 @@ type remote struct {
 	cancel        context.CancelFunc
 	inbound       map[transport.Service]net.Conn
 	unanswered    int // ticks since the first message that nothing has followed; zero if there is none
+	hold          hold
+	beat          uint64 // of its latest heartbeat
 }
 
 // remote needs n.mu.
@@ -66,6 +68,7 @@ func (n *Node) tendRemotes() {
 		}
 	}
 	for id, r := range n.remotes {
+		n.stir(r)
 		member := find(members, id) != nil
 		if r.unanswered > 0 || !member && len(r.inbound) == 0 {
 			r.unanswered++
@@ -78,6 +81,7 @@ func (n *Node) tendRemotes() {
 		r.bulk.hangUp()
 		if !member && len(r.inbound) == 0 {
 			r.cancel()
+			r.hold.drop(&n.spread, len(r.hold.messages))
 			delete(n.remotes, id)
 		}
 	}
@@ -99,7 +103,7 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 		if old != nil {
 			go old.Close() // closing TLS may block
 		}
-		if err := n.receive(conn, from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
+		if err := n.receive(newDecoder(conn), from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
 			n.config.Logger.Warn("dropped a connection", "from", from, "err", err)
 		}
 		n.run(func(clock.Instant) {
@@ -114,19 +118,17 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 }
 
 // receive steps all messages that have arrived at once, so that they share a write.
-func (n *Node) receive(conn net.Conn, from uint64, r *remote) error {
-	d, restorer := newDecoder(conn), restorer{spread: &n.spread, questions: conn}
+func (n *Node) receive(d decoder, from uint64, r *remote) error {
 	var batch []Message
 	for {
 		m, err := d.decode()
 		if err != nil {
 			return err
 		}
-		m.From = from
-		if batch, err = restorer.add(batch, m); err != nil {
-			return err
+		if m.From = from; m.Kind == KindBody && len(m.Entries) == 1 {
+			n.spread.keep(m.Entries[0].Data)
 		}
-		if len(batch) == 0 || len(batch) < maxBatch && d.ready() {
+		if batch = append(batch, m); len(batch) < maxBatch && d.ready() {
 			continue
 		}
 		if !n.run(func(now clock.Instant) {
@@ -134,7 +136,7 @@ func (n *Node) receive(conn net.Conn, from uint64, r *remote) error {
 			r.control.revive()
 			r.bulk.revive()
 			for i := range batch {
-				n.core.Step(batch[i], now)
+				n.step(r, &batch[i], now)
 			}
 		}) {
 			return nil
@@ -164,19 +166,17 @@ func (n *Node) startLink(ctx context.Context, to uint64, service transport.Servi
 	return l
 }
 
-// send reports false if it has dropped the message.
-func (l *link) send(m *Message) bool {
+func (l *link) send(m *Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.down || len(l.queue) >= maxQueued || l.bytes >= maxQueuedBytes {
-		return false
+		return
 	}
 	l.queue = append(l.queue, *m)
 	for _, e := range m.Entries {
 		l.bytes += len(e.Data)
 	}
 	signal(l.wake)
-	return true
 }
 
 // revive cuts a pause between dials short. The other server is evidently up, and this one's clock
@@ -243,8 +243,8 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	n.group.Go(func() {
-		n.spread.supply(conn, l.send)
+	n.group.Go(func() { // nothing comes back, so this only notices the end
+		_, _ = conn.Read(make([]byte, 1))
 		end()
 	})
 

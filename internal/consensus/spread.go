@@ -3,14 +3,13 @@ package consensus
 import (
 	"bytes"
 	"crypto/sha256"
-	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -20,9 +19,10 @@ import (
 // before the Core sees the message. Raft and the log thus never know of an entry without its bytes.
 //
 // The copy has one hop to go and the message two, so it is mostly there first. If it is not, the
-// follower writes the header back on the same connection, and holds that message and all later ones
-// until it has the body from either side. No timer is involved. A leader that cannot answer hangs up,
-// which to Raft is a loss of messages like any other.
+// follower holds that message and the appends behind it. It asks the leader for the body only once
+// nothing has moved for a while. Asking at once would have a follower whose network is nearly full
+// receive everything twice, and so keep it full. If asking does not help either, it drops what it
+// holds, which to Raft is a loss of messages like any other.
 
 const (
 	// entryAbridged is the type, on a connection only, of an entry whose body is replaced by its digest.
@@ -30,6 +30,8 @@ const (
 	abridgedSize                   = wire.EntryHeader + sha256.Size
 	// A stash keeps at least this many of the latest bytes, and at most twice as many.
 	stashBytes = maxInflightBytes
+	// These count both the follower's ticks and the leader's beats, since either clock may stand still.
+	askAfter, giveUpAfter = 6, 120
 )
 
 type (
@@ -37,72 +39,121 @@ type (
 	digest = [sha256.Size]byte
 )
 
-// stashed is an entry and the digest of its body.
-type stashed struct {
-	data []byte
-	sum  digest
-}
-
-func newStashed(data []byte) stashed { return stashed{data, sha256.Sum256(data[wire.EntryHeader:])} }
-
 // stash holds recent entries, and forgets them half at a time.
-type stash[K comparable] struct {
+type stash[K comparable, V any] struct {
 	mu         sync.Mutex
-	fresh, old map[K]stashed
+	fresh, old map[K]V
 	bytes      int // put into fresh
 }
 
-func (s *stash[K]) put(key K, e stashed) {
+func (s *stash[K, V]) put(key K, value V, size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fresh == nil || s.bytes >= stashBytes {
-		s.fresh, s.old, s.bytes = map[K]stashed{}, s.fresh, 0
+		s.fresh, s.old, s.bytes = map[K]V{}, s.fresh, 0
 	}
-	s.fresh[key] = e
-	s.bytes += len(e.data)
+	s.fresh[key] = value
+	s.bytes += size
 }
 
-func (s *stash[K]) get(key K) (e stashed, ok bool) {
+func (s *stash[K, V]) get(key K) (value V, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e, ok = s.fresh[key]; !ok {
-		e, ok = s.old[key]
+	if value, ok = s.fresh[key]; !ok {
+		value, ok = s.old[key]
 	}
-	return e, ok
+	return value, ok
 }
 
-// take gives the entry to one caller only, who may change it.
-func (s *stash[K]) take(key K) (e stashed, ok bool) {
+// take gives the value to one caller only, who may change it.
+func (s *stash[K, V]) take(key K) (value V, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, m := range [...]map[K]stashed{s.fresh, s.old} {
-		if e, ok = m[key]; ok {
-			delete(m, key)
-			break
-		}
+	if value, ok = s.fresh[key]; ok {
+		delete(s.fresh, key)
+	} else if value, ok = s.old[key]; ok {
+		delete(s.old, key)
 	}
-	return e, ok
+	return value, ok
 }
 
 // spread is what a server knows of entries that doors have sent to all.
 type spread struct {
-	proposals stash[header] // given to this server as the leader; shared with its log, so never changed
-	copies    stash[digest] // given to it as a follower
-	found     atomic.Uint64 // abridged entries whose copy was there in time
-	missed    atomic.Uint64
+	proposals stash[header, proposal] // given to this server as the leader
+	copies    stash[digest, []byte]   // given to it as a follower
+	// held counts the messages in all holds. It rises before a copy is looked for, so whoever adds
+	// a copy and then sees zero need wake nobody.
+	held            atomic.Int64
+	restored, asked atomic.Uint64
 }
 
-// Spread says that the followers were sent copies of an entry that is about to be proposed.
-func (n *Node) Spread(entry []byte) { n.spread.proposals.put(header(entry), newStashed(entry)) }
+type proposal struct {
+	data   []byte // shared with the log
+	sum    digest
+	copied []uint64 // the servers that the door sent it to
+}
+
+func (s *spread) propose(entry []byte, copied []uint64) {
+	s.proposals.put(header(entry), proposal{entry, sha256.Sum256(entry[wire.EntryHeader:]), copied}, len(entry))
+}
+
+func (s *spread) keep(entry []byte) {
+	if len(entry) >= wire.EntryHeader {
+		s.copies.put(sha256.Sum256(entry[wire.EntryHeader:]), entry, len(entry))
+	}
+}
+
+// Spread says which servers were sent a copy of an entry that is about to be proposed.
+func (n *Node) Spread(entry []byte, copied []uint64) { n.spread.propose(entry, copied) }
 
 // KeepCopy takes over a door's copy of an entry that the leader may be about to propose.
 func (n *Node) KeepCopy(entry []byte) {
-	e := newStashed(entry)
-	n.spread.copies.put(e.sum, e)
+	if n.spread.keep(entry); n.spread.held.Load() > 0 {
+		n.run(func(now clock.Instant) {
+			for _, r := range n.remotes {
+				n.release(r, now)
+			}
+		})
+	}
 }
 
-// Copies counts the spread entries whose copy came before the leader's message, and those that had to be asked for.
-func (n *Node) Copies() (found, missed uint64) { return n.spread.found.Load(), n.spread.missed.Load() }
+// Copies counts the entries that reached this follower abridged, and its requests for their bodies.
+func (n *Node) Copies() (restored, asked uint64) {
+	return n.spread.restored.Load(), n.spread.asked.Load()
+}
+
+// step takes a message from another server. Like release and stir, it needs n.mu.
+func (n *Node) step(r *remote, m *Message, now clock.Instant) {
+	switch m.Kind {
+	case KindAppend:
+		r.hold.add(&n.spread, m)
+		n.release(r, now)
+	case KindLack:
+		for _, e := range m.Entries {
+			if body := n.spread.supply(e); body != nil {
+				r.send(body)
+			}
+		}
+	case KindBody: // the reader has kept it as a copy
+		n.release(r, now)
+	default:
+		if m.Kind == KindHeartbeat && m.Beat != r.beat {
+			r.beat = m.Beat
+			n.stir(r)
+		}
+		n.core.Step(*m, now)
+	}
+}
+
+func (n *Node) release(r *remote, now clock.Instant) {
+	r.hold.release(&n.spread, func(m *Message) { n.core.Step(*m, now) })
+}
+
+func (n *Node) stir(r *remote) {
+	if lack := r.hold.stir(&n.spread); lack != nil {
+		r.send(lack)
+	}
+}
 
 // abridge replaces the bodies that the receiver should have already.
 func (s *spread) abridge(m *Message) {
@@ -115,7 +166,7 @@ func (s *spread) abridge(m *Message) {
 			continue
 		}
 		// Headers may repeat. The bytes mostly lie in the same place, and then comparing them is free.
-		if p, ok := s.proposals.get(header(e.Data)); ok && bytes.Equal(p.data, e.Data) {
+		if p, ok := s.proposals.get(header(e.Data)); ok && slices.Contains(p.copied, m.To) && bytes.Equal(p.data, e.Data) {
 			if shared {
 				m.Entries, shared = slices.Clone(m.Entries), false
 			}
@@ -124,97 +175,93 @@ func (s *spread) abridge(m *Message) {
 	}
 }
 
-// supply answers a follower's questions, until the connection ends or one cannot be answered.
-func (s *spread) supply(questions io.Reader, send func(*Message) bool) {
-	for {
-		var asked [abridgedSize]byte
-		if _, err := io.ReadFull(questions, asked[:]); err != nil {
-			return
+// supply returns the answer to one entry of a KindLack, or nil if that is forgotten.
+func (s *spread) supply(lacked *raftpb.Entry) *Message {
+	if isAbridged(lacked) {
+		if p, ok := s.proposals.get(header(lacked.Data)); ok {
+			return &Message{Kind: KindBody, Entries: []*raftpb.Entry{newEntry(0, 0, raftpb.EntryNormal, p.data)}}
 		}
-		p, ok := s.proposals.get(header(asked[:]))
-		if !ok || p.sum != digest(asked[wire.EntryHeader:]) ||
-			!send(&Message{Kind: KindBody, Entries: []*raftpb.Entry{newEntry(0, 0, raftpb.EntryNormal, p.data)}}) {
-			return
-		}
+	}
+	return nil
+}
+
+// hold keeps one leader's appends, in order, until their bodies are back.
+type hold struct {
+	messages []Message // after release, the first has an abridged entry
+	stuck    int       // stirs since an entry was last restored
+}
+
+func (h *hold) add(s *spread, m *Message) {
+	if len(h.messages) < maxInflight {
+		s.held.Add(1)
+		h.messages = append(h.messages, *m)
 	}
 }
 
-// restorer puts the bodies back into the messages of one connection.
-type restorer struct {
-	spread    *spread
-	questions io.Writer
-	held      []Message       // in the order of arrival
-	gaps      []*raftpb.Entry // those of their entries that are still abridged, in order; each has been asked for
-}
-
-// add takes the next message, and appends to whole those that the Core may now see.
-func (r *restorer) add(whole []Message, m Message) ([]Message, error) {
-	if m.Kind == KindBody {
-		r.supplied(m.Entries)
-	} else if err := r.hold(m); err != nil {
-		return whole, err
-	}
-	for len(r.gaps) > 0 && (!isAbridged(r.gaps[0]) || r.restoreFromCopy(r.gaps[0])) {
-		r.gaps = r.gaps[1:]
-	}
+// release passes on the messages that can be made whole.
+func (h *hold) release(s *spread, step func(*Message)) {
 	n := 0
-	for n < len(r.held) && !slices.ContainsFunc(r.held[n].Entries, isAbridged) {
-		n++
+	for ; n < len(h.messages) && h.restore(s, h.messages[n].Entries); n++ {
+		step(&h.messages[n])
 	}
-	whole, r.held = append(whole, r.held[:n]...), slices.Delete(r.held, 0, n)
-	return whole, nil
+	h.drop(s, n)
 }
 
-func (r *restorer) hold(m Message) error {
-	if len(r.held) >= maxQueued {
-		return fmt.Errorf("%w: the leader does not supply the entries that it has abridged", wire.ErrGarbled)
+func (h *hold) drop(s *spread, n int) {
+	if n > 0 {
+		h.messages, h.stuck = slices.Delete(h.messages, 0, n), 0
+		s.held.Add(int64(-n))
 	}
-	r.held = append(r.held, m)
-	var asked []byte
-	for _, e := range m.Entries {
-		switch {
-		case !isAbridged(e):
-		case r.restoreFromCopy(e):
-			r.spread.found.Add(1)
-		default:
-			r.spread.missed.Add(1)
-			r.gaps, asked = append(r.gaps, e), append(asked, e.Data...)
-		}
-	}
-	if asked == nil {
-		return nil
-	}
-	_, err := r.questions.Write(asked)
-	return err
 }
 
-// supplied fills one gap for each body. There is none if the door's copy has come in the meantime.
-func (r *restorer) supplied(bodies []*raftpb.Entry) {
-	for _, body := range bodies {
-		if len(body.Data) < wire.EntryHeader {
+func (h *hold) restore(s *spread, entries []*raftpb.Entry) bool {
+	for _, e := range entries {
+		if !isAbridged(e) {
 			continue
 		}
-		e := newStashed(body.Data)
-		if i := slices.IndexFunc(r.gaps, func(gap *raftpb.Entry) bool { return isAbridged(gap) && digestOf(gap) == e.sum }); i >= 0 {
-			restore(r.gaps[i], e.data)
+		data, ok := s.copies.take(digestOf(e))
+		if !ok {
+			return false
+		}
+		copy(data, e.Data[:wire.EntryHeader])
+		e.Data, *e.Type, h.stuck = data, raftpb.EntryNormal, 0
+		s.restored.Add(1)
+	}
+	return true
+}
+
+// stir notes that time has passed. It may return a request for the entry that holds up the rest,
+// and for the others that are missing from the same door, which has probably failed.
+func (h *hold) stir(s *spread) *Message {
+	if len(h.messages) == 0 {
+		return nil
+	}
+	if h.stuck++; h.stuck == giveUpAfter {
+		h.drop(s, len(h.messages))
+	}
+	if h.stuck != askAfter {
+		return nil
+	}
+	lack := &Message{Kind: KindLack}
+	for i := range h.messages {
+		for _, e := range h.messages[i].Entries {
+			if !isAbridged(e) || len(lack.Entries) > 0 && doorOf(e) != doorOf(lack.Entries[0]) {
+				continue
+			}
+			if _, ok := s.copies.get(digestOf(e)); !ok || len(lack.Entries) == 0 {
+				lack.Entries = append(lack.Entries, newEntry(0, 0, entryAbridged, e.Data))
+			}
 		}
 	}
-}
-
-func (r *restorer) restoreFromCopy(gap *raftpb.Entry) bool {
-	e, ok := r.spread.copies.take(digestOf(gap))
-	if ok {
-		restore(gap, e.data)
-	}
-	return ok
-}
-
-// restore makes data the entry's, under the leader's header.
-func restore(gap *raftpb.Entry, data []byte) {
-	copy(data, gap.Data[:wire.EntryHeader])
-	gap.Data, *gap.Type = data, raftpb.EntryNormal
+	s.asked.Add(uint64(len(lack.Entries)))
+	return lack
 }
 
 func isAbridged(e *raftpb.Entry) bool { return e.GetType() == entryAbridged }
 
 func digestOf(abridged *raftpb.Entry) digest { return digest(abridged.Data[wire.EntryHeader:]) }
+
+func doorOf(abridged *raftpb.Entry) uint32 {
+	e, _ := wire.ParseEntry(abridged.Data) // the leader has checked it, and only the link is used
+	return e.Link
+}

@@ -10,120 +10,128 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// spreadPair is a leader and a follower, with the connection between them in the test's hands.
+// spreadPair is a leader and its follower, server 2, with time and the network in the test's hands.
 type spreadPair struct {
 	t                *testing.T
-	leader, follower Node
-	restorer         restorer
-	down, up         bytes.Buffer
-	in               decoder
+	leader, follower spread
+	hold             hold
 	whole            []Message
+	crossed          int // bytes from the leader
 }
 
-func newSpreadPair(t *testing.T) *spreadPair {
-	p := &spreadPair{t: t}
-	p.restorer, p.in = restorer{spread: &p.follower.spread, questions: &p.up}, newDecoder(&p.down)
-	return p
-}
-
-func (p *spreadPair) send(m *Message) bool {
-	p.leader.spread.abridge(m)
-	p.down.Write(encoded(p.t, *m))
-	return true
-}
-
-// deliver hands the follower one message, if there is any.
-func (p *spreadPair) deliver() bool {
-	if p.in.Buffered()+p.down.Len() == 0 {
-		return false
-	}
-	m, err := p.in.decode()
-	if err == nil {
-		p.whole, err = p.restorer.add(p.whole, m)
-	}
+func (p *spreadPair) cross(m *Message) Message {
+	b := encoded(p.t, *m)
+	got, err := newDecoder(bytes.NewReader(b)).decode()
 	if err != nil {
 		p.t.Fatal(err)
 	}
-	return true
+	if m.Kind != KindLack {
+		p.crossed += len(b)
+	}
+	return got
 }
 
-// bundle returns a door's entry, and that entry as the leader has stamped it.
-func bundle(number uint64, fill byte) (sent, stamped []byte) {
-	sent = append(wire.BeginEntry(nil, wire.KindAppends, number), bytes.Repeat([]byte{fill}, 1000)...)
-	stamped = bytes.Clone(sent)
-	wire.StampEntry(stamped, 7, 12345)
-	return sent, stamped
-}
-
-func appendOf(index uint64, data ...[]byte) *Message {
-	m := &Message{Kind: KindAppend, Index: index}
+// append returns the entries as they are in the leader's log.
+func (p *spreadPair) append(index uint64, data ...[]byte) []*raftpb.Entry {
+	m := &Message{Kind: KindAppend, To: 2, Index: index}
 	for i, d := range data {
 		m.Entries = append(m.Entries, newEntry(index+1+uint64(i), 1, raftpb.EntryNormal, d))
 	}
-	return m
+	logged := m.Entries
+	p.leader.abridge(m)
+	p.hold.add(&p.follower, new(p.cross(m)))
+	p.release()
+	return logged
+}
+
+func (p *spreadPair) release() {
+	p.hold.release(&p.follower, func(m *Message) { p.whole = append(p.whole, *m) })
+}
+
+func (p *spreadPair) stir(times int) {
+	for range times {
+		if lack := p.hold.stir(&p.follower); lack != nil {
+			for _, e := range p.cross(lack).Entries {
+				if body := p.leader.supply(e); body != nil {
+					p.follower.keep(p.cross(body).Entries[0].Data)
+				}
+			}
+			p.release()
+		}
+	}
+}
+
+const testBody = 1000
+
+// bundle returns a door's entry, and that entry as the leader has stamped it.
+func bundle(door uint32, number uint64, fill byte) (sent, stamped []byte) {
+	sent = append(wire.BeginEntry(nil, wire.KindAppends, number), bytes.Repeat([]byte{fill}, testBody)...)
+	stamped = bytes.Clone(sent)
+	wire.StampEntry(stamped, door, 12345)
+	return sent, stamped
 }
 
 func TestSpreadEntryCrossesAsItsDigest(t *testing.T) {
-	p := newSpreadPair(t)
-	sent, stamped := bundle(1, 'a')
-	p.follower.KeepCopy(sent)
-	p.leader.Spread(stamped)
-	m := appendOf(0, stamped)
-	inLog := m.Entries
-	p.send(m)
-	if p.down.Len() > 100 || len(inLog[0].Data) != len(stamped) {
-		t.Errorf("%d bytes crossed, and the leader's log keeps %d", p.down.Len(), len(inLog[0].Data))
+	p := &spreadPair{t: t}
+	sent, stamped := bundle(1, 1, 'a')
+	p.leader.propose(stamped, []uint64{2, 3})
+	logged := p.append(0, stamped)
+	if p.stir(askAfter - 1); len(p.whole) > 0 {
+		t.Fatal("a message came out before its copy was there")
 	}
-	if p.deliver(); len(p.whole) != 1 || !bytes.Equal(p.whole[0].Entries[0].Data, stamped) || p.up.Len() > 0 {
-		t.Errorf("the follower has %v, and asked %d bytes", p.whole, p.up.Len())
+	p.follower.keep(sent)
+	if p.release(); len(p.whole) != 1 || !bytes.Equal(p.whole[0].Entries[0].Data, stamped) {
+		t.Errorf("the follower has %v", p.whole)
+	}
+	if p.crossed > testBody/10 || len(logged[0].Data) != len(stamped) {
+		t.Errorf("%d bytes crossed, and the leader's log keeps %d", p.crossed, len(logged[0].Data))
+	}
+
+	_, stamped = bundle(1, 2, 'b')
+	p.leader.propose(stamped, []uint64{3})
+	if p.append(1, stamped); len(p.whole) != 2 {
+		t.Error("an entry was abridged for a server that the door had left out")
 	}
 }
 
-// Copies come early, late, twice, with other bytes or never, and headers and bodies repeat.
-func TestFollowerSeesExactlyTheLeadersMessages(t *testing.T) {
+// Copies come early, late, with other bytes or never, and headers and bodies repeat.
+func TestSpreadLeavesMessagesAsTheyWere(t *testing.T) {
 	for seed := range uint64(200) {
-		p, random := newSpreadPair(t), rand.New(rand.NewPCG(seed, 0))
-		var want [][][]byte
+		p, random := &spreadPair{t: t}, rand.New(rand.NewPCG(seed, 0))
+		var want [][]*raftpb.Entry
 		var late [][]byte
 		for index := range uint64(30) {
 			var entries [][]byte
 			for i := range random.Uint64N(4) {
-				sent, stamped := bundle(4*index+i, byte(random.IntN(5)))
+				door := random.Uint32N(3)
+				sent, stamped := bundle(door, 4*index+i, byte(random.IntN(5)))
 				switch random.IntN(6) {
 				case 0:
 					late = append(late, sent)
 				case 1, 2:
-					p.follower.KeepCopy(sent)
+					p.follower.keep(sent)
 				case 3:
 					sent[len(sent)-1]++
-					p.follower.KeepCopy(sent)
+					p.follower.keep(sent)
 				}
-				if p.leader.Spread(stamped); random.IntN(6) == 0 {
-					_, stamped = bundle(4*index+i, 'x')
+				if p.leader.propose(stamped, []uint64{2}); random.IntN(6) == 0 {
+					_, stamped = bundle(door, 4*index+i, 'x')
 				}
 				entries = append(entries, stamped)
 			}
-			want = append(want, entries)
-			p.send(appendOf(index, entries...))
-			for random.IntN(2) == 0 && p.deliver() {
-				if len(late) > 0 {
-					p.follower.KeepCopy(late[0])
-					late = late[1:]
-				}
-			}
-			if random.IntN(3) == 0 {
-				p.leader.spread.supply(&p.up, p.send)
+			want = append(want, p.append(index, entries...))
+			if p.stir(random.IntN(askAfter)); len(late) > 0 && random.IntN(2) == 0 {
+				p.follower.keep(late[0])
+				p.release()
+				late = late[1:]
 			}
 		}
-		for p.up.Len() > 0 || p.deliver() {
-			p.leader.spread.supply(&p.up, p.send)
-		}
-		if len(p.whole) != len(want) {
+		if p.stir(100 * askAfter); len(p.whole) != len(want) || p.follower.held.Load() != 0 {
 			t.Fatalf("seed %d: %d of %d messages came out", seed, len(p.whole), len(want))
 		}
 		for i, m := range p.whole {
-			for j, data := range want[i] {
-				if e := m.Entries[j]; m.Index != uint64(i) || e.GetType() != raftpb.EntryNormal || !bytes.Equal(e.Data, data) {
+			for j, logged := range want[i] {
+				if e := m.Entries[j]; m.Index != uint64(i) || e.GetType() != raftpb.EntryNormal || !bytes.Equal(e.Data, logged.Data) {
 					t.Fatalf("seed %d: entry %d of message %d differs", seed, j, i)
 				}
 			}
@@ -131,20 +139,16 @@ func TestFollowerSeesExactlyTheLeadersMessages(t *testing.T) {
 	}
 }
 
-func TestLeaderHangsUpOverAForgottenEntry(t *testing.T) {
-	p := newSpreadPair(t)
-	_, stamped := bundle(1, 'a')
-	p.leader.Spread(stamped)
-	p.send(appendOf(0, stamped))
-	p.deliver()
+func TestSpreadEntryThatIsForgottenIsSentAgainWhole(t *testing.T) {
+	p := &spreadPair{t: t}
+	_, stamped := bundle(1, 1, 'a')
+	p.leader.propose(stamped, []uint64{2})
+	p.append(0, stamped)
 	for i := range byte(3) {
-		p.leader.spread.proposals.put(header{i}, stashed{data: make([]byte, stashBytes)})
+		p.leader.proposals.put(header{i}, proposal{}, stashBytes)
 	}
-	p.up.Write(make([]byte, abridgedSize))
-	if p.leader.spread.supply(&p.up, p.send); p.deliver() || p.up.Len() == 0 {
-		t.Error("the leader went on after a question that it could not answer")
-	}
-	if p.send(appendOf(0, stamped)); p.down.Len() < len(stamped) {
-		t.Error("the forgotten entry was abridged again")
+	p.stir(giveUpAfter)
+	if p.append(0, stamped); len(p.whole) != 1 || !bytes.Equal(p.whole[0].Entries[0].Data, stamped) || p.follower.held.Load() != 0 {
+		t.Errorf("the follower has %v, and holds %d messages", p.whole, len(p.hold.messages))
 	}
 }

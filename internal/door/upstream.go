@@ -53,16 +53,20 @@ func (u *upstream) start() {
 
 func (u *upstream) nextNumber() uint64 { return u.numbers.Add(1) }
 
+// submit sends a large entry to the followers too, which spares the leader's network (see
+// consensus/spread.go). A follower that is silent or slow is left to the leader.
 func (u *upstream) submit(number uint64, entry []byte, b bundle) {
-	outs := make([]*wire.Outbox, 0, 8)
+	outs, copied := make([]*wire.Outbox, 0, 8), make([]uint64, 0, 8)
 	u.mu.Lock()
 	u.inFlight = append(u.inFlight, sent{number, entry, b})
 	if u.leader != nil {
-		t := wire.TypeBundle
-		if outs = u.stageCopies(outs, entry); len(outs) > 0 {
-			t = wire.TypeSpread
+		for _, l := range u.links {
+			if len(entry) >= spreadFrom && l != u.leader && l.alive() && l.bundles.Queued() < maxQueuedCopies {
+				l.bundles.Stage(wire.TypeCopy, func(b []byte) []byte { return append(b, entry...) })
+				outs, copied = append(outs, l.bundles), append(copied, l.id)
+			}
 		}
-		u.stage(t, entry)
+		u.stage(entry, copied)
 		outs = append(outs, u.leader.bundles)
 	}
 	u.mu.Unlock()
@@ -71,23 +75,8 @@ func (u *upstream) submit(number uint64, entry []byte, b bundle) {
 	}
 }
 
-func (u *upstream) stage(t wire.Type, entry []byte) {
-	u.leader.bundles.Stage(t, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
-}
-
-// stageCopies spreads a large entry, and appends the outboxes that it used to outs. A follower that
-// gets no copy asks the leader, so none is queued for one that is silent or slow.
-func (u *upstream) stageCopies(outs []*wire.Outbox, entry []byte) []*wire.Outbox {
-	if len(entry) < spreadFrom {
-		return outs
-	}
-	for _, l := range u.links {
-		if l != u.leader && l.alive() && l.bundles.Queued() < maxQueuedCopies {
-			l.bundles.Stage(wire.TypeCopy, func(b []byte) []byte { return append(b, entry...) })
-			outs = append(outs, l.bundles)
-		}
-	}
-	return outs
+func (u *upstream) stage(entry []byte, copied []uint64) {
+	u.leader.bundles.Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendBundleHead(b, u.term, copied), entry...) })
 }
 
 // onResults takes results from any server: a deposed leader's are of committed entries too.
@@ -117,7 +106,7 @@ func (u *upstream) onTopology(l *link, t *pb.Topology) {
 		if u.leader != l || u.term != t.GetTerm() {
 			u.leader, u.term = l, t.GetTerm()
 			for _, s := range u.inFlight {
-				u.stage(wire.TypeBundle, s.entry)
+				u.stage(s.entry, nil)
 			}
 			l.bundles.Flush()
 		}

@@ -149,14 +149,11 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 		case wire.TypeProbe:
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
 		case wire.TypeCopy:
-			if _, err := wire.ParseEntry(body); err != nil {
-				return err
-			}
 			r.node.KeepCopy(bytes.Clone(body))
-		case wire.TypeBundle, wire.TypeSpread:
-			term, entry, err := wire.SplitID(body)
+		case wire.TypeBundle:
+			term, copied, entry, err := wire.SplitBundleHead(body)
 			if err == nil {
-				err = r.enqueue(link, term, entry, t == wire.TypeSpread)
+				err = r.enqueue(link, term, entry, copied)
 			}
 			if err != nil {
 				return err

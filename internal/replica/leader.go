@@ -80,15 +80,15 @@ func (a app) Propose(term uint64, now clock.Instant) [][]byte {
 
 // enqueue takes an entry that was meant for the leader of a term. If the replica is not that, it
 // drops the entry: the sender hears of the next leader and sends it there.
-func (r *Replica) enqueue(link uint32, term uint64, entry []byte, spread bool) error {
+func (r *Replica) enqueue(link uint32, term uint64, entry []byte, copied []uint64) error {
 	e, err := wire.ParseEntry(entry)
 	if err != nil {
 		return err
 	}
 	entry = bytes.Clone(entry)
 	wire.StampEntry(entry, link, r.cfg.Clock.Wall().UnixMilli())
-	if spread {
-		r.node.Spread(entry)
+	if len(copied) > 0 {
+		r.node.Spread(entry, copied)
 	}
 	l := &r.leader
 	l.mu.Lock()
@@ -120,7 +120,7 @@ func (r *Replica) Submit(ctx context.Context, req *pb.Request) (*pb.Response, er
 		delete(l.proposed, number)
 	}()
 
-	if err := r.enqueue(ownLink, s.Term, wire.CommandsEntry(wire.KindCommands, number, req), false); err != nil {
+	if err := r.enqueue(ownLink, s.Term, wire.CommandsEntry(wire.KindCommands, number, req), nil); err != nil {
 		return nil, err
 	}
 	r.node.Wake()
