@@ -175,6 +175,8 @@ func parseMessage(body []byte) (m Message, err error) {
 		e.Data = c.bytes(sizes[i])
 		if isAbridged(e) {
 			c.bad = c.bad || len(e.Data) != abridgedSize || m.Kind != KindAppend && m.Kind != KindLack
+		} else if m.Kind == KindLack {
+			c.bad = true
 		} else if e.GetType() != raftpb.EntryNormal {
 			if _, err := membershipOf(e); err != nil {
 				return Message{}, err

@@ -48,7 +48,8 @@ const (
 	// KindSupply answers with the same Echo, Round and Index, and is otherwise like KindAppend.
 	// Hint is the term of the sender's entry after Index, if it has one, readable or not.
 	KindSupply
-	// KindLack asks for the bodies of the abridged Entries, and KindBody has one. The Core sees neither.
+	// KindLack asks for the bodies of the abridged Entries, and KindBody has one, or Reject if it is
+	// forgotten. The Core sees neither.
 	KindLack
 	KindBody
 	endOfKinds

@@ -81,7 +81,7 @@ func (n *Node) tendRemotes() {
 		r.bulk.hangUp()
 		if !member && len(r.inbound) == 0 {
 			r.cancel()
-			r.hold.drop(&n.spread, len(r.hold.messages))
+			r.hold.clear(&n.spread)
 			delete(n.remotes, id)
 		}
 	}
@@ -112,6 +112,8 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 			}
 			if delete(r.inbound, service); service == transport.Raft {
 				n.core.Disconnected(from)
+			} else {
+				r.hold.clear(&n.spread)
 			}
 		})
 	}
@@ -152,6 +154,7 @@ type link struct {
 	to      uint64
 	service transport.Service
 	wake    chan struct{}
+	sent    position // the last entry written to any connection; only run uses it
 
 	mu    sync.Mutex
 	queue []Message
@@ -265,7 +268,7 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 		l.mu.Unlock()
 		for i := range batch {
 			if err := n.disk.Load(&batch[i]); err == nil {
-				n.spread.abridge(&batch[i])
+				n.spread.abridge(&batch[i], &l.sent)
 				e.encode(&batch[i])
 			} else if !errors.Is(err, errReplaced) {
 				n.reportDamage()

@@ -22,7 +22,7 @@ import (
 // follower holds that message and the appends behind it. It asks the leader for the body only once
 // nothing has moved for a while. Asking at once would have a follower whose network is nearly full
 // receive everything twice, and so keep it full. If asking does not help either, it drops what it
-// holds, which to Raft is a loss of messages like any other.
+// holds, which to Raft is a loss of messages like any other. What Raft sends again goes whole.
 
 const (
 	// entryAbridged is the type, on a connection only, of an entry whose body is replaced by its digest.
@@ -31,7 +31,7 @@ const (
 	// A stash keeps at least this many of the latest bytes, and at most twice as many.
 	stashBytes = maxInflightBytes
 	// These count both the follower's ticks and the leader's beats, since either clock may stand still.
-	askAfter, giveUpAfter = 6, 120
+	askAfter, giveUpAfter = 6, 400
 )
 
 type (
@@ -129,13 +129,11 @@ func (n *Node) step(r *remote, m *Message, now clock.Instant) {
 		r.hold.add(&n.spread, m)
 		n.release(r, now)
 	case KindLack:
-		for _, e := range m.Entries {
-			if body := n.spread.supply(e); body != nil {
-				r.send(body)
-			}
-		}
+		n.spread.supply(m, r.send)
 	case KindBody: // the reader has kept it as a copy
-		n.release(r, now)
+		if n.release(r, now); m.Reject {
+			r.hold.clear(&n.spread)
+		}
 	default:
 		if m.Kind == KindHeartbeat && m.Beat != r.beat {
 			r.beat = m.Beat
@@ -155,13 +153,18 @@ func (n *Node) stir(r *remote) {
 	}
 }
 
-// abridge replaces the bodies that the receiver should have already.
-func (s *spread) abridge(m *Message) {
+// abridge replaces the bodies that the receiver should have already, in entries after the last one
+// sent to it, which it updates.
+func (s *spread) abridge(m *Message, sent *position) {
 	if m.Kind != KindAppend {
 		return
 	}
 	shared := true
 	for i, e := range m.Entries {
+		if e.GetTerm() < sent.term || e.GetTerm() == sent.term && e.GetIndex() <= sent.index {
+			continue
+		}
+		*sent = position{e.GetIndex(), e.GetTerm()}
 		if len(e.Data) <= abridgedSize || e.GetType() != raftpb.EntryNormal {
 			continue
 		}
@@ -175,14 +178,16 @@ func (s *spread) abridge(m *Message) {
 	}
 }
 
-// supply returns the answer to one entry of a KindLack, or nil if that is forgotten.
-func (s *spread) supply(lacked *raftpb.Entry) *Message {
-	if isAbridged(lacked) {
-		if p, ok := s.proposals.get(header(lacked.Data)); ok {
-			return &Message{Kind: KindBody, Entries: []*raftpb.Entry{newEntry(0, 0, raftpb.EntryNormal, p.data)}}
+// supply answers a KindLack.
+func (s *spread) supply(lack *Message, send func(*Message)) {
+	for _, e := range lack.Entries {
+		p, ok := s.proposals.get(header(e.Data))
+		if !ok || p.sum != digestOf(e) {
+			send(&Message{Kind: KindBody, Reject: true})
+			return
 		}
+		send(&Message{Kind: KindBody, Entries: []*raftpb.Entry{newEntry(0, 0, raftpb.EntryNormal, p.data)}})
 	}
-	return nil
 }
 
 // hold keeps one leader's appends, in order, until their bodies are back.
@@ -206,6 +211,8 @@ func (h *hold) release(s *spread, step func(*Message)) {
 	}
 	h.drop(s, n)
 }
+
+func (h *hold) clear(s *spread) { h.drop(s, len(h.messages)) }
 
 func (h *hold) drop(s *spread, n int) {
 	if n > 0 {
@@ -237,7 +244,7 @@ func (h *hold) stir(s *spread) *Message {
 		return nil
 	}
 	if h.stuck++; h.stuck == giveUpAfter {
-		h.drop(s, len(h.messages))
+		h.clear(s)
 	}
 	if h.stuck != askAfter {
 		return nil

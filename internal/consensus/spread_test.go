@@ -15,6 +15,7 @@ type spreadPair struct {
 	t                *testing.T
 	leader, follower spread
 	hold             hold
+	sent             position
 	whole            []Message
 	crossed          int // bytes from the leader
 }
@@ -38,7 +39,7 @@ func (p *spreadPair) append(index uint64, data ...[]byte) []*raftpb.Entry {
 		m.Entries = append(m.Entries, newEntry(index+1+uint64(i), 1, raftpb.EntryNormal, d))
 	}
 	logged := m.Entries
-	p.leader.abridge(m)
+	p.leader.abridge(m, &p.sent)
 	p.hold.add(&p.follower, new(p.cross(m)))
 	p.release()
 	return logged
@@ -51,11 +52,11 @@ func (p *spreadPair) release() {
 func (p *spreadPair) stir(times int) {
 	for range times {
 		if lack := p.hold.stir(&p.follower); lack != nil {
-			for _, e := range p.cross(lack).Entries {
-				if body := p.leader.supply(e); body != nil {
-					p.follower.keep(p.cross(body).Entries[0].Data)
+			p.leader.supply(new(p.cross(lack)), func(body *Message) {
+				if got := p.cross(body); !got.Reject {
+					p.follower.keep(got.Entries[0].Data)
 				}
-			}
+			})
 			p.release()
 		}
 	}
@@ -119,7 +120,7 @@ func TestSpreadLeavesMessagesAsTheyWere(t *testing.T) {
 				}
 				entries = append(entries, stamped)
 			}
-			want = append(want, p.append(index, entries...))
+			want = append(want, p.append(4*index, entries...))
 			if p.stir(random.IntN(askAfter)); len(late) > 0 && random.IntN(2) == 0 {
 				p.follower.keep(late[0])
 				p.release()
@@ -131,7 +132,7 @@ func TestSpreadLeavesMessagesAsTheyWere(t *testing.T) {
 		}
 		for i, m := range p.whole {
 			for j, logged := range want[i] {
-				if e := m.Entries[j]; m.Index != uint64(i) || e.GetType() != raftpb.EntryNormal || !bytes.Equal(e.Data, logged.Data) {
+				if e := m.Entries[j]; m.Index != uint64(4*i) || e.GetType() != raftpb.EntryNormal || !bytes.Equal(e.Data, logged.Data) {
 					t.Fatalf("seed %d: entry %d of message %d differs", seed, j, i)
 				}
 			}
@@ -148,6 +149,7 @@ func TestSpreadEntryThatIsForgottenIsSentAgainWhole(t *testing.T) {
 		p.leader.proposals.put(header{i}, proposal{}, stashBytes)
 	}
 	p.stir(giveUpAfter)
+	p.leader.propose(stamped, []uint64{2}) // even if it were remembered
 	if p.append(0, stamped); len(p.whole) != 1 || !bytes.Equal(p.whole[0].Entries[0].Data, stamped) || p.follower.held.Load() != 0 {
 		t.Errorf("the follower has %v, and holds %d messages", p.whole, len(p.hold.messages))
 	}

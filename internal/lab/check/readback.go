@@ -28,6 +28,8 @@ const (
 	serverPatience = time.Minute
 	// quietGap is how long the count of events must stand still. Appends may outlive the fleet.
 	quietGap = 200 * time.Millisecond
+	// mostAttempts is how often servers are read if the count then moves after all.
+	mostAttempts = 5
 
 	// Streams are also read one by one, which takes another path through the store than the feed.
 	sampledStreams, sampledEvents = 300, 500
@@ -43,6 +45,8 @@ type readBack struct {
 	Grants     int64          // that the pool has made
 	Probes     []record.Probe // a read of each of the probes' shards from each server
 	Violations []string
+
+	moved bool // events were still being stored, as a backlog in the doors drained
 }
 
 func (b *readBack) stream(shard uint32) stream { return b.Streams.stream(shard) }
@@ -117,6 +121,15 @@ func loadReadBack(path string) (*readBack, error) {
 // readServers reads everything from each server. One that cannot be read is a violation: it is
 // running, and the faults are over.
 func readServers(ctx context.Context, in Input) (*readBack, error) {
+	for attempt := 1; ; attempt++ {
+		back, err := readOnce(ctx, in)
+		if err != nil || !back.moved || attempt == mostAttempts {
+			return back, err
+		}
+	}
+}
+
+func readOnce(ctx context.Context, in Input) (*readBack, error) {
 	if len(in.Servers) == 0 {
 		return nil, errors.New("no server is running, so nothing can be read back")
 	}
@@ -125,6 +138,7 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 		mu        sync.Mutex
 		probes    []record.Probe
 		grants    int64
+		moved     bool
 		summaries []summary
 		running   sync.WaitGroup
 	)
@@ -141,7 +155,7 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 			defer mu.Unlock()
 			summaries = append(summaries, s.sum)
 			probes = append(probes, s.probes...)
-			grants = max(grants, s.grants)
+			grants, moved = max(grants, s.grants), moved || s.moved
 		})
 	}
 	running.Wait()
@@ -152,7 +166,7 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 		return nil, errors.New(v.list()[0])
 	}
 	back := agree(summaries, &v)
-	back.Doors, back.Probes, back.Grants = in.Servers, probes, grants
+	back.Doors, back.Probes, back.Grants, back.moved = in.Servers, probes, grants, moved
 	return back, nil
 }
 
@@ -175,6 +189,7 @@ type server struct {
 	sum    summary
 	probes []record.Probe
 	grants int64
+	moved  bool
 }
 
 func (s *server) progress() { s.watchdog.Reset(serverPatience) }
@@ -204,7 +219,8 @@ func (s *server) read(ctx context.Context) (err error) {
 		return err
 	}
 	s.grants = int64(pool.Grants)
-	if err := awaitQuiet(ctx, c); err != nil {
+	events, err := awaitQuiet(ctx, c)
+	if err != nil {
 		return err
 	}
 	group, feedCtx := errgroup.WithContext(ctx)
@@ -223,14 +239,20 @@ func (s *server) read(ctx context.Context) (err error) {
 		s.progress()
 		s.probes = append(s.probes, p)
 	}
-	return s.sample(ctx, c)
+	if err := s.sample(ctx, c); err != nil {
+		return err
+	}
+	status, err := c.Admin().Status(ctx)
+	s.moved = status.Events != events
+	return err
 }
 
-func awaitQuiet(ctx context.Context, c *driftproof.Client) error {
+// awaitQuiet returns the count of events.
+func awaitQuiet(ctx context.Context, c *driftproof.Client) (uint64, error) {
 	for before := (driftproof.Status{Events: ^uint64(0)}); ; time.Sleep(quietGap) {
 		status, err := c.Admin().Status(ctx)
 		if err != nil || status.Events == before.Events {
-			return err
+			return status.Events, err
 		}
 		before = status
 	}
