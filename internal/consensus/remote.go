@@ -235,13 +235,7 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 	n.mu.Lock()
 	self, to := n.core.Member(n.config.ID), n.core.Member(l.to)
 	n.mu.Unlock()
-	dial := n.config.Net.Dial
-	if l.service == transport.RaftBulk {
-		dial = func(ctx context.Context, addr string, s transport.Service) (net.Conn, error) {
-			return n.config.Net.DialStriped(ctx, addr, s, transport.Knob("STRIPES", 1))
-		}
-	}
-	conn, err := dial(ctx, to.PeerAddr, l.service)
+	conn, err := n.config.Net.Dial(ctx, to.PeerAddr, l.service)
 	if err != nil {
 		return err
 	}

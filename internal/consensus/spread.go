@@ -29,7 +29,7 @@ const (
 	entryAbridged raftpb.EntryType = 127
 	abridgedSize                   = wire.EntryHeader + sha256.Size
 	// A stash keeps at least this many of the latest bytes, and at most twice as many.
-	stashBytes = maxInflightBytes
+	stashBytes, stashOverhead = maxInflightBytes, 128
 	// These count both the follower's ticks and the leader's beats, since either clock may stand still.
 	askAfter, giveUpAfter = 6, 400
 )
@@ -53,7 +53,7 @@ func (s *stash[K, V]) put(key K, value V, size int) {
 		s.fresh, s.old, s.bytes = map[K]V{}, s.fresh, 0
 	}
 	s.fresh[key] = value
-	s.bytes += size
+	s.bytes += size + stashOverhead
 }
 
 func (s *stash[K, V]) get(key K) (value V, ok bool) {

@@ -7,16 +7,15 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/metrics"
-	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Batching follows load, with no timer. While fewer than smallWindow bundles are unanswered, what
 // has arrived goes at once. After that a bundle fills until an answer comes, or until it is large
 // enough that sending it costs little for each event.
-var (
-	smallWindow = transport.Knob("WINDOW", 2)
-	largeBundle = transport.Knob("BUNDLE", 128<<10)
+const (
+	smallWindow = 2
+	largeBundle = 128 << 10
 )
 
 // Push-back. Below calmBytes unanswered a door takes everything. Above, a connection gets at most

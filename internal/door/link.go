@@ -23,6 +23,13 @@ const (
 	dialTimeout = 2 * time.Second
 	redialPause = 50 * time.Millisecond
 	maxLinkSend = 2 * mostBytes
+
+	// A smaller entry is not worth a packet to each follower.
+	copyFrom = 4 << 10
+	// One entry in this many is copied regardless, so that every cluster and every test runs that
+	// path, and not only the busiest.
+	copyAnyway      = 16
+	maxQueuedCopies = 8 << 20
 )
 
 // link is a door's pair of connections to one server. Queries have their own, so that a large
@@ -36,6 +43,7 @@ type link struct {
 
 	// Guarded by upstream.mu, and nil while the link is down.
 	bundles, queries *wire.Outbox
+	loopback         bool
 	hangUp           context.CancelFunc
 	topology         *pb.Topology
 }
@@ -59,6 +67,12 @@ func startLink(d *Door, m *pb.Member) *link {
 }
 
 func (l *link) alive() bool { return l.topology != nil && l.silent.Load() <= quietBeats }
+
+// wantsCopy reports whether the server, as a follower, should get an entry from the door. One that
+// is silent or slow is left to the leader. On loopback there is no network to spare.
+func (l *link) wantsCopy(number uint64, size int) bool {
+	return (size >= copyFrom && !l.loopback || number%copyAnyway == 0) && l.alive() && l.bundles.Queued() < maxQueuedCopies
+}
 
 func (l *link) onBeat() {
 	if l.bundles == nil {
@@ -101,7 +115,10 @@ func (l *link) connect(ctx context.Context) error {
 	bundles := wire.NewOutbox(bundleConn, maxLinkSend)
 	bundles.SendMessage(wire.TypeLinkHello, &hello)
 
+	far, tcp := bundleConn.RemoteAddr().(*net.TCPAddr)
+
 	u.mu.Lock()
+	l.loopback = tcp && far.IP.IsLoopback()
 	l.bundles, l.queries, l.hangUp = bundles, wire.NewOutbox(queryConn, maxLinkSend), hangUp
 	l.silent.Store(0)
 	u.mu.Unlock()

@@ -7,13 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-var spreadFrom = transport.Knob("SPREAD", 4<<10)
-
-const maxQueuedCopies = 8 << 20
 
 // upstream keeps a link to every server, so that following a new leader needs no dialling. It
 // holds each bundle until it is answered, and sends them all again, in order, to each new leader.
@@ -54,14 +49,14 @@ func (u *upstream) start() {
 func (u *upstream) nextNumber() uint64 { return u.numbers.Add(1) }
 
 // submit sends a large entry to the followers too, which spares the leader's network (see
-// consensus/spread.go). A follower that is silent or slow is left to the leader.
+// consensus/spread.go).
 func (u *upstream) submit(number uint64, entry []byte, b bundle) {
 	outs, copied := make([]*wire.Outbox, 0, 8), make([]uint64, 0, 8)
 	u.mu.Lock()
 	u.inFlight = append(u.inFlight, sent{number, entry, b})
 	if u.leader != nil {
 		for _, l := range u.links {
-			if len(entry) >= spreadFrom && l != u.leader && l.alive() && l.bundles.Queued() < maxQueuedCopies {
+			if l != u.leader && l.wantsCopy(number, len(entry)) {
 				l.bundles.Stage(wire.TypeCopy, func(b []byte) []byte { return append(b, entry...) })
 				outs, copied = append(outs, l.bundles), append(copied, l.id)
 			}

@@ -1,11 +1,8 @@
 package wire
 
 import (
-	"os"
 	"slices"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/minio/minlz"
 )
 
@@ -19,19 +16,6 @@ const bundleHeader = 9
 const (
 	codecNone = iota
 	codecMinLZ
-	codecZstd
-)
-
-var (
-	codecInUse  = os.Getenv("EXPERIMENT_CODEC")
-	zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2))
-		return e
-	})
-	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBundleEvents))
-		return d
-	})
 )
 
 const (
@@ -68,13 +52,7 @@ func (b *BundleBuilder) Finish(dst []byte, number uint64) []byte {
 	codec := len(dst)
 	dst = append(append(dst, codecNone), b.heads...)
 	var packed []byte
-	if codecInUse == "zstd" && len(b.events) >= compressFrom {
-		dst[codec] = codecZstd
-		dst = zstdEncoder().EncodeAll(b.events, dst)
-		b.count, b.heads, b.events = 0, b.heads[:0], b.events[:0]
-		return dst
-	}
-	if codecInUse != "none" && len(b.events) >= compressFrom {
+	if len(b.events) >= compressFrom {
 		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(b.events)))
 		packed = minlz.TryEncode(dst[len(dst):cap(dst)], b.events, minlz.LevelFastest)
 	}
@@ -138,10 +116,6 @@ func (b *Bundle) Events(dst []byte) ([]byte, error) {
 	case codecNone:
 		if len(b.block) == b.size {
 			return append(dst, b.block...), nil
-		}
-	case codecZstd:
-		if out, err := zstdDecoder().DecodeAll(b.block, dst); err == nil && len(out) == len(dst)+b.size {
-			return out, nil
 		}
 	case codecMinLZ:
 		if n, err := minlz.DecodedLen(b.block); err == nil && n == b.size {
