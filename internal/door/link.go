@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -35,22 +36,23 @@ const (
 // link is a door's pair of connections to one server. Queries have their own, so that a large
 // read never delays a result.
 type link struct {
-	door   *Door
-	id     uint64
-	addr   string
-	stop   context.CancelFunc
-	silent atomic.Int64 // beats since the last frame
+	door     *Door
+	id       uint64
+	addr     string
+	loopback bool
+	stop     context.CancelFunc
+	silent   atomic.Int64 // beats since the last frame
 
 	// Guarded by upstream.mu, and nil while the link is down.
 	bundles, queries *wire.Outbox
-	loopback         bool
 	hangUp           context.CancelFunc
 	topology         *pb.Topology
 }
 
 func startLink(d *Door, m *pb.Member) *link {
 	ctx, stop := context.WithCancel(d.ctx)
-	l := &link{door: d, id: m.GetId(), addr: m.GetPeerAddr(), stop: stop}
+	numeric, _ := netip.ParseAddrPort(m.GetPeerAddr()) // a name counts as another machine
+	l := &link{door: d, id: m.GetId(), addr: m.GetPeerAddr(), loopback: numeric.Addr().IsLoopback(), stop: stop}
 	d.tasks.Go(func() {
 		var last string
 		for {
@@ -115,10 +117,7 @@ func (l *link) connect(ctx context.Context) error {
 	bundles := wire.NewOutbox(bundleConn, maxLinkSend)
 	bundles.SendMessage(wire.TypeLinkHello, &hello)
 
-	far, tcp := bundleConn.RemoteAddr().(*net.TCPAddr)
-
 	u.mu.Lock()
-	l.loopback = tcp && far.IP.IsLoopback()
 	l.bundles, l.queries, l.hangUp = bundles, wire.NewOutbox(queryConn, maxLinkSend), hangUp
 	l.silent.Store(0)
 	u.mu.Unlock()

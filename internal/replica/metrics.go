@@ -68,7 +68,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Gauge("members", "Servers in the cluster, learners too.", float64(len(node.Members)))
 		m.Durations("log_sync_seconds", "Time to write and sync one batch of the log.", &r.node.Writes)
 		restored, asked := r.node.Copies()
-		m.Counter("bundle_copies_total", "Large bundles of which the leader sent this follower only the digest.", restored)
+		m.Counter("bundle_copies_total", "Bundles of which the leader first sent this follower only the digest.", restored)
 		m.Counter("bundle_copies_missed_total", "Those that it then had to ask the leader for.", asked)
 		m.Counter("backups_total", "Backups that this process has sent in full.", r.backups.Load())
 		m.Gauge("sealed_bytes", "Size of the sealed history.", float64(stored.SealedBytes))
