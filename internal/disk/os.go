@@ -2,6 +2,8 @@ package disk
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -16,9 +18,17 @@ func (d Dir) path(name string) string { return filepath.Join(string(d), filepath
 func (d Dir) open(name string, flag int) (File, error) {
 	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, quotaIsFull(err)
 	}
 	return osFile{f}, nil
+}
+
+// quotaIsFull makes an exhausted quota match ENOSPC: it too ends when space is freed.
+func quotaIsFull(err error) error {
+	if errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w (%w)", err, unix.ENOSPC)
+	}
+	return err
 }
 
 // Create implements FS.
@@ -33,8 +43,25 @@ func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
 // Rename implements FS.
 func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
 
-// MkdirAll implements FS.
-func (d Dir) MkdirAll(dir string) error { return os.MkdirAll(d.path(dir), 0o700) }
+// MkdirAll implements FS. The root and the folders above it are made too.
+func (d Dir) MkdirAll(dir string) error {
+	return makeFolders(d.path(dir), func(parent string) error { return Dir(parent).SyncDir(".") })
+}
+
+// makeFolders syncs the parent of each folder that it makes. Syncing a folder does not save its own name.
+func makeFolders(path string, sync func(parent string) error) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, 0o700) // says what is in the way, if anything
+	}
+	if err := makeFolders(parent, sync); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return sync(parent)
+}
 
 // List implements FS.
 func (d Dir) List(dir string) ([]string, error) {
@@ -59,10 +86,15 @@ func (d Dir) SyncDir(dir string) error {
 func (d Dir) Free() (uint64, error) {
 	var st unix.Statfs_t
 	err := unix.Statfs(string(d), &st)
-	return st.Bavail * uint64(st.Bsize), err
+	return freeBytes(&st), err
 }
 
 type osFile struct{ *os.File }
+
+func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(p, offset)
+	return n, quotaIsFull(err)
+}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -19,6 +19,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
@@ -129,7 +130,7 @@ func (c *Cluster) open() error {
 }
 
 func (c *Cluster) lock() error {
-	if err := os.MkdirAll(c.config.Dir, 0o700); err != nil {
+	if err := disk.Dir(c.config.Dir).MkdirAll("."); err != nil {
 		return err
 	}
 	lock := flock.New(filepath.Join(c.config.Dir, "cluster.lock"))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -37,7 +36,7 @@ type folder struct {
 }
 
 func openFolder(dir, cluster string, id uint64) (*folder, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := disk.Dir(dir).MkdirAll("."); err != nil {
 		return nil, fmt.Errorf("cannot make the data folder: %w", err)
 	}
 	f := &folder{dir: disk.Dir(dir), lock: flock.New(filepath.Join(dir, lockFile)),

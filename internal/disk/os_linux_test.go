@@ -1,0 +1,56 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestEachNewFolderIsSyncedIntoItsParent(t *testing.T) {
+	root := t.TempDir()
+	for _, want := range [][]string{{root, filepath.Join(root, "a")}, nil} {
+		var synced []string
+		err := makeFolders(filepath.Join(root, "a", "b"), func(parent string) error {
+			synced = append(synced, parent)
+			return nil
+		})
+		if err != nil || !slices.Equal(synced, want) {
+			t.Errorf("synced %q, not %q: %v", synced, want, err)
+		}
+	}
+}
+
+func TestFreeSpaceCountsFragments(t *testing.T) {
+	if free := freeBytes(&unix.Statfs_t{Bavail: 10, Frsize: 4096, Bsize: 1 << 20}); free != 40960 {
+		t.Errorf("%d bytes are free", free)
+	}
+	if free, err := Dir(t.TempDir()).Free(); free == 0 || err != nil {
+		t.Errorf("%d bytes are free: %v", free, err)
+	}
+}
+
+func TestAnExhaustedQuotaIsAFullDisk(t *testing.T) {
+	if err := quotaIsFull(&os.PathError{Op: "write", Err: unix.EDQUOT}); !errors.Is(err, unix.ENOSPC) {
+		t.Error(err)
+	}
+	if err := quotaIsFull(unix.EIO); errors.Is(err, unix.ENOSPC) {
+		t.Error(err)
+	}
+}
+
+func TestAClosedFileIsNotSynced(t *testing.T) {
+	f, err := Dir(t.TempDir()).Create("f")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(f.Sync(), f.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.Sync(); !errors.Is(err, os.ErrClosed) {
+		t.Error(err)
+	}
+}
