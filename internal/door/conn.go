@@ -17,9 +17,14 @@ const (
 	maxHelloBytes  = 4 << 10
 	maxClientFrame = 6 << 20
 	// A client that leaves this much unread is stuck, and is dropped.
-	maxUnread     = 128 << 20
+	maxUnread = 128 << 20
+	// One that is only slow must not get there by reading many streams at once. With this much unread
+	// it is refused further pages, and asks again.
+	pageBacklog   = 16 << 20
+	smallPage     = 1 << 10
 	maxUnanswered = 32768
-	// A client must say hello, and later finish each frame that it begins, within these times.
+	// A client must say hello, and later finish each frame that it begins and take what is written
+	// to it, within these times.
 	helloBeats = 10 * beatsPerSecond
 	frameBeats = 60 * beatsPerSecond
 	// farewell is how long a refused client gets to read why.
@@ -39,6 +44,8 @@ type conn struct {
 	unanswered atomic.Int32 // requests
 
 	welcomed bool                     // guarded by Door.mu
+	writes   uint64                   // the outbox's count; guarded by Door.mu
+	wroteAt  int64                    // the last beat in which it had risen or nothing was to write; likewise
 	secrets  map[wire.Secret]struct{} // guarded by sessions.mu
 	gone     bool                     // guarded by sessions.mu
 
@@ -75,7 +82,10 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) dropIfStalled(now int64) {
-	if at := c.dropAt.Load(); at != 0 && now > at {
+	if writes, busy := c.out.Progress(); !busy || writes != c.writes {
+		c.writes, c.wroteAt = writes, now
+	}
+	if at := c.dropAt.Load(); at != 0 && now > at || now > c.wroteAt+frameBeats {
 		_ = c.raw.Close()
 	}
 }
@@ -207,14 +217,25 @@ func (c *conn) onRequest(body []byte) error {
 	if err := wire.ParseMessage(body, req); err != nil {
 		return err
 	}
+	paged := req.GetRead() != nil || req.GetFeed() != nil
 	reply := func(response []byte) {
 		c.unanswered.Add(-1)
+		if paged && len(response) > smallPage && c.isBehind() {
+			response = behind
+		}
 		c.out.SendBytes(wire.TypeReply, id, response)
 	}
-	if c.unanswered.Add(1) > maxUnanswered {
+	switch {
+	case c.unanswered.Add(1) > maxUnanswered:
 		reply(failure(pb.Code_CODE_UNAVAILABLE, "a connection can have %d requests unanswered", maxUnanswered))
-		return nil
+	case paged && c.isBehind():
+		reply(behind)
+	default:
+		c.door.handle(c.key, req, c.door.sessions.watch(c, req, reply))
 	}
-	c.door.handle(c.key, req, c.door.sessions.watch(c, req, reply))
 	return nil
 }
+
+var behind = failure(pb.Code_CODE_UNAVAILABLE, "this connection has %d MiB of replies unread: read them, then ask again", pageBacklog>>20)
+
+func (c *conn) isBehind() bool { return c.out.Queued() >= pageBacklog }

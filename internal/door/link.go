@@ -149,7 +149,7 @@ func (l *link) read(conn net.Conn) error {
 		l.silent.Store(0)
 		switch t {
 		case wire.TypeResults:
-			err = d.upstream.onResults(body)
+			err = d.upstream.onResults(l, body)
 		case wire.TypeReply:
 			err = d.queries.onReply(l, body)
 		case wire.TypeNotices:

@@ -23,6 +23,7 @@ type upstream struct {
 	members  []*pb.Member
 	term     uint64 // the highest in which a server has said that it leads
 	leader   *link  // nil if it has stepped down or its link is broken
+	sentTo   *link  // the last leader, even then
 	inFlight []sent // in the order sent
 	turn     int    // spreads queries over the servers
 }
@@ -74,15 +75,16 @@ func (u *upstream) stage(entry []byte, copied []uint64) {
 	u.leader.bundles.Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendBundleHead(b, u.term, copied), entry...) })
 }
 
-// onResults takes results from any server: a deposed leader's are of committed entries too.
-func (u *upstream) onResults(body []byte) error {
+// onResults ignores a deposed leader once its successor has been sent the same bundles. Its results
+// are true, but the second copy of a command could then undo what its client did next.
+func (u *upstream) onResults(from *link, body []byte) error {
 	number, results, err := wire.SplitID(body)
 	if err != nil {
 		return err
 	}
 	u.mu.Lock()
 	i := slices.IndexFunc(u.inFlight, func(s sent) bool { return s.number == number })
-	if i < 0 {
+	if i < 0 || from != u.sentTo {
 		u.mu.Unlock()
 		return nil
 	}
@@ -99,7 +101,7 @@ func (u *upstream) onTopology(l *link, t *pb.Topology) {
 	switch {
 	case t.GetLeading() && t.GetTerm() >= u.term:
 		if u.leader != l || u.term != t.GetTerm() {
-			u.leader, u.term = l, t.GetTerm()
+			u.leader, u.sentTo, u.term = l, l, t.GetTerm()
 			for _, s := range u.inFlight {
 				u.stage(s.entry, nil)
 			}

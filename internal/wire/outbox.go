@@ -21,6 +21,7 @@ type Outbox struct {
 	queue, spare []byte
 	unwritten    []byte // what Flush left over; it goes first, and may lie in spare
 	open         int    // where the frame that Extend may still add to starts, or -1
+	takes        uint64 // how often the queue was handed to a write
 	writing      bool
 	closing      bool
 }
@@ -99,6 +100,13 @@ func (o *Outbox) Queued() int {
 	return len(o.queue)
 }
 
+// Progress returns how many writes have begun, and whether the last is unfinished.
+func (o *Outbox) Progress() (writes uint64, busy bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.takes, o.writing
+}
+
 // WaitBelow blocks while at least n bytes are queued.
 func (o *Outbox) WaitBelow(n int) {
 	o.mu.Lock()
@@ -167,6 +175,7 @@ func (o *Outbox) start() {
 // take empties the queue, for a write.
 func (o *Outbox) take() []byte {
 	o.endFrame()
+	o.takes++
 	out := o.queue
 	o.queue, o.spare = o.spare[:0], nil
 	o.taken.Broadcast()

@@ -1,0 +1,172 @@
+package door
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+var (
+	readRequest  = &pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{}}}
+	renewRequest = &pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{}}}
+)
+
+func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
+	r := newRig(t)
+	leader, flood, other := r.servers[0], r.greet(), r.greet()
+	const frames = 100
+	for i := range wire.Seq(frames) {
+		flood.append(1+i, 1<<20)
+	}
+	refused := flood.sync()[wire.Busy]
+	if taken := frames - refused; taken > sharedBytes>>20+1 || taken < calmBytes>>20 {
+		t.Fatalf("the door took %d MiB from one connection", taken)
+	}
+	other.append(1, 100)
+	if got := other.sync(); len(got) > 0 {
+		t.Fatalf("the neighbour got %v", got)
+	}
+
+	// The flood's own renewals still pass, and each append that was taken is answered once.
+	flood.ask(renewRequest)
+	for renewed, stored := false, 0; !renewed || stored < frames-refused+1; {
+		if e := <-leader.bundles; e.Kind == wire.KindRenewals {
+			renewed = true
+		} else {
+			stored += wire.BundleLen(e.Body)
+			leader.store(e)
+		}
+	}
+	for c, want := range map[*client]int{flood: frames - refused, other: 1} {
+		r.until("all is confirmed", func() bool {
+			want -= c.sync()[wire.Stored]
+			return want == 0
+		})
+	}
+	l := r.door.appends
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bytes != 0 || l.senders != 0 {
+		t.Errorf("%d bytes of %d senders are left", l.bytes, l.senders)
+	}
+}
+
+// askForPages asks for more than the door would hold for one client, and waits until it has answered.
+func askForPages(r *rig) (c *client, pages int) {
+	c, pages = r.greet(), 2*maxUnread>>20
+	conn := r.conns()[0]
+	for range pages {
+		c.ask(readRequest)
+	}
+	c.ask(renewRequest)
+	<-r.servers[0].bundles
+	r.until("every read is answered", func() bool { return conn.unanswered.Load() == 1 })
+	return c, pages
+}
+
+func TestASlowReaderIsRefusedPagesAndStaysConnected(t *testing.T) {
+	r := newRig(t)
+	c, pages := askForPages(r)
+	codes := map[pb.Code]int{}
+	for range pages {
+		codes[c.reply().GetError().GetCode()]++
+	}
+	if len(codes) != 2 || codes[pb.Code_CODE_UNSPECIFIED] == 0 || codes[pb.Code_CODE_UNAVAILABLE] < pages/2 {
+		t.Errorf("it got %v", codes)
+	}
+	if c.ask(readRequest); c.reply().GetRead() == nil {
+		t.Error("it gets no page now that it has caught up")
+	}
+}
+
+func TestAStuckClientDelaysNobodyAndIsDropped(t *testing.T) {
+	r := newRig(t)
+	stuck, _ := askForPages(r)
+	other := r.greet()
+	for _, c := range []*client{stuck, other} {
+		c.append(1, 100)
+		r.servers[0].store(<-r.servers[0].bundles)
+	}
+	other.expect(wire.TypeAcks)
+	if other.ask(readRequest); other.reply().GetRead() == nil {
+		t.Fatal("its neighbour got no page")
+	}
+	r.until("one is dropped", func() bool {
+		r.pass(frameBeats)
+		return len(r.conns()) == 1
+	})
+	other.sync()
+}
+
+func TestAConnectionThatStallsIsDroppedAndAnIdleOneIsNot(t *testing.T) {
+	r := newRig(t)
+	idle, halfway := r.greet(), r.greet()
+	must(halfway.Write(wire.AppendFrame(nil, wire.TypeRequest, make([]byte, 100_000))[:50_000]))
+	r.connect()
+	must(r.connect().Write([]byte{wire.Version}))
+	r.until("all are accepted", func() bool { return len(r.conns()) == 4 })
+
+	r.pass(helloBeats)
+	r.until("those with no hello are dropped", func() bool { return len(r.conns()) == 2 })
+	r.until("the one with half a frame is dropped", func() bool {
+		r.pass(frameBeats)
+		return len(r.conns()) == 1
+	})
+	r.pass(frameBeats)
+	idle.sync()
+}
+
+func TestAClientCannotSpeakAsANodeOrAnotherKey(t *testing.T) {
+	r := newRig(t)
+	c := r.greet()
+	for _, req := range []*pb.Request{
+		{Body: &pb.Request_TrimMany{TrimMany: &pb.TrimMany{}}},
+		{Body: &pb.Request_Archive{Archive: &pb.ArchiveChange{}}},
+		{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{}}},
+		{Body: &pb.Request_MemberStatus{MemberStatus: &pb.StatusRequest{}}},
+	} {
+		if c.ask(req); c.reply().GetError().GetCode() != pb.Code_CODE_DENIED {
+			t.Errorf("%v was let through", req)
+		}
+	}
+
+	c.ask(&pb.Request{KeyId: 1, Body: &pb.Request_ListKeys{ListKeys: &pb.ListKeysRequest{}}})
+	if id := c.reply().GetKey().GetId(); id != keyID {
+		t.Errorf("a query went out under key %d", id)
+	}
+	c.ask(&pb.Request{KeyId: 1, Body: renewRequest.Body})
+	var commands pb.Commands
+	if err := wire.ParseMessage((<-r.servers[0].bundles).Body, &commands); err != nil || commands.Requests[0].KeyId != keyID {
+		t.Errorf("a command went out as %v: %v", &commands, err)
+	}
+
+	c.send(wire.TypeBundle, wire.AppendID(nil, 1))
+	c.expect(wire.TypeError)
+}
+
+func TestAfterAFailoverOnlyTheNewLeaderAnswers(t *testing.T) {
+	r := newRig(t)
+	old, next, c := r.servers[0], r.servers[1], r.greet()
+	c.ask(&pb.Request{Body: &pb.Request_PutRetention{PutRetention: &pb.RetentionRule{}}})
+	first := <-old.bundles
+	r.lead(next, 2)
+	if again := <-next.bundles; again.Number != first.Number || string(again.Body) != string(first.Body) {
+		t.Fatal("the new leader got another bundle")
+	}
+	answer := func(s *fakeServer) {
+		resp := &pb.Response{Body: &pb.Response_Key{Key: &pb.Key{Id: s.member.Id}}}
+		s.out.SendCall(wire.TypeResults, first.Number, &pb.Responses{Responses: []*pb.Response{resp}})
+	}
+	answer(old)
+	r.lead(old, 3) // follows that answer on its connection
+	<-old.bundles
+	if c.sync(); r.conns()[0].unanswered.Load() != 1 {
+		t.Fatal("the client was answered while a copy of its command could still commit")
+	}
+	answer(old)
+	answer(old)
+	if c.reply(); len(c.sync()) > 0 || r.conns()[0].unanswered.Load() != 0 {
+		t.Error("it was answered twice")
+	}
+}
