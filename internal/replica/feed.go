@@ -56,6 +56,14 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 	for _, m := range result.Missed {
 		rest.Missed = append(rest.Missed, &pb.MissedEvents{Shard: string(a.appendName(p.name[:0], m.Shard)), Before: uint64(m.Before)})
 	}
+	if err := a.authorize(pb.Role_ROLE_READ, req.GetPrefix()); err != nil { // the key may have been revoked during the wait
+		return err
+	}
+	sent, err := a.awaitRoom()
+	if err != nil {
+		return err
+	}
+	defer sent()
 	a.send(id, responseFeed, p, rest)
 	return nil
 }

@@ -76,13 +76,22 @@ func (a asked) send(id uint64, n protowire.Number, p *page, rest proto.Message) 
 	a.door.Send(wire.TypeReply, func(b []byte) []byte { return appendBytes(wire.AppendID(b, id), n, p.body) })
 }
 
-// takeSlot waits for a turn to work on a page. Call the result to end the turn.
-func (a asked) takeSlot() (func(), error) {
-	a.door.WaitBelow(doorBacklog)
+// occupy waits for one of the slots. Call the result to give it back.
+func (a asked) occupy(slots chan struct{}) (func(), error) {
 	select {
-	case a.reading <- struct{}{}:
-		return func() { <-a.reading }, nil
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
 	case <-a.ctx.Done():
 		return nil, a.ctx.Err()
 	}
+}
+
+// awaitRoom waits until the door can take a page. Call the result once that is sent. Without turns,
+// all who waited would go at once, and overflow the connection.
+func (a asked) awaitRoom() (func(), error) {
+	done, err := a.occupy(a.turns)
+	if err == nil {
+		a.door.WaitBelow(doorBacklog)
+	}
+	return done, err
 }

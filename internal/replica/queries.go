@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net"
 	"time"
@@ -27,6 +29,8 @@ type asked struct {
 	ctx  context.Context // ends when the door's connection does
 	key  uint64
 	door *wire.Outbox
+	// turns has a slot for each page that is about to join the door's backlog.
+	turns chan struct{}
 }
 
 // serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
@@ -35,6 +39,7 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	frames, out := wire.NewReader(conn), wire.NewOutbox(conn, maxDoorSend)
+	turns := make(chan struct{}, readSlots())
 	for {
 		t, body, err := frames.Next()
 		if err != nil || t != wire.TypeRequest {
@@ -45,7 +50,7 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 		if err != nil || wire.ParseMessage(body, req) != nil {
 			return
 		}
-		go asked{r, ctx, req.GetKeyId(), out}.reply(id, req)
+		go asked{r, ctx, req.GetKeyId(), out, turns}.reply(id, req)
 	}
 }
 
@@ -117,11 +122,16 @@ func (a asked) knowKey(req *pb.Request) error {
 	return a.barrier()
 }
 
+var noSecret = sha256.Sum256(nil)
+
 // authenticate answers from the present state if it can. With no leader it accepts the keys that
-// it knows, so that status, vouching and stale reads work then, and refuses none.
+// it knows, so that status, vouching and stale reads work then, and refuses none. A state with no
+// keys may be older than the first, and must not bind the bearer of one to the id of nobody.
 func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	if a.standing.Load().Leader == 0 {
-		if resp, err := a.askMachine(req); err != nil || resp.GetError() == nil {
+		resp, err := a.askMachine(req)
+		keyless := resp.GetKey() != nil && bytes.Equal(req.GetAuthenticate().GetHash(), noSecret[:])
+		if err != nil || resp.GetKey().GetId() != 0 || keyless {
 			return resp, err
 		}
 	}

@@ -126,7 +126,12 @@ func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) erro
 		if err := a.store.WaitVisible(a.ctx, s.index); err != nil {
 			return err
 		}
-		done, err := a.takeSlot()
+		sent, err := a.awaitRoom()
+		if err != nil {
+			return err
+		}
+		defer sent()
+		done, err := a.occupy(a.reading)
 		if err != nil {
 			return err
 		}
