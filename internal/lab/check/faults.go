@@ -65,6 +65,16 @@ func (fs *faults) endedBy(machine int, at record.Time) bool {
 	return slices.ContainsFunc(fs.hits[machine], func(w window) bool { return w.ends && w.start <= at })
 }
 
+// firstEnd returns when a fault first began to end this very process, or 0 if none did.
+func (fs *faults) firstEnd(p *process) record.Time {
+	for _, w := range fs.hits[p.Machine] {
+		if w.ends && w.start >= record.At(p.Started) {
+			return w.start
+		}
+	}
+	return 0
+}
+
 // badClock says whether promise 5 was void for a machine's lease that was held at this time. A
 // clock that has come back within the bound can spoil the lease then running, which lasts less
 // than twice its duration on either side.

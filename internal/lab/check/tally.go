@@ -95,7 +95,8 @@ func (t *tally) fate(l *lease) (stopped record.Time) {
 		return stopped
 	}
 	if l.how == 0 && over == stopped {
-		over = min(over.Add(statusGap), l.succeeded) // its last status may be from just before the fault
+		// Its last status may be from before the fault, and on starved cores from long before.
+		over = min(max(over.Add(statusGap), t.firstEnd(p)), l.succeeded)
 	}
 	revoked, wasRevoked := t.revokes[l.shard]
 	switch cause, found := t.cause(p, over); {

@@ -138,6 +138,18 @@ func TestWhyAShardMoved(t *testing.T) {
 	}
 }
 
+// On starved cores a process may write no status for seconds before it is killed.
+func TestAKilledProcessWhoseLastStatusIsOld(t *testing.T) {
+	earlier := Fault{Start: wall(-9 * s), End: wall(-8 * s), Machines: []int{0}, Ends: true}
+	for killed, lost := range map[time.Duration]int64{6500 * ms: 0, 7500 * ms: 1} { // its shard moves at 7 s
+		st := newStory(t)
+		st.in.Faults = []Fault{earlier, {Start: wall(killed), Machines: []int{0}, Ends: true}}
+		if r := st.judge(); r.HealthyLeasesLost != lost || r.Takeover.Count != 1-lost {
+			t.Errorf("killed at %v: %d healthy leases lost, takeovers %+v", killed, r.HealthyLeasesLost, r.Takeover)
+		}
+	}
+}
+
 func TestAHostThatLostPowerMayLeaveNoRecord(t *testing.T) {
 	for title, spoil := range map[string]func(path string) error{
 		"missing": os.Remove,
