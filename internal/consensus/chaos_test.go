@@ -92,6 +92,7 @@ func (c *chaos) strike(s *server) {
 		s.fs.SetFull(true)
 	case 8:
 		s.fs.FailNextSync()
+		s.syncFails = true
 	case 9:
 		for _, s := range c.all() {
 			s.losePower()

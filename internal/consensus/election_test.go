@@ -24,6 +24,7 @@ func TestFailoverGaps(t *testing.T) {
 		{"paused", func(s *server) { s.paused = true }, 320 * ms},
 		{"hung disk", func(s *server) { s.syncTime = time.Hour }, 400 * ms},
 		{"full disk", func(s *server) {
+			// Until the first refused write nothing is wrong, and gapOf still times the commits.
 			s.fs.SetFull(true)
 			s.w.until("the files written in advance run out", func() bool { return s.core.writer.full != nil })
 		}, 40 * ms},
@@ -202,11 +203,17 @@ func TestHungFollowerPilesUpLittle(t *testing.T) {
 	w := newWorld(t, 3, 8)
 	s := w.leader()
 	s.syncTime = time.Hour
+	var leaderless time.Duration
 	for range 3000 {
 		if leader := w.leader(); leader != nil {
 			leader.read()
+		} else {
+			leaderless += ms
 		}
 		w.step()
+	}
+	if leaderless > 15*ms || w.leader() == s { // one handover
+		t.Errorf("nobody led for %v, and the hung server leads: %v", leaderless, w.leader() == s)
 	}
 	if n := len(s.core.writer.next.responses); n > 10 {
 		t.Errorf("%d replies wait for the disk", n)

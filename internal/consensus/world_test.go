@@ -62,6 +62,7 @@ type server struct {
 	err         error
 
 	cut, mute, paused, frozen bool
+	syncFails                 bool // one was set to, which excuses one failed start
 	delay, syncTime           time.Duration
 	fetchTime                 time.Duration
 	clock                     clock.Instant
@@ -345,7 +346,8 @@ func (s *server) start() {
 		ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Nonce: w.rand.Uint64() | 1,
 		Proposer: s, Limits: w.limits, Logger: logger.With("server", s.id),
 	})
-	if errors.Is(err, syscall.EIO) { // a sync that was set to fail
+	if errors.Is(err, syscall.EIO) && s.syncFails {
+		s.syncFails = false
 		s.fs.Restart()
 		s.start()
 		return

@@ -123,6 +123,13 @@ func (md *model) notices(out *Outcome) {
 	for _, c := range changes {
 		md.change(c.s, c.Change)
 	}
+	for _, st := range md.streams {
+		for i, s := range st.queue {
+			if !s.ended && slices.Index(st.queue, s) != i {
+				md.tb.Fatal("a second place in one queue was not refused")
+			}
+		}
+	}
 	for _, r := range out.Ended {
 		if first, end := md.stream(r.Shard).stored(r.Token); first != r.First || end != r.End {
 			md.tb.Fatalf("%+v; want [%d, %d)", r, first, end)
