@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/clock"
 )
 
 func TestNumbersAndCursorOutliveTheHolder(t *testing.T) {
@@ -294,5 +296,24 @@ func TestQueueGrantsThroughHooks(t *testing.T) {
 	must(dealt.Append(nil, event(1)))(t)
 	if pool := must(c.Admin().Pools(ctx))(t)[0]; pool.Workers != 0 || pool.Held != 1 {
 		t.Fatalf("after leaving: %+v", pool)
+	}
+}
+
+func TestHeldIgnoresTheWallClock(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	path := filepath.Join(t.TempDir(), "clock")
+	control, config := must(clock.CreateControl(path))(t), cluster.Config()
+	longLease(&config)
+	var network driftprooftest.Network
+	network.Attach(&config)
+	c := must(driftproof.DialWithClock(ctx, config, must(clock.OpenShim(path))(t)))(t)
+	defer c.Close()
+	lease := must(c.Acquire(ctx, "a"))(t)
+	network.Cut() // so that no renewal can hide a suspension
+	defer network.Heal()
+	for _, by := range []time.Duration{26 * time.Hour, -52 * time.Hour} {
+		if control.Step(by, false); !lease.Held() {
+			t.Errorf("a step of %v suspended the lease", by)
+		}
 	}
 }
