@@ -32,7 +32,7 @@ func newAPI(s service) http.Handler {
 			_ = refusals.Write(w, r, err)
 			return
 		}
-		api.ServeHTTP(w, r)
+		api.ServeHTTP(&impatient{ResponseWriter: w, clock: s.clock}, r)
 	})
 }
 

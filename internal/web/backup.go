@@ -4,15 +4,10 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 )
-
-// stallLimit is how long a backup's receiver may take no bytes. A backup keeps disk space from being freed.
-const stallLimit = 2 * time.Minute
 
 // BackupFunc writes a backup of the cluster. It commits its commands through commit.
 type BackupFunc func(ctx context.Context, commit func(context.Context, *pb.Request) error, w io.Writer) error
@@ -24,7 +19,7 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Trailer", backup.ErrorTrailer)
-	out := &impatient{dst: w, clock: c.Clock}
+	out := &impatient{ResponseWriter: w, clock: c.Clock}
 	err := c.Backup(r.Context(), func(ctx context.Context, req *pb.Request) error {
 		_, err := c.Door.Call(ctx, keyOf(ctx), req)
 		return err
@@ -42,25 +37,4 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}
 	logger.Warn("a backup failed", "error", err)
-}
-
-// impatient fails a write that takes longer than stallLimit.
-type impatient struct {
-	dst     http.ResponseWriter
-	clock   clock.Clock
-	written int64
-}
-
-func (w *impatient) Write(p []byte) (int, error) {
-	expired := make(chan struct{})
-	timer := w.clock.AfterFunc(stallLimit, func() {
-		defer close(expired)
-		_ = http.NewResponseController(w.dst).SetWriteDeadline(time.Unix(1, 0))
-	})
-	n, err := w.dst.Write(p)
-	if !timer.Stop() {
-		<-expired // the response must not be touched once its handler has returned
-	}
-	w.written += int64(n)
-	return n, err
 }

@@ -16,7 +16,8 @@ import (
 )
 
 func TestBadLocationsAreRefused(t *testing.T) {
-	for _, location := range []string{"gs://bucket", "s3://", "s3://key:secret@bucket", "s3://bucket?endpont=x", "s3://bucket?endpoint=127.0.0.1:9"} {
+	for _, location := range []string{"gs://bucket", "s3://", "s3://key:secret@bucket", "s3://bucket?endpont=x", "s3://bucket?endpoint=127.0.0.1:9",
+		"s3://bucket?endpoint=http://127.0.0.1:9/path"} {
 		if _, err := OpenBucket(location, "c"); err == nil || strings.Contains(err.Error(), "secret@") {
 			t.Errorf("%s gave %v", location, err)
 		}

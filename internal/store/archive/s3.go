@@ -33,6 +33,9 @@ func openS3(u *url.URL, cluster string) (Bucket, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, fmt.Errorf("the archive's endpoint %q must start with http:// or https://", query.Get("endpoint"))
 	}
+	if strings.Trim(endpoint.Path, "/") != "" { // the client takes only a host, and would drop it without a word
+		return nil, fmt.Errorf("the archive's endpoint %q must have no path: the bucket and prefix go after s3://", query.Get("endpoint"))
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
 		Secure: endpoint.Scheme == "https", Region: query.Get("region"),
