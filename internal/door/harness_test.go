@@ -129,7 +129,8 @@ func (s *fakeServer) serveLink(conn net.Conn, _ uint64) {
 		case t == wire.TypeProbe:
 			s.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
 		case t == wire.TypeBundle:
-			s.bundles <- must(wire.ParseEntry(bytes.Clone(body[8:])))
+			_, _, entry, _ := wire.SplitBundleHead(body)
+			s.bundles <- must(wire.ParseEntry(bytes.Clone(entry)))
 		}
 	}
 }

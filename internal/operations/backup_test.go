@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -63,10 +64,12 @@ func TestRestoredClusterRefusesTheOldOnesClients(t *testing.T) {
 	}
 	worker, err := old.client().Acquire(deadline(t), "held")
 	check(t, err)
-	const secret = `"session": {"secret": "77"}`
-	if code, text := old.http(old.Servers[0], "POST /driftproof.v1.Driftproof/OpenSession", `{"secret": "77", "leaseMs": 3600000}`); code != http.StatusOK {
-		t.Fatal(text)
+	_, opened := old.http(old.Servers[0], "POST /driftproof.v1.Driftproof/OpenSession", `{"leaseMs": 3600000}`)
+	var update struct{ Session json.RawMessage }
+	if err := json.Unmarshal([]byte(opened), &update); err != nil || update.Session == nil {
+		t.Fatal(opened)
 	}
+	secret := `"session": ` + string(update.Session)
 	busy := old.load(8, "a", "b", "c")
 	busy.advance(200)
 

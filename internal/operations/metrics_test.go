@@ -69,7 +69,7 @@ func TestMetricsFollowWhatHappens(t *testing.T) {
 	check(t, err)
 	_, err = lease.Append(nil, []byte("a"), []byte("b"))
 	check(t, errors.Join(err, client.Admin().Revoke(deadline(t), "other", lease.Token())))
-	c.http(gateway, "POST /driftproof.v1.Driftproof/Append", `{"session": {"secret": "1"}, "shardId": 0, "token": 1, "seq": 1, "events": ["eA=="]}`)
+	c.http(gateway, "POST /driftproof.v1.Driftproof/Append", `{"session": {"secret": "1", "opened": "1"}, "shardId": 0, "token": 1, "seq": 1, "events": ["eA=="]}`)
 	c.http(gateway, "POST /driftproof.v1.Driftproof/OpenSession", `{"leaseMs": 1000}`)
 	c.backup("--server", "2")
 
