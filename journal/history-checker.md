@@ -58,15 +58,7 @@ bound, on that machine or on a server, until two lease durations after it is bac
 
 ## Can it fail?
 
-Unit tests spoil a made-up history in some forty ways. Four bugs were also planted in a real server, one at a time,
-with `go build -overlay` and `driftlab run --program`:
-
-| Bug | Scenario in `scenarios/ci` | Found by |
-| --- | --- | --- |
-| The holder keeps no drift margin | `bad-clocks` | Promise 5: overlaps of about 0.2 s |
-| No fence check | `paused-holders` | Promises 1 and 3, a reader, Porcupine |
-| A read does not wait for apply | `rolling-deploy` | Fresh reads, Porcupine |
-| One append in 50 leaves the cursor behind | `rolling-deploy` | Cursors, bytes, a reader, Porcupine |
+Unit tests spoil a made-up history in some forty ways, and [bugs are planted](planted-bugs.md) in real servers and workers.
 
 The missing fence first showed in only two events, because a woken worker mostly read of its loss before it wrote.
 Its connections now stay deaf until it has tried its late writes, and the same run shows nearly 400 violations.

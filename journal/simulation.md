@@ -58,26 +58,7 @@ with a clear error, as it should. The simulation excused a stop only after an I/
 
 ## Can the checks fail?
 
-Each bug was planted alone, with `go test -overlay`, and the package's 400 seeds and its stories were run.
-
-| Planted bug | Seeds that fail | Most often as | A story fails too |
-| --- | --- | --- | --- |
-| No fence check | 60 | promise 3 | yes |
-| The log does not sync | 237 | promise 1 | yes |
-| A retry is stored twice | 295 | promise 2 | no |
-| The cursor is stored apart from its append | 26 | a grant with the wrong cursor | no |
-| A read skips ReadIndex | 25 | a stale tail | yes |
-| Every disk is trusted at the start | 27 | two leaders in a term, or two histories | yes |
-| An unsure server votes | 5 | two histories | yes |
-| The census does without one server's answer | 3 | two histories | yes |
-| No drift margin | 1 | promise 5 | yes |
-| The holder counts from the reply | 1 | promise 5 | yes |
-| An unsure server's acknowledgements count | **0** | | no |
-| No term floor | **0** | | no |
-
-Promise 5 is weakly covered by chance: leases here last at most 4 s, and one tick's cap of slack hides most of a missing
-margin. Longer cut-offs of workers did not help, so `TestTheDriftMarginHoldsAtItsEdge` scripts the worst case. The last two rules are not
-shown to be needed by these 400 seeds.
+Yes: see [planted bugs](planted-bugs.md), which also says where the simulation is weak.
 
 ## Seeds run
 

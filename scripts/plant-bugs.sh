@@ -1,0 +1,63 @@
+#!/usr/bin/env bash
+# Shows that the checks can fail. Each patch in scripts/bugs plants one bug, and names the checks that
+# must catch it. A bug is built in through an overlay, so the working tree is never changed.
+#
+#   scripts/plant-bugs.sh [NAME...]   runs the checks of these bugs, or of all
+#   scripts/plant-bugs.sh --apply     only sees that every patch still applies
+#
+# A check that fails without any bug would pass for a catch, so run `go test ./...` first.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+# plant patches copies of the files, and points Go at them.
+plant() {
+  local file pairs=
+  rm -rf "$work/tree"
+  while read -r file; do
+    mkdir -p "$work/tree/$(dirname "$file")"
+    cp "$file" "$work/tree/$file"
+    pairs+="${pairs:+,}\"$PWD/$file\":\"$work/tree/$file\""
+  done < <(sed -n 's|^+++ b/||p' "$1")
+  if ! patch --silent --force -p1 -d "$work/tree" <"$1"; then
+    echo "$1 no longer applies: make it again" >&2
+    exit 2
+  fi
+  echo "{\"Replace\":{$pairs}}" >"$work/overlay.json"
+}
+
+# catches prints what a check found. A build that fails, or a bound on speed, finds nothing.
+catches() {
+  if [ "$1" = lab ]; then
+    go build -overlay "$work/overlay.json" -o "$work/driftlab" ./cmd/driftlab >"$work/log" 2>&1 || return
+    "$work/driftlab" run "scenarios/ci/$2.toml" --quiet --dir "$work" --report "$work/report.json" >"$work/log" 2>&1 || true
+    jq -er '[.violations[]? | select(startswith("and ") | not) | split(":")[0]] + [select(.healthy_leases_lost > 0) | "healthy leases lost"]
+      | unique | select(length > 0) | .[:4] | join(", ")' "$work/report.json"
+  else
+    go test -overlay "$work/overlay.json" -count 1 "${2:-./internal/sim}" >"$work/log" 2>&1 || true
+    sed -n 's/^--- FAIL: \([^ ]*\).*/\1/p' "$work/log" | sort -r | head -n 3 | paste -sd ' ' | grep .
+  fi
+}
+
+only_apply=false
+if [ "${1:-}" = --apply ]; then
+  only_apply=true
+  shift
+fi
+names=("$@")
+((${#names[@]})) || mapfile -t names < <(basename -s .patch scripts/bugs/*.patch)
+missed=0
+for name in "${names[@]}"; do
+  plant "scripts/bugs/$name.patch"
+  $only_apply && continue
+  while read -r kind target; do
+    rm -f "$work/report.json"
+    if ! found=$(catches "$kind" "$target" </dev/null); then
+      found="NOT CAUGHT" missed=1
+      tail -n 5 "$work/log" >&2
+    fi
+    printf '%-22s %-26s %s\n' "$name" "$kind $target" "$found"
+  done < <(sed -n 's/^Caught-by: //p' "scripts/bugs/$name.patch")
+done
+exit $missed
