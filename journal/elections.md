@@ -21,6 +21,7 @@ for 50 election timeouts and more.
 - Timers run on the sum of ticks, each capped at 20 ms. A paused or starved server does not blame the leader.
 - A server whose clock stands still borrows time from its peers' timed messages. Without that, a frozen follower
   refuses every vote for a leader long dead. A frozen leader keeps committing, and hands over.
+- After repeated needless elections the limits on silence double, up to 2 s: see [mayhem](mayhem.md).
 
 ## Measured
 
