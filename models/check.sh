@@ -6,8 +6,20 @@ models=$(cd "$(dirname "$0")" && pwd)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
+# As many checks run at once as there are cores, and memory for.
+gib_each=3
+[ "${1:-}" != --large ] || gib_each=20
+slots=$(awk -v each=$gib_each -v cores="$(nproc)" '/MemAvailable/ {n = int($2 / 1048576 / each); print n < 1 ? 1 : n < cores ? n : cores}' /proc/meminfo)
+started=0
+
 # expect safe|unsafe MODEL DEFINE...
 expect() {
+  while [ "$(jobs -rp | wc -l)" -ge "$slots" ]; do wait -n || true; done
+  check "$@" &
+  started=$((started + 1))
+}
+
+check() {
   local want=$1 model=$2 got=incomplete
   shift 2
   cd "$(mktemp -d -p "$work")"
@@ -21,6 +33,7 @@ expect() {
   fi
   printf '%-7s %-7s %s (%s states)\n' "$got" "$model" "$*" "$(awk '/states, stored/ {print $1}' pan.log)"
   [ "$got" = "$want" ] || { echo "expected $want:"; cat pan.log; return 1; }
+  echo >>"$work/passed"
 }
 
 expect safe lease FLAW=NONE
@@ -48,3 +61,8 @@ if [ "${1:-}" = --large ]; then
   expect safe unsure RULE=CHOSEN N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES NO_CENSUS FALLIBLE=5
   expect safe unsure RULE=CHOSEN N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES NO_CENSUS FALLIBLE=3
 fi
+
+wait
+passed=$(wc -l <"$work/passed")
+echo "$passed of $started checks came out as expected"
+[ "$passed" -eq $started ]
