@@ -81,7 +81,7 @@ func Start(cfg Config) (*Replica, error) {
 
 	var err error
 	r.store, err = store.Open(store.Config{Cluster: cfg.Cluster, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net,
-		Peers: r.peers, Bounds: r.bounds, LastTrim: r.lastTrim.Load, Options: cfg.Store})
+		Peers: r.peers, Bounds: r.bounds, LastAppend: r.lastAppend, LastTrim: r.lastTrim.Load, Options: cfg.Store})
 	if err != nil {
 		r.fail(err)
 		return nil, err
@@ -159,6 +159,12 @@ func (r *Replica) bounds(id wire.ShardID) (first, next wire.Seq) {
 		return 1, 1
 	}
 	return r.machine.Bounds(id)
+}
+
+func (r *Replica) lastAppend(id wire.ShardID) uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.LastAppend(id)
 }
 
 func (r *Replica) peers() []*pb.Member {

@@ -55,6 +55,7 @@ func (m *Machine) number(a *wire.Append, sh *shard) wire.Status {
 	}
 	sh = m.editShard(a.Shard)
 	sh.last += count
+	*m.appended.at(uint32(a.Shard)) = m.index
 	if len(a.Cursor) > 0 {
 		m.cursors.set(sh, a.Cursor)
 	}

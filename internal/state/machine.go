@@ -31,6 +31,7 @@ type Machine struct {
 
 	shardCount int
 	shards     table[shard]
+	appended   table[uint64] // by shard: the log index of its last event. It changes only after editShard.
 	cursors    cursorSlabs
 	names      names
 	leases     int // shards in a writable phase

@@ -63,12 +63,13 @@ func (m *Machine) readHead(d *decoder) counts {
 }
 
 // appendShard writes one byte for a shard that was never granted.
-func (m *Machine) appendShard(b []byte, sh *shard) []byte {
+func (m *Machine) appendShard(b []byte, id wire.ShardID) []byte {
+	sh := m.shard(id)
 	if sh.token == 0 {
 		return append(b, 0)
 	}
 	b = appendNumbers(b, uint64(sh.token), uint64(sh.last), uint64(sh.before), uint64(sh.trimmed),
-		uint64(sh.holder), uint64(sh.pos), uint64(sh.granted))
+		uint64(sh.holder), uint64(sh.pos), uint64(sh.granted), m.LastAppend(id))
 	return appendBytes(append(b, byte(sh.phase), sh.strikes), m.cursors.get(sh))
 }
 
@@ -94,6 +95,7 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 		m.lastTrim = m.index
 	}
 	sh.holder, sh.pos, sh.granted = slot(d.uint32()), d.uint32(), d.uint32()
+	*m.appended.at(uint32(id)) = d.count()
 	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(maxStrikes))
 	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
 	d.require((sh.phase == vacant) == (sh.holder == 0), "a shard's phase does not match its holder")

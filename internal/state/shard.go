@@ -74,6 +74,9 @@ func (m *Machine) Bounds(id wire.ShardID) (first, next wire.Seq) {
 	return sh.trimmed + 1, sh.last + 1
 }
 
+// LastAppend returns the log index of a stream's last event, or 0 if it never had one.
+func (m *Machine) LastAppend(id wire.ShardID) uint64 { return *m.appended.peek(uint32(id)) }
+
 // Settle says whether a token has ended, and one past the last number that it stored, or 0 if it
 // stored nothing. If older is set, the shard has been granted since, and end is in the history store.
 func (m *Machine) Settle(id wire.ShardID, token wire.Token) (ended bool, end wire.Seq, older bool) {

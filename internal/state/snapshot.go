@@ -140,7 +140,7 @@ func (s *Snapshot) appendChunk(b []byte) []byte {
 		if at := savedAt[id%chunkSize]; at != 0 {
 			b = append(b, records[at+1:][:records[at]]...)
 		} else {
-			b = m.appendShard(b, m.shard(id))
+			b = m.appendShard(b, id)
 		}
 		if s.OnShard != nil {
 			s.OnShard(peekShard(b[start:]))
@@ -161,8 +161,8 @@ func (s *Snapshot) saveShard(id wire.ShardID) {
 	if saved.has[i/64]&(1<<(i%64)) == 0 {
 		saved.has[i/64] |= 1 << (i % 64)
 		b := append(binary.LittleEndian.AppendUint16(saved.records, uint16(i)), 0)
-		saved.records = s.m.appendShard(b, s.m.shard(id))
-		saved.records[len(b)-1] = byte(len(saved.records) - len(b)) // at most 190
+		saved.records = s.m.appendShard(b, id)
+		saved.records[len(b)-1] = byte(len(saved.records) - len(b)) // at most 200
 	}
 }
 

@@ -42,6 +42,7 @@ type bench struct {
 	source  *traffic.Source
 	rand    *rand.Rand
 	counts  []uint32 // by stream
+	lasts   []uint64 // by stream: the index of its last event
 	index   uint64
 	cut     uint64
 	payload atomic.Int64 // bytes
@@ -51,7 +52,7 @@ func newBench(b *testing.B, options Options) *bench {
 	s, err := scenario.Parse([]byte(harborline))
 	must(b, err)
 	n := &bench{b: b, fs: countingFS{disk.Dir(b.TempDir()), new(atomic.Int64)}, source: traffic.New(s),
-		rand: rand.New(rand.NewPCG(1, 2)), counts: make([]uint32, s.Fleet.Shards), index: catalog.Origin}
+		rand: rand.New(rand.NewPCG(1, 2)), counts: make([]uint32, s.Fleet.Shards), lasts: make([]uint64, s.Fleet.Shards), index: catalog.Origin}
 	n.open(options)
 	b.Cleanup(func() { must(b, n.Close()) })
 	return n
@@ -61,12 +62,16 @@ func (n *bench) open(options Options) {
 	var err error
 	options.ScrubPause = time.Hour
 	n.Store, err = Open(Config{FS: n.fs, Clock: clock.System{}, Logger: slog.Default(), Net: transport.New(transport.Config{}),
-		LastTrim: func() uint64 { return 0 }, Options: options})
+		LastAppend: func(id wire.ShardID) uint64 { return n.lasts[id] }, LastTrim: func() uint64 { return 0 }, Options: options})
 	must(n.b, err)
 	n.Resume(n.index)
 }
 
-const benchBundle = 250
+const (
+	benchBundle = 250
+	// One stream in silentEvery gets nothing after the log index silentAfter.
+	silentEvery, silentAfter = 100, 10_000_000 / benchBundle
+)
 
 // draw numbers the next entry's appends.
 func (n *bench) draw() Batch {
@@ -78,7 +83,11 @@ func (n *bench) draw() Batch {
 		if n.rand.IntN(10) > 0 {
 			id = n.source.Pick(scenario.PickTraffic, n.rand.Float64(), 0)
 		}
+		if id%silentEvery == 0 && n.index > silentAfter {
+			id++
+		}
 		n.counts[id]++
+		n.lasts[id] = n.index
 		b.Appends[i] = wire.Append{Shard: wire.ShardID(id), Token: 1 + wire.Token(id%3), Seq: wire.Seq(n.counts[id]), Count: 1}
 	}
 	return b
@@ -144,7 +153,6 @@ func cpuTime() time.Duration {
 
 // residentMiB is zero where there is no /proc.
 func residentMiB() float64 {
-	debug.FreeOSMemory()
 	text, _ := os.ReadFile("/proc/self/statm")
 	if fields := strings.Fields(string(text)); len(fields) > 1 {
 		pages, _ := strconv.Atoi(fields[1])
@@ -181,7 +189,9 @@ func (n *bench) timeReads(name string, limit uint32, fromStart bool, pick func()
 // or 300000000, which needs 20 GB under $TMPDIR.
 func BenchmarkHistory(b *testing.B) {
 	n := newBench(b, Options{})
+	peak := 0.0
 	for range *benchEvents / 100_000 {
+		peak = max(peak, residentMiB())
 		for _, batch := range n.batches(100_000) {
 			n.add(batch)
 		}
@@ -195,7 +205,11 @@ func BenchmarkHistory(b *testing.B) {
 		n.add(n.batches(benchBundle)[0])
 	}
 	must(b, n.WaitSealed(b.Context(), n.cut))
-	n.wait(func() bool { return n.unmerged() == [topLevel + 1]int{} })
+	n.wait(func() bool {
+		peak = max(peak, residentMiB())
+		return n.unmerged() == [topLevel + 1]int{}
+	})
+	b.ReportMetric(peak, "loading-MiB")
 	stats := n.Stats()
 	b.ReportMetric(float64(stats.SealedEvents), "events")
 	b.ReportMetric(float64(stats.Runs), "runs")
@@ -205,6 +219,7 @@ func BenchmarkHistory(b *testing.B) {
 		b.ReportMetric(float64(r.Bytes)/float64(r.Events), "L"+strconv.Itoa(int(r.Level))+"-B/event")
 	}
 	n.timeReads("warm-up", 10, false, func() uint32 { return n.rand.Uint32N(n.source.Shards()) })
+	debug.FreeOSMemory()
 	b.ReportMetric(residentMiB(), "resident-MiB")
 
 	must(b, n.Close())
@@ -216,6 +231,8 @@ func BenchmarkHistory(b *testing.B) {
 	cold := func() uint32 { return n.rand.Uint32N(n.source.Shards()) }
 	n.timeReads("cold-first", 1, true, cold)
 	n.timeReads("cold-last10", 10, false, cold)
+	n.timeReads("cold-last", 1, false, cold)
+	n.timeReads("silent-last10", 10, false, func() uint32 { return cold() / silentEvery * silentEvery })
 	n.timeReads("cold-100", 100, true, cold)
 	n.timeReads("hot-100", 100, true, func() uint32 { return n.source.Hot(0, 0) })
 

@@ -65,6 +65,11 @@ func (h *history) stream(id wire.ShardID) modelStream {
 	return h.streams[id]
 }
 
+func (h *history) lastAppend(id wire.ShardID) uint64 {
+	events := h.stream(id).events
+	return events[len(events)-1].Index
+}
+
 func (h *history) trim(id wire.ShardID, before wire.Seq) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -203,7 +208,7 @@ func (n *node) open() {
 	var err error
 	peers := n.peers
 	n.Store, err = Open(Config{Cluster: "test", FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net,
-		Peers: func() []*pb.Member { return peers }, Bounds: n.history.bounds, LastTrim: n.history.lastTrim, Options: n.options})
+		Peers: func() []*pb.Member { return peers }, Bounds: n.history.bounds, LastAppend: n.history.lastAppend, LastTrim: n.history.lastTrim, Options: n.options})
 	must(n.t, err)
 	n.resume(n.snapshot)
 }

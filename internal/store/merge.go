@@ -116,7 +116,8 @@ func (s *Store) rewrite(ctx context.Context, parts catalog.Runs, level uint8) er
 		h, last := readers[0].Header(), readers[len(readers)-1].Header()
 		h.Through, h.EndMilli, h.Level = last.Through, last.EndMilli, level
 		draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
-			info, err := run.Write(ctx, yielding{s, dst}, run.Contents{Header: h, Spans: run.Merge(cursors...), Ended: run.MergeEnded(readers...), First: s.firstToKeep})
+			info, err := run.Write(ctx, yielding{s, dst}, run.Contents{Header: h, Spans: run.Merge(cursors...), Ended: run.MergeEnded(readers...),
+				First: s.firstToKeep, Scratch: s.catalog.Scratch})
 			return catalog.Run{Info: info}, err
 		})
 		if err != nil {

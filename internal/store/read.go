@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func (s *Store) Read(ctx context.Context, id wire.ShardID, from, end wire.Seq, y
 	if from = s.tail.Read(id, from, end, yield); from >= end {
 		return nil
 	}
-	r := streamRead{s, ctx, id, from, end, yield}
+	r := streamRead{Store: s, ctx: ctx, id: id, from: from, end: end, yield: yield}
 	return s.serve(ctx, r.fromRuns)
 }
 
@@ -27,6 +28,7 @@ type streamRead struct {
 	id        wire.ShardID
 	from, end wire.Seq // from is the next to yield, or end once there is no more to do
 	yield     func(Event) bool
+	lacking   map[run.Extent]bool // the runs that have been found to lack the stream
 }
 
 // fromTail reports whether events are left after those that the tail has.
@@ -38,9 +40,11 @@ func (r *streamRead) fromTail() bool {
 // fromRuns looks in the tail before each listing of the runs. A window leaves the tail only after its
 // run has been published, so an event that neither has is really missing. An older listing proves
 // nothing: windows are sealed in parallel, and it may have a hole that has been filled since.
+//
+// It leaves out the runs after the stream's last event, so a long silence costs a read nothing.
 func (r *streamRead) fromRuns() error {
 	for r.fromTail() {
-		runs := r.catalog.Runs()
+		runs := r.catalog.Runs().Overlap(catalog.Origin, r.cfg.LastAppend(r.id))
 		i, err := r.locate(runs)
 		for more := err == nil; more; i++ {
 			err = r.fromRun(runs[i])
@@ -57,8 +61,11 @@ func (r *streamRead) errMissing() error {
 	return fmt.Errorf("the run that holds event %d of stream %d is missing", r.from, r.id)
 }
 
-func (r *streamRead) fromRun(run catalog.Run) error {
-	c, err := r.seek(r.ctx, run, oneStream, r.id, r.from)
+func (r *streamRead) fromRun(in catalog.Run) error {
+	if r.lacking[in.Extent] {
+		return nil
+	}
+	c, err := r.seek(r.ctx, in, oneStream, r.id, r.from)
 	if err != nil {
 		return err
 	}
@@ -127,8 +134,8 @@ func (r *streamRead) locate(runs catalog.Runs) (int, error) {
 }
 
 // look reads one page of a run's index.
-func (r *streamRead) look(run catalog.Run) (side, error) {
-	c, err := r.seek(r.ctx, run, oneStream, r.id, r.from)
+func (r *streamRead) look(in catalog.Run) (side, error) {
+	c, err := r.seek(r.ctx, in, oneStream, r.id, r.from)
 	if err != nil {
 		return none, err
 	}
@@ -138,10 +145,16 @@ func (r *streamRead) look(run catalog.Run) (side, error) {
 		return holds, nil
 	case more:
 		return later, nil
-	case c.Err() == nil && c.PassedEarlier():
+	case c.Err() != nil:
+		return none, c.Err()
+	case c.PassedEarlier():
 		return earlier, nil
 	}
-	return none, c.Err()
+	if r.lacking == nil {
+		r.lacking = map[run.Extent]bool{}
+	}
+	r.lacking[in.Extent] = true
+	return none, nil
 }
 
 // Seek returns the number of the first event in [first, end) whose time label is unixMilli or

@@ -44,6 +44,8 @@ type Config struct {
 	// Bounds returns the state machine's first kept and next number of a stream. The store holds
 	// no lock when it calls this, and Add never waits for a call of it.
 	Bounds func(wire.ShardID) (first, next wire.Seq)
+	// LastAppend returns the log index of a stream's last event. Like Bounds, it is never behind what a read asks for.
+	LastAppend func(wire.ShardID) uint64
 	// LastTrim returns a log index at or after the last trim that Bounds shows, or zero if there never was one.
 	LastTrim func() uint64
 	Options

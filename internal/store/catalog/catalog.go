@@ -103,7 +103,7 @@ type Draft struct {
 
 // Draft writes a run's file. The function returns which run it wrote.
 func (c *Catalog) Draft(write func(io.Writer) (Run, error)) (*Draft, error) {
-	d := &Draft{catalog: c, name: path.Join(Dir, fmt.Sprint(c.drafts.Add(1), draftExt))}
+	d := &Draft{catalog: c, name: c.draftName()}
 	f, err := c.fs.Create(d.name)
 	if err != nil {
 		return nil, err
@@ -117,6 +117,26 @@ func (c *Catalog) Draft(write func(io.Writer) (Run, error)) (*Draft, error) {
 	}
 	return d, nil
 }
+
+func (c *Catalog) draftName() string { return path.Join(Dir, fmt.Sprint(c.drafts.Add(1), draftExt)) }
+
+// Scratch makes a file that is removed when it is closed, or else by the next Open.
+func (c *Catalog) Scratch() (run.Scratch, error) {
+	name := c.draftName()
+	f, err := c.fs.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	return scratch{f, c.fs, name}, nil
+}
+
+type scratch struct {
+	disk.File
+	fs   disk.FS
+	name string
+}
+
+func (s scratch) Close() error { return errors.Join(s.File.Close(), s.fs.Remove(s.name)) }
 
 // Verify checks every checksum in the draft's file.
 func (d *Draft) Verify(ctx context.Context) error {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/wire"
@@ -22,6 +21,16 @@ type Contents struct {
 	Ended iter.Seq2[wire.Range, error]
 	// First, if set, returns a stream's first kept number. Earlier events are left out.
 	First func(wire.ShardID) wire.Seq
+	// Scratch, if set, makes a file in which a large index waits until the blocks have been written.
+	// Without it the index waits in memory, and a merge of millions of streams has tens of MB.
+	Scratch func() (Scratch, error)
+}
+
+// Scratch is a file that lasts until it is closed.
+type Scratch interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
 }
 
 // Write writes a run. It fails if a stream's numbers are not contiguous.
@@ -29,13 +38,14 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	w := writers.Get().(*writer)
 	defer w.recycle()
 	w.out.Reset(dst)
-	w.ctx, w.footer = ctx, footer{Header: c.Header}
+	w.ctx, w.footer, w.makeScratch = ctx, footer{Header: c.Header}, c.Scratch
 	if err := w.addSpans(c.Spans, c.First); err != nil {
 		return Info{}, err
 	}
 	w.endGroup()
 	w.endPage()
 	w.footer.IndexOffset, w.footer.SpanPages = w.offset, uint32(w.top.len())
+	w.unspill()
 	w.flushPages()
 	if err := w.addEnded(c.Ended); err != nil {
 		return Info{}, err
@@ -48,7 +58,10 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	return Info{c.Extent, w.footer.Events, w.offset, sum}, w.err
 }
 
-const yieldEvery = 8 // blocks
+const (
+	yieldEvery = 8 // blocks
+	spillBytes = 1 << 20
+)
 
 // writer builds a run. Its buffers outlive the run, so that sealing makes no garbage.
 type writer struct {
@@ -72,6 +85,11 @@ type writer struct {
 	pageShard wire.ShardID
 	indexSize int64
 	top       pageRefs
+
+	// scratch holds the first spilled bytes of the span pages.
+	makeScratch func() (Scratch, error)
+	scratch     Scratch
+	spilled     int64
 }
 
 // head is an event's fields as a block codes them.
@@ -83,6 +101,9 @@ func (w *writer) recycle() {
 	const keepPages = 4 << 20
 	if cap(w.pages) > keepPages {
 		w.pages = nil
+	}
+	if w.scratch != nil {
+		_ = w.scratch.Close() // nothing in it is needed any more
 	}
 	w.out.Reset(nil)
 	*w = writer{out: w.out, spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
@@ -197,6 +218,7 @@ func (w *writer) endGroup() {
 	w.spans, w.heads, w.payloads, w.previous = w.spans[:0], w.heads[:0], w.payloads[:0], head{}
 	if len(w.pages)-w.pageStart >= pageTarget {
 		w.endPage()
+		w.spill()
 	}
 	if w.err == nil {
 		w.err = w.ctx.Err()
@@ -211,10 +233,6 @@ func (w *writer) endGroup() {
 // beginPage opens a page unless one is open.
 func (w *writer) beginPage(first key) {
 	if len(w.pages) == w.pageStart {
-		// A merge's pages reach tens of MB. Left to append, which grows by a quarter, they would make five times that in garbage.
-		if cap(w.pages)-len(w.pages) < maxPage {
-			w.pages = slices.Grow(w.pages, max(cap(w.pages), maxPage))
-		}
 		w.page, w.pageShard = pageRef{first: first, offset: w.indexSize, block: w.offset}, 0
 	}
 }
@@ -224,6 +242,28 @@ func (w *writer) endPage() {
 		w.page.size, w.page.sum = uint32(len(page)), checksum(page)
 		w.top = w.page.appendTo(w.top)
 		w.pageStart, w.indexSize = len(w.pages), w.indexSize+int64(len(page))
+	}
+}
+
+// spill moves the pages, all of which have ended, to the scratch file once there are enough.
+func (w *writer) spill() {
+	if len(w.pages) < spillBytes || w.makeScratch == nil || w.err != nil {
+		return
+	}
+	if w.scratch == nil {
+		if w.scratch, w.err = w.makeScratch(); w.err != nil {
+			return
+		}
+	}
+	_, w.err = w.scratch.WriteAt(w.pages, w.spilled)
+	w.spilled += int64(len(w.pages))
+	w.pages, w.pageStart = w.pages[:0], 0
+}
+
+func (w *writer) unspill() {
+	if w.spilled > 0 && w.err == nil {
+		_, w.err = io.CopyN(w.out, io.NewSectionReader(w.scratch, 0, w.spilled), w.spilled)
+		w.offset += w.spilled
 	}
 }
 
