@@ -17,7 +17,7 @@ func (System) Now() Instant { return Instant(time.Since(processStart)) }
 // Boot implements Clock. All processes of one machine read the same value.
 func (System) Boot() Instant {
 	var ts unix.Timespec
-	if err := unix.ClockGettime(bootClock, &ts); err != nil {
+	if err := readBootClock(&ts); err != nil {
 		panic("clock: cannot read the boot clock: " + err.Error())
 	}
 	return Instant(ts.Nano())

@@ -2,5 +2,5 @@ package clock
 
 import "golang.org/x/sys/unix"
 
-// On macOS this is the clock that goes on during sleep.
-const bootClock = unix.CLOCK_MONOTONIC_RAW
+// readBootClock reads the clock that goes on while a Mac sleeps.
+func readBootClock(ts *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, ts) }

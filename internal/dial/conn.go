@@ -9,6 +9,7 @@ import (
 	"net"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -21,7 +22,7 @@ type Conn struct {
 	Addr string
 	Out  *wire.Outbox
 
-	socket  net.Conn // beneath TLS, so that closing never blocks
+	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
 	welcome *pb.Welcome // the latest that the handshake saw
 }
@@ -39,25 +40,26 @@ func (c *Conn) Next() (wire.Type, []byte, error) {
 }
 
 // Close closes the connection at once.
-func (c *Conn) Close() { _ = c.socket.Close() }
+func (c *Conn) Close() { _ = c.raw.Close() }
 
 var errNoLeader = errors.New("the door has no leader")
 
 // open connects to one door and greets it. With needLeader, the door must be in touch with one.
 func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn, error) {
-	socket, err := f.config.Dialer(ctx, addr)
+	raw, err := f.config.Dialer(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	stream := socket
+	raw = socket.Wrap(raw)
+	stream := raw
 	if config := f.config.TLS; config != nil {
 		if config.ServerName == "" {
 			config = config.Clone()
 			config.ServerName, _, _ = net.SplitHostPort(addr) // it was dialled, so it splits
 		}
-		stream = tls.Client(socket, config)
+		stream = tls.Client(raw, config)
 	}
-	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), socket: socket, in: wire.NewReader(stream)}
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream)}
 
 	stop := context.AfterFunc(ctx, c.Close)
 	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/knob"
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -14,9 +15,11 @@ import (
 // has arrived goes at once. After that a bundle fills until an answer comes, or until it is large
 // enough that sending it costs little for each event.
 const (
-	smallWindow = 2
 	largeBundle = 128 << 10
 )
+
+var bundleSpacing = knob.D("DS", 1000)
+var renewEvery = int(knob.D("RE", 4) / 1000)
 
 // Push-back. Below calmBytes unanswered a door takes everything. Above, a connection gets at most
 // an even share of sharedBytes, so that a flood is turned back and its neighbours are not. The door
@@ -30,6 +33,7 @@ const (
 // appendLane packs clients' appends into bundles.
 type appendLane struct {
 	upstream *upstream
+	renewals *commandLane
 	clock    clock.Clock
 	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
 	waits      metrics.Durations
@@ -41,7 +45,9 @@ type appendLane struct {
 	flying  int  // bundles sent and not answered
 	packing bool // a goroutine is compressing and sending, which keeps bundles in order
 	bytes   int  // unanswered
-	senders int  // with unanswered bytes
+	sentAt  clock.Instant
+	answers int
+	senders int // with unanswered bytes
 }
 
 type appendBundle struct {
@@ -126,10 +132,14 @@ func (l *appendLane) open() *appendBundle {
 
 // claim reports whether a bundle is due to be sent and the caller is the one to do it.
 func (l *appendLane) claim() bool {
-	if l.packing || len(l.filling) == 0 || (l.flying >= smallWindow && l.filling[0].builder.Size() < largeBundle) {
+	if l.packing || len(l.filling) == 0 {
 		return false
 	}
-	l.packing = true
+	now := l.clock.Now()
+	if l.flying > 0 && now.Sub(l.sentAt) < bundleSpacing && l.filling[0].builder.Size() < largeBundle {
+		return false
+	}
+	l.packing, l.sentAt = true, now
 	return true
 }
 
@@ -167,10 +177,13 @@ func (b *appendBundle) answered(statuses []byte) error {
 			l.senders--
 		}
 	}
-	if l.claim() {
+	more := l.claim()
+	if more {
 		go l.packAll()
 	}
+	busy := more || l.flying > 0
 	l.mu.Unlock()
+	l.renewals.onAppends(busy)
 
 	defer b.recycle()
 	if len(statuses) != len(b.acks) {

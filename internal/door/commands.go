@@ -30,6 +30,9 @@ type commandLane struct {
 	waiting []command
 	bytes   int
 	flying  []command
+	// gather is how many more bundles of appends may be answered before commands go. It is above
+	// zero only while one of those is sure to be.
+	gather int
 }
 
 type command struct {
@@ -55,8 +58,22 @@ func (l *commandLane) add(req *pb.Request, reply replyFunc) {
 	l.send()
 }
 
+// onAppends follows each answer to a bundle of appends. While more are under way, renewals gather
+// for a few of them: an entry for each renewal would double the leader's work at Harborline's load.
+func (l *commandLane) onAppends(more bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.gather--; l.gather <= 0 || !more {
+		l.gather = 0
+		l.send()
+		if more {
+			l.gather = renewEvery
+		}
+	}
+}
+
 func (l *commandLane) send() {
-	if len(l.flying) > 0 || len(l.waiting) == 0 {
+	if l.gather > 0 || len(l.flying) > 0 || len(l.waiting) == 0 {
 		return
 	}
 	var requests []*pb.Request

@@ -19,6 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -78,8 +79,8 @@ func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.upstream = newUpstream(d)
-	d.appends = &appendLane{upstream: d.upstream, clock: cfg.Clock}
 	d.renewals = &commandLane{upstream: d.upstream, kind: wire.KindRenewals}
+	d.appends = &appendLane{upstream: d.upstream, renewals: d.renewals, clock: cfg.Clock}
 	d.commands = &commandLane{upstream: d.upstream, kind: wire.KindCommands}
 	d.queries = &queries{door: d, pending: map[uint64]*query{}}
 	d.keys = &keys{door: d}
@@ -114,7 +115,7 @@ func (d *Door) Serve(l net.Listener, serveHTTP func(net.Conn)) {
 				_ = clock.Sleep(d.ctx, d.cfg.Clock, beat)
 				continue
 			}
-			d.accept(d.cfg.Faults.Conn(raw, fault.Clients))
+			d.accept(d.cfg.Faults.Conn(socket.Wrap(raw), fault.Clients))
 		}
 	})
 }

@@ -70,8 +70,9 @@ type Event struct {
 
 // Core is the state of one connection and of the sessions that share it.
 type Core struct {
-	host Host
-	rand *rand.Rand
+	host       Host
+	rand       *rand.Rand
+	gridOrigin clock.Instant
 
 	// now starts at origin and never goes back: it is the boot clock plus shift, which grows by every
 	// backward step seen.
@@ -94,7 +95,7 @@ type Core struct {
 
 // New returns a Core that is not connected. It draws only jitter from random.
 func New(host Host, random *rand.Rand) *Core {
-	c := &Core{host: host, rand: random, bySecret: map[wire.Secret]*Session{}}
+	c := &Core{host: host, rand: random, gridOrigin: clock.Instant(random.Int64N(int64(time.Hour))), bySecret: map[wire.Secret]*Session{}}
 	c.calls.byID = map[uint64]*Call{}
 	c.window.slots = make([]batch, 1) // slot 0 stands for none
 	c.window.allowed = windowBytes
@@ -214,6 +215,15 @@ func (c *Core) Err() error { return c.aborted }
 
 // Sessions returns those that have not ended, oldest first.
 func (c *Core) Sessions() []*Session { return slices.Clone(c.sessions) }
+
+// renewalSlots is how many moments in a lease's duration a client renews at. Sessions that share a
+// connection thus share packets too.
+const renewalSlots = 200
+
+// onGrid rounds t down to a multiple of step, counted from a moment that differs between clients.
+func (c *Core) onGrid(t clock.Instant, step time.Duration) clock.Instant {
+	return t.Add(-(t.Sub(c.gridOrigin)%step + step) % step)
+}
 
 // jitter returns d, or up to a quarter less.
 func (c *Core) jitter(d time.Duration) time.Duration {

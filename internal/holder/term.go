@@ -106,7 +106,7 @@ func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 			t.waiting = t.waiting[:keptRenewals-1]
 		}
 		t.waiting = append(t.waiting, confirmation{version: u.GetVersion(), until: r.sentAt.Add(hold)})
-		next = r.sentAt.Add(c.jitter(min(s.duration/3, hold/2)))
+		next = c.onGrid(r.sentAt.Add(c.jitter(min(s.duration/3, hold/2))), s.duration/renewalSlots)
 	}
 	// A later try may still be on its way, and then its timer stands. But after an outage that try
 	// is old too, so its reply brings the next one at once.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/knob"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 	"github.com/driftproof/driftproof/internal/local"
 )
@@ -123,10 +124,10 @@ func machineThreads(machines int) int {
 	switch {
 	case machines > 4*cores:
 		return 1
-	case machines > cores:
+	case machines > 2*cores:
 		return 2
 	}
-	return max(2, cores/4)
+	return int(knob.D("MP", 8)/1000)
 }
 
 // injectorFor asks for no more than the scenario needs, since an undo log copies all that is overwritten.

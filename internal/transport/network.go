@@ -17,6 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/socket"
 )
 
 // Service is what a connection is for. Each has connections of its own, so none queues behind another.
@@ -119,7 +120,7 @@ func (n *Network) acceptAll(l net.Listener) {
 			continue
 		}
 		go func() {
-			raw := n.config.Faults.Conn(raw, fault.Anyone)
+			raw := n.config.Faults.Conn(socket.Wrap(raw), fault.Anyone)
 			var h hello
 			conn, err := n.establish(n.ctx, raw, func() (conn net.Conn, err error) {
 				conn, h, err = n.answer(raw)
@@ -148,6 +149,7 @@ func (n *Network) Dial(ctx context.Context, addr string, svc Service) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
+	raw = socket.Wrap(raw)
 	conn, err := n.establish(ctx, raw, func() (net.Conn, error) { return n.greet(raw, svc) })
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s: %w", addr, err)
@@ -253,9 +255,6 @@ func (n *Network) track(conn net.Conn) (net.Conn, error) {
 	if !n.remember(conn) {
 		return nil, net.ErrClosed
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		return trackedTCP{tcp, n}, nil
-	}
 	return tracked{conn, n}, nil
 }
 
@@ -266,10 +265,10 @@ type tracked struct {
 
 func (c tracked) Close() error { return c.network.release(c.Conn) }
 
-// trackedTCP embeds the concrete type, so that net.Buffers still writes with one system call.
-type trackedTCP struct {
-	*net.TCPConn
-	network *Network
+// WriteNow implements socket.NowWriter.
+func (c tracked) WriteNow(p []byte) int {
+	if w, ok := c.Conn.(socket.NowWriter); ok {
+		return w.WriteNow(p)
+	}
+	return 0
 }
-
-func (c trackedTCP) Close() error { return c.network.release(c.TCPConn) }

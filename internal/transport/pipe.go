@@ -102,7 +102,7 @@ func newPipe() (a, b net.Conn) {
 func (e *pipeEnd) Read(p []byte) (int, error)  { return e.in.read(p) }
 func (e *pipeEnd) Write(p []byte) (int, error) { return e.out.write(p) }
 
-// WriteNow implements wire.NowWriter.
+// WriteNow implements socket.NowWriter.
 func (e *pipeEnd) WriteNow(p []byte) int { return e.out.writeNow(p) }
 
 func (e *pipeEnd) Close() error {

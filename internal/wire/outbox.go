@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/socket"
 )
 
 // Outbox queues frames for a connection and writes them in the background, so that a slow peer
@@ -12,7 +14,7 @@ import (
 // outbox has no goroutine. It closes the connection when a write fails or the queue passes its limit.
 type Outbox struct {
 	conn  io.WriteCloser
-	now   func([]byte) int // writes what it can without blocking; nil if conn cannot
+	now   socket.NowWriter // conn, or nil if it is not one, as under TLS
 	limit int
 	drain func() // o.flush, bound once
 
@@ -35,7 +37,8 @@ const (
 
 // NewOutbox returns an Outbox that holds at most about limit bytes.
 func NewOutbox(conn io.WriteCloser, limit int) *Outbox {
-	o := &Outbox{conn: conn, now: writerNow(conn), limit: limit, open: -1}
+	o := &Outbox{conn: conn, limit: limit, open: -1}
+	o.now, _ = conn.(socket.NowWriter)
 	o.drain, o.taken.L = o.flush, &o.mu
 	return o
 }
@@ -67,7 +70,7 @@ func (o *Outbox) Flush() {
 	o.writing = true
 	out := o.take()
 	o.mu.Unlock()
-	n := o.now(out)
+	n := o.now.WriteNow(out)
 	o.mu.Lock()
 	if n < len(out) {
 		o.unwritten = out[n:]

@@ -62,6 +62,8 @@ func newGenerator(m *machine) *generator {
 }
 
 func (g *generator) run(ctx context.Context) {
+	nap := newNap()
+	defer nap.close()
 	defer g.flush()
 	defer g.passed.Store(0)
 	for ctx.Err() == nil {
@@ -97,7 +99,7 @@ func (g *generator) run(ctx context.Context) {
 		default:
 			wait = max(wait, g.wheel.idle(now, idle))
 		}
-		nap(start.Add(wait).Sub(record.Now()))
+		nap.sleep(start.Add(wait).Sub(record.Now()))
 	}
 }
 

@@ -1,9 +1,8 @@
 package fleet
 
 import (
+	"github.com/driftproof/driftproof/internal/knob"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -21,17 +20,8 @@ func paceOf(machines, cores int) time.Duration {
 	const wakeUps, crowded = 1250, 16
 	perCore := float64(machines) / float64(cores)
 	pace := time.Duration(perCore / wakeUps * max(1, perCore/crowded) * float64(time.Second))
-	return min(max(pace, minPace), maxPace)
-}
-
-// nap sleeps precisely. An idle Go process serves its own timers only once a millisecond, so a
-// short nap is taken in the kernel. A long one is not, since the runtime polls a thread that is in a
-// system call, and may lend its processor to nobody meanwhile.
-func nap(d time.Duration) {
-	if d >= time.Millisecond {
-		time.Sleep(d)
-	} else if d > 0 {
-		timeout := unix.NsecToTimeval(int64(d))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // an interrupted nap is only a short one
+	if k := knob.D("PACE", 0); k > 0 {
+		return k
 	}
+	return min(max(pace, minPace), maxPace)
 }

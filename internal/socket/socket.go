@@ -1,0 +1,14 @@
+// Package socket makes small reads and writes of TCP connections cheaper.
+//
+// The standard library tells the runtime of every system call, in case it blocks. That wakes the
+// runtime's monitor thread, which then polls every 20 µs, and on a virtual machine those wake-ups
+// cost more than the traffic. A socket's calls never block, so they can go unannounced. Waiting is
+// still done by the runtime's poller, so deadlines and Close work as ever.
+package socket
+
+// NowWriter is a connection that can take bytes without ever blocking.
+type NowWriter interface {
+	// WriteNow returns how many bytes it took. It reports no error: the next Write does. It must
+	// not overlap a Write.
+	WriteNow(p []byte) int
+}

@@ -1,0 +1,90 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// Wrap returns a faster conn if it is a TCP socket, and otherwise conn itself.
+func Wrap(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	s := &socket{Conn: conn, raw: raw, in: transfer{call: syscall.SYS_READ}, out: transfer{call: syscall.SYS_WRITE}}
+	s.in.try, s.out.try = s.in.attempt, s.out.attempt
+	return s
+}
+
+type socket struct {
+	net.Conn
+	raw     syscall.RawConn
+	in, out transfer
+}
+
+// transfer holds the arguments and results of one direction's system call, so that a call allocates nothing.
+type transfer struct {
+	call uintptr
+	try  func(fd uintptr) (done bool) // attempt, bound once
+
+	mu    sync.Mutex
+	data  []byte
+	wait  bool
+	n     int
+	errno syscall.Errno
+}
+
+func (t *transfer) attempt(fd uintptr) bool {
+	for {
+		n, _, errno := syscall.RawSyscall(t.call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
+		if errno != syscall.EINTR {
+			t.n, t.errno = max(int(n), 0), errno
+			return errno != syscall.EAGAIN || !t.wait
+		}
+	}
+}
+
+// run needs t.mu.
+func (t *transfer) run(poll func(func(uintptr) bool) error, p []byte, wait bool, name string) (int, error) {
+	t.data, t.wait, t.n = p, wait, 0
+	err := poll(t.try)
+	t.data = nil
+	if err == nil && t.errno != 0 && wait {
+		err = os.NewSyscallError(name, t.errno)
+	}
+	return t.n, err
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	s.in.mu.Lock()
+	defer s.in.mu.Unlock()
+	n, err := s.in.run(s.raw.Read, p, true, "read")
+	if n == 0 && err == nil && len(p) > 0 {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (written int, err error) {
+	s.out.mu.Lock()
+	defer s.out.mu.Unlock()
+	for n := 0; written < len(p) && err == nil; written += n {
+		n, err = s.out.run(s.raw.Write, p[written:], true, "write")
+	}
+	return written, err
+}
+
+func (s *socket) WriteNow(p []byte) int {
+	s.out.mu.Lock()
+	defer s.out.mu.Unlock()
+	n, _ := s.out.run(s.raw.Write, p, false, "write")
+	return n
+}
