@@ -12,7 +12,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sched"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
 )
@@ -96,7 +95,6 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	sched.PreferShortTurns()
 	s, err := server.Start(server.Config{Store: history, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err
@@ -130,7 +128,6 @@ func (c gatewayCmd) Run(a *app) error {
 		return err
 	}
 	node.Listen = c.Listen
-	sched.PreferShortTurns()
 	g, err := server.StartGateway(server.GatewayConfig{Advertise: c.Advertise, Node: node})
 	if err != nil {
 		return err
