@@ -58,7 +58,6 @@ type Core struct {
 	// commitBefore is the leader's commit index one round of chores ago.
 	commitBefore uint64
 
-	proposedAt clock.Instant
 	woken bool // the Proposer may have something
 	view  View // as last told to the Proposer
 	out   Output

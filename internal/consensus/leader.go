@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/knob"
 )
 
 const (
@@ -23,8 +22,6 @@ const (
 	// to hold back long before.
 	maxBacklog = 256 << 20
 )
-
-var proposalSpacing = knob.D("LS", 500)
 
 // follower is what a leader knows of a member besides Raft's progress. It starts afresh in each term.
 type follower struct {
@@ -111,9 +108,6 @@ func (c *Core) propose(now clock.Instant) {
 	if !c.woken || !c.canPropose() || c.log.weightAfter(c.applier.applied) > maxBacklog {
 		return
 	}
-	if waited := now.Sub(c.proposedAt); c.log.last().index > c.state.Commit && waited >= 0 && waited < proposalSpacing {
-		return
-	}
 	c.woken = false
 	// Raft sends one append for each proposal, so a proposal holds no more than fits in one.
 	var batch []*raftpb.Entry
@@ -126,7 +120,6 @@ func (c *Core) propose(now clock.Instant) {
 		batch = append(batch, &raftpb.Entry{Data: data})
 	}
 	if len(batch) > 0 {
-		c.proposedAt = now
 		c.proposeEntries(batch...)
 	}
 }

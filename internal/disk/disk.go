@@ -5,7 +5,6 @@ package disk
 import (
 	"errors"
 	"io"
-"github.com/driftproof/driftproof/internal/knob"
 	"path"
 )
 
@@ -74,7 +73,7 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 }
 
 // syncEvery bounds a background writer's dirty pages. Flushing many at once would hold up the log's syncs.
-var syncEvery = int64(knob.D("SYNC",1024)/1000) << 10
+const syncEvery = 1 << 20
 
 // Writer writes a file from its start, syncing as it goes.
 type Writer struct {

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-"strings"
-"unsafe"
-"github.com/driftproof/driftproof/internal/knob"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -23,11 +20,7 @@ func (d Dir) open(name string, flag int) (File, error) {
 	if err != nil {
 		return nil, quotaIsFull(err)
 	}
-	o := osFile{File: f}
-	if k := knob.D("DIO", 0) / 1000; (k&1 != 0 && strings.HasPrefix(name, "log")) || (k&2 != 0 && strings.HasPrefix(name, "runs")) {
-		o.direct, _ = os.OpenFile(d.path(name), os.O_RDWR|unix.O_DIRECT, 0)
-	}
-	return o, nil
+	return osFile{f}, nil
 }
 
 // quotaIsFull makes an exhausted quota match ENOSPC: it too ends when space is freed.
@@ -96,18 +89,7 @@ func (d Dir) Free() (uint64, error) {
 	return freeBytes(&st), err
 }
 
-type osFile struct{ *os.File
-direct *os.File }
-
-func (f osFile) WriteAt(p []byte, off int64) (int, error) {
-
-	if f.direct != nil && (uintptr(unsafe.Pointer(unsafe.SliceData(p)))|uintptr(off)|uintptr(len(p)))%512 == 0 {
-		return f.direct.WriteAt(p, off)
-	}
-	return f.File.WriteAt(p, off)
-}
-func (f osFile) Close() error { if f.direct != nil { f.direct.Close() }; return f.File.Close() }
-
+type osFile struct{ *os.File }
 
 func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(p, offset)

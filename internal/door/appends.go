@@ -4,22 +4,20 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/knob"
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Batching follows load, with no timer. While fewer than smallWindow bundles are unanswered, what
-// has arrived goes at once. After that a bundle fills until an answer comes, or until it is large
-// enough that sending it costs little for each event.
+// Batching follows load, with no timer. What has arrived goes at once if nothing is unanswered.
+// Otherwise a bundle fills until an answer comes, or it is large enough to cost little for each
+// event, or the last one left bundleSpacing ago, so that a long round trip is not waited out twice.
 const (
-	largeBundle = 128 << 10
+	bundleSpacing = 500 * time.Microsecond
+	largeBundle   = 128 << 10
 )
-
-var bundleSpacing = knob.D("DS", 1000)
-var renewEvery = int(knob.D("RE", 4) / 1000)
 
 // Push-back. Below calmBytes unanswered a door takes everything. Above, a connection gets at most
 // an even share of sharedBytes, so that a flood is turned back and its neighbours are not. The door
@@ -42,12 +40,11 @@ type appendLane struct {
 	mu      sync.Mutex
 	filling []*appendBundle // oldest first; only the last takes more
 	free    []*appendBundle
-	flying  int  // bundles sent and not answered
-	packing bool // a goroutine is compressing and sending, which keeps bundles in order
-	bytes   int  // unanswered
-	sentAt  clock.Instant
-	answers int
-	senders int // with unanswered bytes
+	flying  int           // bundles sent and not answered
+	packing bool          // a goroutine is compressing and sending, which keeps bundles in order
+	bytes   int           // unanswered
+	sentAt  clock.Instant // of the last bundle
+	senders int           // with unanswered bytes
 }
 
 type appendBundle struct {

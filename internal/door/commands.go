@@ -19,6 +19,8 @@ const (
 	maxWaitingBytes = 64 << 20
 	// commandOverhead is roughly what a waiting command costs beyond its coded size.
 	commandOverhead = 256
+	// renewEvery is for how many answered bundles of appends renewals gather.
+	renewEvery = 4
 )
 
 // commandLane packs one kind of command into entries, with one entry unanswered at a time.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/fault"
-	"github.com/driftproof/driftproof/internal/knob"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 	"github.com/driftproof/driftproof/internal/local"
 )
@@ -93,7 +92,7 @@ func (h *host) prepare(p *process) (err error) {
 		return nil
 	}
 	if p.role == machineRole {
-		p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", machineThreads(machines)))
+		p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", machineThreads(machines, h.scenario.Fleet.ShareConnection)))
 	}
 
 	path := filepath.Join(h.memory, p.name+".clock")
@@ -118,16 +117,14 @@ func (h *host) prepare(p *process) (err error) {
 	return nil
 }
 
-// machineThreads keeps many machines on one host from spending its cores on idle schedulers.
-func machineThreads(machines int) int {
+// machineThreads keeps many machines on one host from spending its cores on waking threads. A
+// machine with one connection has work for only one.
+func machineThreads(machines int, shareConnection bool) int {
 	cores := runtime.GOMAXPROCS(0)
-	switch {
-	case machines > 4*cores:
+	if machines > 4*cores || (shareConnection && 2*machines > cores) {
 		return 1
-	case machines > 2*cores:
-		return 2
 	}
-	return int(knob.D("MP", 8)/1000)
+	return max(2, cores/machines)
 }
 
 // injectorFor asks for no more than the scenario needs, since an undo log copies all that is overwritten.

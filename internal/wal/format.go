@@ -199,7 +199,7 @@ func sectorsOfWrite(header []byte, entries []Entry) uint32 {
 // encodeWrite lays a write out in buffer, which it grows as needed.
 func encodeWrite(buffer []byte, t trailer, header []byte, entries []Entry) []byte {
 	size := int(t.count) * sectorSize
-	buffer = slices.Grow(buffer[:0], max(size, 64<<10))[:size]
+	buffer = slices.Grow(buffer[:0], size)[:size]
 	second := int(t.count-sectorsFor(len(header))) * payloadSize
 	clear(payloadFrom(buffer, second-payloadSize))
 	clear(buffer[size-sectorSize:])

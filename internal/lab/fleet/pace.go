@@ -1,9 +1,6 @@
 package fleet
 
-import (
-	"github.com/driftproof/driftproof/internal/knob"
-	"time"
-)
+import "time"
 
 const (
 	minPace, maxPace = 250 * time.Microsecond, 50 * time.Millisecond
@@ -13,15 +10,12 @@ const (
 	idlePaces = 10
 )
 
-// paceOf says how often each of a host's machines looks for due events. Together they wake 2,500
-// times a second for each core. Where many share a core, each wake-up finds the caches cold and
-// costs several times as much, so they wake less often still.
+// paceOf says how often each of a host's machines looks for due events: once a millisecond, unless
+// they have cores to spare. Together they wake at most 2,500 times a second for each core. Where many
+// share a core, each wake-up finds the caches cold and costs several times as much, so they wake less often still.
 func paceOf(machines, cores int) time.Duration {
-	const wakeUps, crowded = 1250, 16
+	const wakeUps, crowded = 2500, 8
 	perCore := float64(machines) / float64(cores)
-	pace := time.Duration(perCore / wakeUps * max(1, perCore/crowded) * float64(time.Second))
-	if k := knob.D("PACE", 0); k > 0 {
-		return k
-	}
-	return min(max(pace, minPace), maxPace)
+	shortest := time.Duration(perCore / wakeUps * max(1, perCore/crowded) * float64(time.Second))
+	return min(max(shortest, min(4*shortest, time.Millisecond), minPace), maxPace)
 }
