@@ -80,7 +80,7 @@ func (d *door) request(r *pb.Request, reply func(*pb.Response)) {
 		return
 	}
 	to := pick(d.w, d.w.servers...)
-	if d.leader != nil && (!to.up || d.w.chance(0.5)) {
+	if d.leader != nil && (!to.up || d.w.chance(0.5) || d.w.setup.exactRoutes && r.GetChanges() != nil) {
 		to = d.leader
 	}
 	d.ask(to, r, reply)

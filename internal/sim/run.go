@@ -28,6 +28,9 @@ type setup struct {
 	wildClocks bool
 	// audit is the share of the commits at which promise 1 is checked on copies of the disks.
 	audit float64
+	// exactRoutes sends requests for changes only to the leader, as the real door does. Otherwise
+	// they also stray to servers that are behind, which is safe but can cost a renewal's time.
+	exactRoutes bool
 
 	workEvery time.Duration
 	// politeness is the chance that a worker heeds a recall at each step, and fickleness that it lets go unasked.

@@ -23,7 +23,7 @@ func tell(t *testing.T, story func(w *world)) {
 			r := simulate(seed, options(), func(w *world) {
 				w.begin(setup{
 					servers: servers, limits: consensus.Limits{SegmentBytes: 64 << 10}, snapshotEvery: 300,
-					latency: time.Millisecond, sync: time.Millisecond, audit: 0.01,
+					latency: time.Millisecond, sync: time.Millisecond, audit: 0.01, exactRoutes: true,
 				})
 				w.until("a leader", func() bool { return w.laggard(foundingIndex+1) == "" })
 				story(w)
