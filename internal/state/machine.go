@@ -151,7 +151,6 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 		m.work()
 	default:
 		if entry == nil {
-			m.barSessions(0)
 			m.clock.gap = m.clock.now // perhaps a new leader, and time without one is not counted
 		}
 	}
