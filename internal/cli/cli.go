@@ -114,9 +114,17 @@ func RunIfChild() {
 }
 
 // Main runs the command line, without the program's name, and returns the exit code.
-func Main(args []string) int {
+func Main(args []string) int { return MainWithRuns(args, RunShape{}) }
+
+// RunShape overrides where a server's runs begin and end. It is no flag, since servers that disagree
+// on it cannot share history. Zero values keep the defaults.
+type RunShape struct{ WindowBytes, FanIn int }
+
+// MainWithRuns is Main for driftlab, whose short scenarios need small runs.
+func MainWithRuns(args []string, shape RunShape) int {
 	local.ExitWithParent()
 	var c commands
+	c.Server.shape = shape
 	parser := newParser(&c)
 	if len(args) == 0 {
 		args = []string{"--help"}

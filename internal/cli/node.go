@@ -71,6 +71,7 @@ type serverCmd struct {
 	nodeFlags
 	folderFlags
 	archiveFlags
+	shape      RunShape
 	Listen     string `env:"DRIFTPROOF_LISTEN" placeholder:"ADDR" help:"Where to listen for clients, if not on this member's door address."`
 	PeerListen string `env:"DRIFTPROOF_PEER_LISTEN" placeholder:"ADDR" help:"Where to listen for nodes, if not on this member's peer address."`
 	WitnessDir string `file:"" env:"DRIFTPROOF_WITNESS_DIR" placeholder:"DIR" help:"A folder in memory (tmpfs) that outlives the process. The default is under /dev/shm."`
@@ -95,6 +96,7 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
+	history.WindowBytes, history.FanIn = c.shape.WindowBytes, c.shape.FanIn
 	s, err := server.Start(server.Config{Store: history, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err

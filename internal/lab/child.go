@@ -73,7 +73,7 @@ func (c *child) run() error {
 		}()
 	}
 	if c.Role == serverRole || c.Role == gatewayRole {
-		os.Exit(cli.Main(os.Args[1:]))
+		os.Exit(cli.MainWithRuns(os.Args[1:], cli.RunShape{WindowBytes: s.History.WindowBytes, FanIn: s.History.FanIn}))
 	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/lab/check"
 	"github.com/driftproof/driftproof/internal/lab/record"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 	"github.com/driftproof/driftproof/internal/lab/source"
@@ -26,6 +27,8 @@ const (
 	stallLimit    = time.Minute
 	pollEvery     = 50 * time.Millisecond
 	progressEvery = 5 * time.Second
+	// examineAhead keeps the first look at the nodes' vitals out of the timed part.
+	examineAhead = 300 * time.Millisecond
 )
 
 // host runs the processes of one machine.
@@ -49,6 +52,7 @@ type host struct {
 
 	client  *driftproof.Client
 	view    *observer
+	trail   *check.Trail // nil unless the scenario trims
 	journal *journal
 	closers []io.Closer
 
@@ -78,6 +82,7 @@ func newHost(s *scenario.Scenario, o Options) (h *host, err error) {
 }
 
 func (h *host) data() string            { return filepath.Join(h.Dir, "data") }
+func (h *host) archive() string         { return filepath.Join(h.data(), "archive") }
 func (h *host) logs() string            { return filepath.Join(h.Dir, "logs") }
 func (h *host) undo(name string) string { return filepath.Join(h.data(), "undo", name) }
 func (h *host) fleetRecords() string    { return filepath.Join(h.record, rawDir) }
@@ -126,11 +131,26 @@ func (h *host) run(ctx context.Context) (err error) {
 	}
 	h.view = h.observe(watching, &background)
 	h.journal.add(entry{Epoch: h.epoch})
-	background.Go(func() { h.meter(watching) })
-	background.Go(func() { h.showProgress(watching) })
+	watch := func(f func(context.Context)) { background.Go(func() { f(watching) }) }
+	watch(h.meter)
+	watch(h.showProgress)
+	watch(func(ctx context.Context) {
+		if sleepUntil(ctx, h.start().Add(-examineAhead)) && time.Now().Before(h.start()) {
+			h.examine(ctx, false)
+		}
+	})
+	if h.scenario.History.TrimAfter.Duration > 0 {
+		in := check.Input{Scenario: h.scenario, Servers: h.doors(), Key: h.access.Key}
+		if in.TLS, err = h.access.tls(); err != nil {
+			return err
+		}
+		h.trail = check.StartTrail(watching, in, h.client)
+		defer h.trail.Stop()
+	}
 
-	faults := h.injectFaults(ctx)
+	faults := h.injectFaults(ctx, watch)
 	h.drain(ctx)
+	h.examine(ctx, true)
 	h.killAll(h.own(machineRole, readersRole))
 	ended := time.Now()
 	stopWatching()
@@ -169,6 +189,9 @@ func (h *host) startCluster(ctx context.Context) error {
 			return status.Reasons, false, err
 		}
 		err = h.client.Admin().PutPool(ctx, driftproof.Pool{Name: source.Pool, Shards: h.scenario.Fleet.Shards})
+		if age := h.scenario.History.Retention.Duration; age > 0 && err == nil {
+			err = h.client.Admin().PutRetention(ctx, driftproof.Retention{IsPrefix: true, MaxAge: age})
+		}
 		return status.Gateways, err == nil && len(status.Gateways) >= len(h.with(gatewayRole)), err
 	})
 	if err == nil {

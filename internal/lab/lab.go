@@ -68,7 +68,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o RunOptions) (r *report.Rep
 		return nil, err
 	}
 	h.say("reading everything back")
-	if r, err = merge(ctx, s, MergeOptions{Records: []string{h.record}}, h.access); r == nil || ctx.Err() != nil {
+	if r, err = merge(ctx, s, MergeOptions{Records: []string{h.record}}, h.access, h.trail); r == nil || ctx.Err() != nil {
 		return nil, errors.Join(err, ctx.Err())
 	} else if err != nil {
 		r.Violations = append(r.Violations, fmt.Sprintf("the history could not be checked: %v; %s", err, h.diagnose(ctx)))

@@ -64,6 +64,9 @@ func TestScenarios(t *testing.T) {
 				t.Fatal(err)
 			}
 			wantSafe(t, r, len(occurrences(s)))
+			if h := s.History; h.TrimAfter.Duration > 0 && r.EventsTrimmed == 0 || h.ArchiveAfter.Duration > 0 && r.Server.ArchivedMiB == 0 {
+				t.Errorf("%d events were trimmed, and %v MiB archived", r.EventsTrimmed, r.Server.ArchivedMiB)
+			}
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -25,6 +26,9 @@ func (h *host) layOutHere(secure bool) error {
 		return err
 	}
 	h.closers = append(h.closers, cluster)
+	if err := os.MkdirAll(h.archive(), 0o700); err != nil {
+		return err
+	}
 	h.access = access{CAFile: cluster.CAFile, Key: cluster.Key}
 	// A server is told of itself and those before it, and a gateway of all.
 	for i := range s.Cluster.Servers + spareServers(s) {
@@ -37,9 +41,13 @@ func (h *host) layOutHere(secure bool) error {
 		n.WitnessDir = h.witness(n.Name)
 		p := h.add(serverRole, i, h.name)
 		p.door, p.peer, p.dir, p.args = n.Door, n.Peer, n.Dir, n.Command()[1:]
+		if after := s.History.ArchiveAfter; after.Duration > 0 {
+			p.args = append(p.args, "--archive", h.archive(), "--archive-after", after.String())
+		}
 	}
 	for i, n := range cluster.Gateways {
-		h.add(gatewayRole, i, h.name).args = n.Command()[1:]
+		p := h.add(gatewayRole, i, h.name)
+		p.door, p.args = n.Door, n.Command()[1:]
 	}
 	return h.addFleet([]string{h.name})
 }

@@ -32,7 +32,7 @@ type MergeOptions struct {
 
 // Merge checks the records of a run across hosts, and reports on it.
 func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.Report, error) {
-	r, err := merge(ctx, s, o, access{})
+	r, err := merge(ctx, s, o, access{}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, w io.Wr
 }
 
 // merge returns a report without figures, beside the error, if it was the check that could not be made.
-func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) (*report.Report, error) {
+func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access, trail *check.Trail) (*report.Report, error) {
 	run, err := readRun(s, o.Records)
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) 
 	}
 	in := check.Input{
 		Scenario: s, Dirs: fleetRecordsIn(o.Records), Epoch: run.epoch, End: run.ended, Faults: run.faultsToCheck(), Skew: o.Skew,
-		Servers: run.doors, Key: a.Key, ReadBacks: o.ReadBacks,
+		Servers: run.doors, Key: a.Key, ReadBacks: o.ReadBacks, Trail: trail,
 	}
 	if in.TLS, err = a.tls(); err != nil {
 		return nil, err
@@ -71,6 +71,13 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access) 
 	}
 	run.fillLeaders(r)
 	run.fillUsage(r)
+	run.fillNodes(r)
+	run.fillRebuild(r)
+	phases := []report.Phase{{OfferedPerS: s.Traffic.Rate}}
+	for _, p := range s.Phases {
+		phases = append(phases, report.Phase{StartS: int(p.At.Seconds()), OfferedPerS: s.Traffic.Rate * p.Scale})
+	}
+	r.FillPhases(phases)
 	run.fillFaults(r)
 	for _, field := range slices.Sorted(maps.Keys(s.Expect)) {
 		r.Expect(field, s.Expect[field].Min, s.Expect[field].Max)
@@ -88,6 +95,8 @@ type run struct {
 	usages       []*usage
 	reigns       []*reign // in order, each term once
 	blows        []*blow
+	checkups     []*checkup
+	rebuilds     []*rebuild
 	crashes      []string
 }
 
@@ -147,6 +156,10 @@ func (r *run) addHost(entries []entry) error {
 			r.reigns = append(r.reigns, e.Reign)
 		case e.Blow != nil:
 			blows[e.Blow.Number] = e.Blow
+		case e.Checkup != nil:
+			r.checkups = append(r.checkups, e.Checkup)
+		case e.Rebuild != nil:
+			r.rebuilds = append(r.rebuilds, e.Rebuild)
 		case e.Crash != "":
 			r.crashes = append(r.crashes, e.Crash)
 		case e.Ended != nil && !ended:
@@ -233,7 +246,6 @@ func (r *run) fillLeaders(out *report.Report) {
 }
 
 func (r *run) fillUsage(out *report.Report) {
-	const mib = 1 << 20
 	server, seconds := &out.Server, math.Floor(r.scenario.Duration.Seconds())
 	for _, u := range r.usages {
 		if u.Second < 0 || u.Second >= len(out.Timeline) {
@@ -243,6 +255,7 @@ func (r *run) fillUsage(out *report.Report) {
 		second.RSSMiB = max(second.RSSMiB, float64(u.RSS)/mib)
 		server.MaxRSSMiB = max(server.MaxRSSMiB, float64(u.PeakRSS)/mib)
 		server.MaxOpenFiles = max(server.MaxOpenFiles, u.OpenFiles)
+		server.MaxDiskMiB = max(server.MaxDiskMiB, float64(u.DiskBytes)/mib)
 		server.LeaderCores += u.ServerCPU[second.Leader] / seconds
 		server.FleetCores += u.FleetCPU / seconds
 		server.AllCores += u.GatewayCPU / seconds

@@ -22,7 +22,8 @@ type usage struct {
 	GatewayCPU, FleetCPU float64
 	// RSS and PeakRSS, which is since its start, are those of the largest node, in bytes.
 	RSS, PeakRSS uint64
-	OpenFiles    int // of the process that has most; counted only now and then
+	OpenFiles    int   // of the process that has most; counted only now and then
+	DiskBytes    int64 // of all the nodes' data; counted as seldom
 }
 
 // meter writes a usage for each second. Without /proc they are all zero. A process that is killed
@@ -39,9 +40,13 @@ func (h *host) meter(ctx context.Context) {
 			return
 		}
 		u := usage{Second: second, ServerCPU: map[uint64]float64{}}
+		count := second%30 == 0 || second == seconds-1
 		for _, p := range processes {
 			pid, _ := p.state()
-			u.measure(p, pid, spent, second%30 == 0 || second == seconds-1)
+			u.measure(p, pid, spent, count)
+		}
+		if count {
+			u.DiskBytes = folderBytes(h.data())
 		}
 		if started {
 			h.journal.add(entry{Usage: &u})

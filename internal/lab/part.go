@@ -89,6 +89,8 @@ func (p *Part) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("a run has ports for at most %d servers and %d gateways", gatewayPorts, peerPorts-gatewayPorts)
 	case len(p.Gateways) == 0 && s.Gateways() > 0:
 		return fmt.Errorf("the scenario needs %d gateways: list their hosts with --gateways", s.Gateways())
+	case s.History.TrimAfter.Duration > 0 || s.History.ArchiveAfter.Duration > 0:
+		return errors.New("history.trim_after and history.archive_after work only in a run on one machine")
 	case len(p.Fleet) == 0:
 		return errors.New("list the hosts for the workers with --fleet")
 	case !slices.Contains(slices.Concat(p.Servers, p.Gateways, p.Fleet), p.Self):
@@ -133,7 +135,8 @@ func (h *host) layOutAcross(part *Part) error {
 		}
 	}
 	for i, host := range part.Gateways {
-		h.add(gatewayRole, i, host).args = append([]string{"gateway",
+		p := h.add(gatewayRole, i, host)
+		p.door, p.args = addr(host, gatewayPorts+i), append([]string{"gateway",
 			"--listen", addr(listen, gatewayPorts+i), "--advertise", addr(host, gatewayPorts+i)}, common(members)...)
 	}
 	return h.addFleet(part.Fleet)

@@ -42,11 +42,12 @@ func (r role) name(index int) string {
 
 // process is a server, gateway or machine, which may be started many times.
 type process struct {
-	name            string
-	role            role
-	index           int
-	door, peer, dir string   // a server's
-	args            []string // a node's, for driftproof
+	name      string
+	role      role
+	index     int
+	door      string   // a node's
+	peer, dir string   // a server's
+	args      []string // a node's, for driftproof
 
 	// Every host works these out for every process, from the scenario alone. Only the scheduler uses them.
 	member   bool
@@ -70,6 +71,7 @@ type process struct {
 // life is one start of a process.
 type life struct {
 	*local.Process
+	began time.Time
 	// doomed is set once its end, however it comes, would be no surprise.
 	doomed, paused atomic.Bool
 	// judged is closed once it has ended and any crash is noted.
@@ -116,7 +118,7 @@ func (p *process) start() error {
 	cmd := exec.Command(program, p.args...)
 	cmd.Env = slices.Concat(inherited, p.env, []string{childEnv + "=" + string(spec)})
 	cmd.Stdout, cmd.Stderr = log, log
-	l := &life{judged: make(chan struct{})}
+	l := &life{began: time.Now(), judged: make(chan struct{})}
 	if l.Process, err = local.Spawn(cmd); err != nil {
 		return fmt.Errorf("starting %s: %w", p.name, err)
 	}

@@ -42,6 +42,7 @@ func occurrences(s *scenario.Scenario) (all []*occurrence) {
 	for i := range s.Faults {
 		f := &s.Faults[i]
 		for _, at := range f.Starts(s.Duration.Duration) {
+			at += time.Duration(draw(s, "jitter", i, at).Float64() * float64(f.Jitter.Duration))
 			o := &occurrence{Fault: f, from: at, until: never}
 			if f.For.Duration > 0 {
 				o.until = min(at+f.For.Duration, s.Duration.Duration)
@@ -61,11 +62,13 @@ type scheduler struct {
 	*host
 	added   int // spare servers used so far
 	running sync.WaitGroup
+	// watch runs a function that the end of the fleet ends, and that nothing waits for before that.
+	watch func(func(context.Context))
 }
 
 // injectFaults returns at the end of the timed part, when faults with a `for` begin to be undone.
-func (h *host) injectFaults(ctx context.Context) *scheduler {
-	s := &scheduler{host: h}
+func (h *host) injectFaults(ctx context.Context, watch func(func(context.Context))) *scheduler {
+	s := &scheduler{host: h, watch: watch}
 	var ahead time.Duration
 	if h.shared != nil {
 		ahead = chooseAhead
@@ -210,6 +213,11 @@ func (s *scheduler) play(ctx context.Context, o *occurrence, unchosen error) {
 		if o.until != never && sleepUntil(ctx, s.start().Add(o.until)) {
 			s.say("undo %s %s", o.Do, summarize(blow.Hit))
 			err, lasts = errors.Join(err, each(mine, func(p *process) error { return p.undo(o) })), false
+			for _, p := range mine {
+				if o.Do == scenario.Wipe && err == nil {
+					s.watch(func(ctx context.Context) { s.timeRebuild(ctx, p) })
+				}
+			}
 		}
 	}
 	if !lasts || isOperation || unchosen != nil {

@@ -43,6 +43,8 @@ type Input struct {
 	Key     string
 	// ReadBacks are files from the function ReadBack. The servers that they cover are not read again.
 	ReadBacks []string
+	// Trail, if set, has read the servers so far, and has been stopped.
+	Trail *Trail
 }
 
 // Fault is a fault as it happened, on the true clock.
@@ -76,6 +78,9 @@ func Run(ctx context.Context, in Input, r *report.Report) error {
 	})
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	if in.Trail != nil {
+		r.EventsTrimmed = in.Trail.events()
 	}
 	return h.judge(back, r)
 }

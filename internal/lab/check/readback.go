@@ -143,11 +143,17 @@ func readOnce(ctx context.Context, in Input) (*readBack, error) {
 		running   sync.WaitGroup
 	)
 	src := source.New(in.Scenario)
-	shares := max(1, min(runtime.GOMAXPROCS(0)/len(in.Servers), 12))
+	var begun map[string]*server
+	if in.Trail != nil {
+		begun = in.Trail.servers
+	}
 	for _, addr := range in.Servers {
 		running.Go(func() {
-			s := &server{in: in, copyOf: newCopy("the server at "+addr, src, &v, shares), addr: addr}
-			if err := s.read(ctx); err != nil {
+			s := begun[addr]
+			if s == nil {
+				s = newServer(in, addr, src, &v)
+			}
+			if err := s.read(ctx, &v); err != nil {
 				v.add("promises 1 and 7: %s could not be read back: %v", s.server, err)
 				return
 			}
@@ -166,6 +172,9 @@ func readOnce(ctx context.Context, in Input) (*readBack, error) {
 		return nil, errors.New(v.list()[0])
 	}
 	back := agree(summaries, &v)
+	if in.Trail != nil { // what its feeds found is not found again by another attempt
+		back.Violations = append(back.Violations, in.Trail.violations.list()...)
+	}
 	back.Doors, back.Probes, back.Grants, back.moved = in.Servers, probes, grants, moved
 	return back, nil
 }
@@ -185,11 +194,21 @@ type server struct {
 	in       Input
 	addr     string
 	watchdog *time.Timer // is put off by each answer
+	mayLack  []uint64    // by shard: the events below this number may have been trimmed. Nil: none
+
+	// Each share holds reading, shared, while it takes in a page. Whoever looks at all streams holds it alone.
+	reading   sync.RWMutex
+	positions [][]byte // by share
 
 	sum    summary
 	probes []record.Probe
 	grants int64
 	moved  bool
+}
+
+func newServer(in Input, addr string, src *source.Source, v *violations) *server {
+	shares := max(1, min(runtime.GOMAXPROCS(0)/len(in.Servers), 12))
+	return &server{in: in, copyOf: newCopy("the server at "+addr, src, v, shares), addr: addr, positions: make([][]byte, shares)}
 }
 
 func (s *server) progress() { s.watchdog.Reset(serverPatience) }
@@ -204,7 +223,7 @@ func (s *server) dial(ctx context.Context) (*driftproof.Client, error) {
 	}
 }
 
-func (s *server) read(ctx context.Context) (err error) {
+func (s *server) read(ctx context.Context, v *violations) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.watchdog = time.AfterFunc(serverPatience, func() { cancel(fmt.Errorf("no answer for %v", serverPatience)) })
@@ -225,12 +244,12 @@ func (s *server) read(ctx context.Context) (err error) {
 	}
 	group, feedCtx := errgroup.WithContext(ctx)
 	for i := range s.shares {
-		group.Go(func() error { return s.feed(feedCtx, i) })
+		group.Go(func() error { return s.feed(feedCtx, i, func(*driftproof.FeedPage) { s.progress() }) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	s.sum = s.summary()
+	s.sum, s.probes = s.summary(), nil
 	for _, shard := range fleet.ProbeShards(s.in.Scenario) {
 		p, err := fleet.ReadProbe(ctx, c, shard)
 		if err != nil {
@@ -239,7 +258,7 @@ func (s *server) read(ctx context.Context) (err error) {
 		s.progress()
 		s.probes = append(s.probes, p)
 	}
-	if err := s.sample(ctx, c); err != nil {
+	if err := s.sample(ctx, c, v); err != nil {
 		return err
 	}
 	status, err := c.Admin().Status(ctx)
@@ -258,26 +277,30 @@ func awaitQuiet(ctx context.Context, c *driftproof.Client) (uint64, error) {
 	}
 }
 
-func (s *server) feed(ctx context.Context, i int) error {
+// feed reads on in one share until it has caught up, and calls after with each page that it has taken in.
+func (s *server) feed(ctx context.Context, i int, after func(*driftproof.FeedPage)) error {
 	c, err := s.dial(ctx)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: i, Shares: len(s.shares)}) {
+	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: i, Shares: len(s.shares), Position: s.positions[i]}) {
 		if err != nil {
 			return err
 		}
-		s.progress()
+		s.reading.RLock()
 		for j := range page.Events {
 			s.shares[i].add(&page.Events[j])
 		}
+		s.reading.RUnlock()
+		s.positions[i] = page.Position
+		after(&page)
 	}
 	return nil
 }
 
 // sample reads stretches of some streams, and looks up their cursors.
-func (s *server) sample(ctx context.Context, c *driftproof.Client) error {
+func (s *server) sample(ctx context.Context, c *driftproof.Client, v *violations) error {
 	picks := slices.Repeat([]scenario.Pick{scenario.PickTraffic, scenario.PickEven}, sampledStreams/2)
 	if len(s.in.Scenario.Traffic.Hot) > 0 {
 		picks = append(picks, slices.Repeat([]scenario.Pick{scenario.PickHot}, 10)...)
@@ -291,17 +314,25 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client) error {
 			return err
 		}
 		if at, ok := s.source.Resume(shard, info.Cursor); !ok || at.N+1 != stream.end() || uint64(info.Next) != stream.end() {
-			s.violations.add("cursor: %s holds %d events of %v, but gives the next number %d and the cursor %x",
+			v.add("cursor: %s holds %d events of %v, but gives the next number %d and the cursor %x",
 				s.server, stream.end()-1, name(shard), info.Next, info.Cursor)
 		}
-		next := 1 + random.Uint64N(max(stream.end()-1, 1))
+		first := uint64(1)
+		if s.mayLack != nil {
+			first = max(s.mayLack[shard], 1)
+		}
+		if uint64(info.First) > first {
+			v.add("promise 1: %s has deleted the events of %v below number %d, and nobody trimmed beyond %d", s.server, name(shard), info.First, first)
+			continue
+		}
+		next := first + random.Uint64N(max(stream.end()-first, 1))
 		until := min(next+sampledEvents, stream.end())
 		for e, err := range c.Read(ctx, source.Name(shard), driftproof.ReadOptions{From: driftproof.Seq(next)}) {
 			if err != nil {
 				return err
 			}
 			if uint64(e.Seq) != next || uint64(e.Token) != stream.tokenAt(next) {
-				s.violations.add("promise 2: a read of %v from %s gave number %d with token %d, where its feed gave number %d with token %d",
+				v.add("promise 2: a read of %v from %s gave number %d with token %d, where its feed gave number %d with token %d",
 					name(shard), s.server, e.Seq, e.Token, next, stream.tokenAt(next))
 			}
 			s.shares[0].checkBytes(shard, &e)
@@ -310,7 +341,7 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client) error {
 			}
 		}
 		if next < until {
-			s.violations.add("promise 1: a read of %v from %s ended before number %d, which its feed gave", name(shard), s.server, next)
+			v.add("promise 1: a read of %v from %s ended before number %d, which its feed gave", name(shard), s.server, next)
 		}
 		s.progress()
 	}

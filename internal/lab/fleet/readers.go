@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -157,7 +158,12 @@ func (r *readers) read(ctx context.Context, c *driftproof.Client, at *reading, f
 again:
 	for {
 		for e, err := range c.Read(ctx, source.Name(at.Shard), driftproof.ReadOptions{From: driftproof.Seq(at.N + 1), Follow: follow}) {
-			if err != nil && retry(ctx, "read", err) {
+			if trimmed, ok := errors.AsType[*driftproof.TrimmedError](err); ok && r.Scenario.History.TrimAfter.Duration > 0 {
+				for at.N+1 < uint64(trimmed.First) && at.Due != source.Never {
+					r.source.Advance(&at.Stream)
+				}
+				continue again
+			} else if err != nil && retry(ctx, "read", err) {
 				continue again
 			} else if err != nil {
 				return false

@@ -12,7 +12,7 @@ const Tmpfs = "tmpfs"
 func (r *Report) Expect(field string, low, high *float64) {
 	value := r.Numbers()[field]
 	group, _, _ := strings.Cut(field, ".")
-	timed := (strings.HasSuffix(group, "_ms") || strings.HasSuffix(group, "_s")) && !strings.HasSuffix(field, ".count")
+	timed := (strings.HasSuffix(group, "_ms") || strings.HasSuffix(group, "_s") || group == "rebuild" || group == "overload") && !strings.HasSuffix(field, ".count")
 	switch {
 	case timed && r.Setup.Filesystem == Tmpfs:
 		r.Missed = append(r.Missed, fmt.Sprintf("%s does not count, since the data was on tmpfs", field))

@@ -39,7 +39,14 @@ type Report struct {
 	Setup  Setup  `json:"setup"`
 	Server Server `json:"server"`
 
+	Nodes    []Node   `json:"nodes"`
+	Growth   Growth   `json:"growth"`
+	Rebuild  Rebuild  `json:"rebuild"`
+	Phases   []Phase  `json:"phases"`
+	Overload Overload `json:"overload"`
+
 	EventsChecked     int64 `json:"events_checked"`
+	EventsTrimmed     int64 `json:"events_trimmed"`
 	ConfirmedByCursor int64 `json:"confirmed_by_cursor"`
 	ReadsChecked      int64 `json:"reads_checked"`
 	ProbeOperations   int64 `json:"probe_operations"`
@@ -83,6 +90,46 @@ type Server struct {
 	MaxRSSMiB         float64 `json:"max_rss_mib"`
 	MaxOpenFiles      int     `json:"max_open_files"`
 	DiskBytesPerEvent float64 `json:"disk_bytes_per_event"`
+	MaxDiskMiB        float64 `json:"max_disk_mib"`
+	ArchivedMiB       float64 `json:"archived_mib"`
+}
+
+// Node is a server or gateway at the start of the timed part, and after its end.
+type Node struct {
+	Name  string `json:"name"`
+	Start Vitals `json:"start"`
+	End   Vitals `json:"end"`
+}
+
+// Vitals are what a node uses at one moment.
+type Vitals struct {
+	// UpS is the age of its process. A fault that ends it also ends any leak.
+	UpS    float64 `json:"up_s"`
+	RSSMiB float64 `json:"rss_mib"`
+	// HeapGoalMiB follows the live heap, without the garbage of the moment.
+	HeapGoalMiB float64 `json:"heap_goal_mib"`
+	Goroutines  float64 `json:"goroutines"`
+	OpenFiles   float64 `json:"open_files"`
+	ArchivedMiB float64 `json:"archived_mib"`
+}
+
+// Growth is the most that any of the Nodes gained.
+type Growth struct {
+	Nodes      int     `json:"nodes"`
+	RSSMiB     float64 `json:"rss_mib"`
+	Goroutines float64 `json:"goroutines"`
+	OpenFiles  float64 `json:"open_files"`
+}
+
+// Rebuild counts the wiped servers that caught up, and describes the slowest.
+type Rebuild struct {
+	Count      int     `json:"count"`
+	Seconds    float64 `json:"seconds"`
+	MiB        float64 `json:"mib"`
+	MiBPerS    float64 `json:"mib_per_s"`
+	EventsPerS float64 `json:"events_per_s"`
+	// WaitP99Ms is that of the worst second during any of them.
+	WaitP99Ms float64 `json:"wait_p99_ms"`
 }
 
 // Second is one second of the timed part, counted from 0.

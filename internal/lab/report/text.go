@@ -66,6 +66,22 @@ func (r *Report) summary() (rows [][2]string) {
 	if r.Takeover.Count > 0 {
 		add("takeover", "%s shards, p50 %s, max %s ms", float64(r.Takeover.Count), r.Takeover.P50, r.Takeover.Max)
 	}
+	if b := r.Rebuild; b.Count > 0 {
+		add("rebuild", "%s MiB in %s s: %s MiB and %s events a second; worst second's p99 %s ms", b.MiB, b.Seconds, b.MiBPerS, b.EventsPerS, b.WaitP99Ms)
+	}
+	if o := r.Overload; o.PeakPerS > 0 {
+		for _, p := range r.Phases {
+			add(fmt.Sprintf("from %d s", p.StartS), "%s offered and %s confirmed a second; worst second's p99 %s ms", p.OfferedPerS, p.ConfirmedPerS, p.WorstP99Ms)
+		}
+		add("overload", "peak %s a second; %s%% of it when offered %s times as much; recovered after %s s", o.PeakPerS, o.PercentOfPeak, o.TimesPeak, o.RecoveryS)
+	}
+	if r.EventsTrimmed > 0 {
+		add("trimmed", "%s events; the disks held at most %s MiB, and %s MiB is archived", float64(r.EventsTrimmed), r.Server.MaxDiskMiB, r.Server.ArchivedMiB)
+		for _, n := range r.Nodes {
+			add(n.Name, "%s to %s MiB, %s to %s goroutines, %s to %s open files; up for %s s",
+				n.Start.RSSMiB, n.End.RSSMiB, n.Start.Goroutines, n.End.Goroutines, n.Start.OpenFiles, n.End.OpenFiles, n.End.UpS)
+		}
+	}
 	add("cores", "leader %s, all nodes %s, fleet %s, of %s", r.Server.LeaderCores, r.Server.AllCores, r.Server.FleetCores, float64(r.Setup.Cores))
 	add("space", "%s MiB in the largest node, %s bytes on disk for an event", r.Server.MaxRSSMiB, r.Server.DiskBytesPerEvent)
 	add("setup", "%s connections, %s gateways, %s ms a sync", float64(r.Setup.Connections), float64(r.Setup.Gateways), r.Setup.SyncMsP50)

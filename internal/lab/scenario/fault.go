@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,6 +19,9 @@ type Fault struct {
 	Target Target   `toml:"target"`
 	For    Duration `toml:"for,omitempty"`   // 0: never undone
 	Every  Duration `toml:"every,omitempty"` // 0: once
+	// Until, if set, is when the repeats end. Each start is put off by a random part of Jitter.
+	Until  Duration `toml:"until,omitempty"`
+	Jitter Duration `toml:"jitter,omitempty"`
 
 	// Each of the rest belongs to some actions only: see the table of actions.
 	FreezeClock bool     `toml:"freeze_clock,omitempty"`
@@ -99,9 +103,11 @@ func (a Action) Ends() bool {
 	return slices.Contains([]Action{Kill, Stop, PowerLoss, Wipe, Rollback, Corrupt}, a)
 }
 
-// Starts returns each moment at which the fault starts in a timed part of the given length.
+// Starts returns each moment at which the fault is due in a timed part of the given length, before
+// its jitter, for which they leave room.
 func (f *Fault) Starts(length time.Duration) []time.Duration {
 	var starts []time.Duration
+	length = min(length, cmp.Or(f.Until.Duration, length)) - f.Jitter.Duration
 	for at := f.At.Duration; at < length; at += f.Every.Duration {
 		starts = append(starts, at)
 		if f.Every.Duration <= 0 {
@@ -147,8 +153,8 @@ func (f *Fault) validate() error {
 		return unknown("clock", f.Clock, clocks)
 	case f.File != "" && !slices.Contains(files, f.File):
 		return unknown("file", f.File, files)
-	case min(f.At.Duration, f.For.Duration, f.Every.Duration, f.Delay.Duration, f.Age.Duration) < 0:
-		return errors.New("at, for, every, delay and age cannot be negative")
+	case min(f.At.Duration, f.For.Duration, f.Every.Duration, f.Until.Duration, f.Jitter.Duration, f.Delay.Duration, f.Age.Duration) < 0:
+		return errors.New("at, for, every, until, jitter, delay and age cannot be negative")
 	case f.Every.Duration > 0 && f.Every.Duration < 10*time.Millisecond:
 		return errors.New("every must be at least 10ms")
 	case action.final && f.For.Duration != 0:

@@ -17,6 +17,7 @@ type Scenario struct {
 	Duration Duration `toml:"duration"`
 
 	Cluster Cluster          `toml:"cluster"`
+	History Storage          `toml:"history"`
 	Fleet   Fleet            `toml:"fleet"`
 	Traffic Traffic          `toml:"traffic"`
 	Phases  []Phase          `toml:"phase,omitempty"` // in order of At
@@ -30,6 +31,19 @@ type Cluster struct {
 	Servers int `toml:"servers"`
 	// Gateways is nil if the file leaves the number to Scenario.Gateways.
 	Gateways *int `toml:"gateways,omitempty"`
+}
+
+// Storage says what becomes of stored events. The zero value keeps them all on the servers.
+type Storage struct {
+	// TrimAfter, if set, is the age at which the lab checks events on every server, and then trims them.
+	TrimAfter Duration `toml:"trim_after,omitempty"`
+	// Retention, if set, is the age limit of a rule on all streams. It is longer than the run, so it must delete nothing.
+	Retention Duration `toml:"retention,omitempty"`
+	// ArchiveAfter, if set, is the age at which fully merged runs move to a folder that the servers share.
+	ArchiveAfter Duration `toml:"archive_after,omitempty"`
+	// WindowBytes and FanIn, if set, make runs small, so that a short scenario takes them through every stage.
+	WindowBytes int `toml:"window_bytes,omitempty"`
+	FanIn       int `toml:"fan_in,omitempty"`
 }
 
 // Fleet is the workers' side.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -40,6 +41,7 @@ func (s *Scenario) validate() error {
 		within("traffic.payload.p99", traffic.Payload.P99, traffic.Payload.Median, maxPayload),
 		within("traffic.payload.max", traffic.Payload.Max, traffic.Payload.P99, maxPayload),
 	}
+	errs = append(errs, s.validateHistory())
 	var hot float64
 	for _, rate := range traffic.Hot {
 		errs = append(errs, within("traffic.hot", rate, 1, maxRate))
@@ -61,6 +63,27 @@ func (s *Scenario) validate() error {
 	}
 	for _, field := range slices.Sorted(maps.Keys(s.Expect)) {
 		errs = append(errs, validateBound(field, s.Expect[field]))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Scenario) validateHistory() error {
+	const longest = 1000 * time.Hour
+	h := &s.History
+	errs := []error{
+		within("history.trim_after", cmp.Or(h.TrimAfter.Duration, time.Second), time.Second, longest),
+		within("history.retention", cmp.Or(h.Retention.Duration, longest), s.Warmup.Duration+s.Duration.Duration+10*time.Minute, longest),
+		within("history.archive_after", h.ArchiveAfter.Duration, 0, longest),
+		within("history.window_bytes", cmp.Or(h.WindowBytes, 64<<20), 16<<10, 64<<20),
+		within("history.fan_in", cmp.Or(h.FanIn, 2), 2, 16),
+	}
+	if h.TrimAfter.Duration > 0 {
+		if slices.ContainsFunc(s.Readers, func(r Reader) bool { return r.Kind == Feed }) {
+			errs = append(errs, errors.New("history.trim_after does not go with a feed reader: it follows each server's feed itself"))
+		}
+		if slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Do == AddServer || f.Do == RemoveServer || f.Do == ReplaceServer }) {
+			errs = append(errs, errors.New("history.trim_after does not go with a fault that changes the members"))
+		}
 	}
 	return errors.Join(errs...)
 }

@@ -1,0 +1,106 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/lab/source"
+)
+
+const (
+	// trimRounds is how many rounds of trims there are in the time for which an event is kept.
+	trimRounds = 5
+	// trimsAtOnce shares each commit among many trims.
+	trimsAtOnce = 256
+)
+
+// Trail is a read-back that begins during the run, so that a long run fits on the disk. It follows
+// each server's feed at the distance history.trim_after, and trims what every server has delivered.
+// An event is thus checked when it has been through sealing, merging and the faults of that time,
+// and just before it is deleted. Run then reads only the rest.
+type Trail struct {
+	violations violations
+	servers    map[string]*server // by door
+	// By shard: no trim that was sent goes beyond asked, and one that was confirmed reached trimmed.
+	asked, trimmed []uint64
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// StartTrail uses the input's Scenario, Servers, TLS and Key, and trims through the given client.
+func StartTrail(ctx context.Context, in Input, c *driftproof.Client) *Trail {
+	shards, keep := in.Scenario.Fleet.Shards, in.Scenario.History.TrimAfter.Duration
+	t := &Trail{servers: map[string]*server{}, asked: make([]uint64, shards), trimmed: make([]uint64, shards)}
+	ctx, t.stop = context.WithCancel(ctx)
+	src := source.New(in.Scenario)
+	for _, addr := range in.Servers {
+		s := newServer(in, addr, src, &t.violations)
+		s.mayLack, t.servers[addr] = t.asked, s
+		for i := range s.shares {
+			t.running.Go(func() { s.trail(ctx, i, keep) })
+		}
+	}
+	t.running.Go(func() { clock.Every(ctx, clock.System{}, keep/trimRounds, func() { t.trim(ctx, c) }) })
+	return t
+}
+
+// Stop ends the reading and trimming.
+func (t *Trail) Stop() {
+	t.stop()
+	t.running.Wait()
+}
+
+// trail outlasts the server's outages. Other failures are left for the final read-back to meet again.
+func (s *server) trail(ctx context.Context, share int, keep time.Duration) {
+	for clock.Sleep(ctx, clock.System{}, keep/trimRounds) == nil {
+		err := s.feed(ctx, share, func(page *driftproof.FeedPage) { _ = clock.Sleep(ctx, clock.System{}, keep-page.Lag) })
+		if _, lost := errors.AsType[*driftproof.TrimmedError](err); lost {
+			s.violations.add("promise 1: %s lacks events that nobody trimmed: %v", s.server, err)
+			return
+		}
+	}
+}
+
+// trim keeps each stream's last checked event, so that a reader always finds one.
+func (t *Trail) trim(ctx context.Context, c *driftproof.Client) {
+	for shard := range t.asked {
+		t.asked[shard] = math.MaxUint64
+	}
+	for _, s := range t.servers {
+		s.reading.Lock()
+		for shard, latest := range s.latest {
+			t.asked[shard] = min(t.asked[shard], latest.events)
+		}
+		s.reading.Unlock()
+	}
+	var trims errgroup.Group
+	trims.SetLimit(trimsAtOnce)
+	for shard, before := range t.asked {
+		if before > t.trimmed[shard]+1 {
+			trims.Go(func() error {
+				_, err := c.Admin().Trim(ctx, source.Name(uint32(shard)), driftproof.Seq(before))
+				if err == nil {
+					t.trimmed[shard] = before - 1
+				}
+				return err
+			})
+		}
+	}
+	_ = trims.Wait() // the next round asks again
+}
+
+// events counts those that have been trimmed.
+func (t *Trail) events() (n int64) {
+	for _, trimmed := range t.trimmed {
+		n += int64(trimmed)
+	}
+	return n
+}
