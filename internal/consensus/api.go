@@ -30,6 +30,9 @@ type View struct {
 	// Stalled says that the cluster commits what this server's disk is too slow or too full to take.
 	// It applies nothing meanwhile, so readers had better go elsewhere.
 	Stalled bool
+	// Lagging says that the server has lately taken long to apply what was committed. It decides
+	// nothing but where doors prefer to send reads.
+	Lagging bool
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member
 }

@@ -47,6 +47,7 @@ type Core struct {
 	time     timekeeper
 	writer   writer
 	applier  applier
+	lag      lag
 	snapshot snapshots
 	election election
 	churn    churn

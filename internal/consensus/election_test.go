@@ -223,6 +223,22 @@ func TestHungFollowerPilesUpLittle(t *testing.T) {
 	}
 }
 
+func TestOnlyAFollowerWithASlowDiskSaysThatItLags(t *testing.T) {
+	w := newWorld(t, 3, 8)
+	w.run(lagLasts + 100*ms)
+	slow := w.followers()[0]
+	usual := slow.syncTime
+	slow.syncTime = 3 * lagAfter
+	w.run(2 * lagAfter)
+	for _, s := range w.all() {
+		if s.core.View().Lagging != (s == slow) {
+			t.Errorf("server %d has the view %+v, and server %d the slow disk", s.id, s.core.View(), slow.id)
+		}
+	}
+	slow.syncTime = usual
+	w.until("it is prompt again", func() bool { return !slow.core.View().Lagging })
+}
+
 func TestNoVoteIsAskedBeforeTheTermIsSynced(t *testing.T) {
 	w := newWorld(t, 3, 9)
 	old, next := w.leader(), w.followers()[0]

@@ -170,3 +170,25 @@ func TestAfterAFailoverOnlyTheNewLeaderAnswers(t *testing.T) {
 		t.Error("it was answered twice")
 	}
 }
+
+func TestQueriesLeaveAServerThatLags(t *testing.T) {
+	r := newRig(t)
+	c, slow, other := r.greet(), r.servers[0], r.servers[1]
+	slow.deaf.Store(true)
+	read := &pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{Shard: "a"}}}
+	c.ask(read)
+	c.sync()
+	<-other.linked
+	other.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: other.member.Id, Term: 1, Serving: true})
+	r.until("the door has a choice", func() bool {
+		l, _ := r.door.upstream.pick(route{server: other.member.Id}, nil)
+		return l != nil
+	})
+	slow.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: slow.member.Id, Term: 1, Leading: true, Serving: true, Lagging: true, Members: r.members()})
+	for range 3 {
+		if resp := c.reply(); resp.GetRead() == nil {
+			t.Fatalf("a read gave %v", resp)
+		}
+		c.ask(read)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ type fakeServer struct {
 	linked  chan struct{} // closed once out is set
 	out     *wire.Outbox
 	bundles chan wire.Entry
+	deaf    atomic.Bool // it drops queries
 }
 
 func must[T any](v T, err error) T {
@@ -54,7 +56,7 @@ func newRig(t *testing.T) *rig {
 		s := &fakeServer{member: &pb.Member{Id: uint64(i + 1), PeerAddr: l.Addr().String()},
 			linked: make(chan struct{}), bundles: make(chan wire.Entry, 4096)}
 		n.Handle(transport.Link, s.serveLink)
-		n.Handle(transport.Query, serveQueries)
+		n.Handle(transport.Query, s.serveQueries)
 		n.Serve(l)
 		r.servers[i] = s
 	}
@@ -141,13 +143,16 @@ func (s *fakeServer) store(e wire.Entry) {
 }
 
 // serveQueries knows every key, answers a read with a full page, and any other query with its key's id.
-func serveQueries(conn net.Conn, _ uint64) {
+func (s *fakeServer) serveQueries(conn net.Conn, _ uint64) {
 	frames, out := wire.NewReader(conn), wire.NewOutbox(conn, maxLinkSend)
 	page := &pb.ReadResponse{Events: []*pb.Event{{Data: make([]byte, 1<<20)}}}
 	for {
 		_, body, err := frames.Next()
 		if err != nil {
 			return
+		}
+		if s.deaf.Load() {
+			continue
 		}
 		id, body, _ := wire.SplitID(body)
 		var req pb.Request

@@ -159,6 +159,9 @@ func (l *link) read(conn net.Conn) error {
 			if err = wire.ParseMessage(body, topology); err == nil {
 				d.upstream.onTopology(l, topology)
 				d.queries.reroute(nil)
+				if topology.GetLagging() {
+					d.queries.relieve(l)
+				}
 			}
 		case wire.TypeProbed:
 		default:

@@ -94,6 +94,20 @@ func (qs *queries) reroute(from *link) {
 	}
 }
 
+// relieve also asks another server what waits at one that lags, if there is a better one. The first answer counts.
+func (qs *queries) relieve(lagging *link) {
+	if !qs.door.upstream.hasPromptServer() {
+		return
+	}
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	for id, q := range qs.pending {
+		if q.at == lagging && q.route == (route{}) && len(q.tried) == 0 {
+			qs.send(id, q)
+		}
+	}
+}
+
 func (qs *queries) onBeat(now int64) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()

@@ -198,7 +198,7 @@ func (d *Door) routeFor(req *pb.Request) route {
 }
 
 // pick returns a live link on the route, other than those tried, and its outbox for queries.
-// It prefers a server that is serving, and among those the door's own.
+// It prefers a server that is serving, among those one that does not lag, and then the door's own.
 func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -212,6 +212,9 @@ func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		}
 		rank := 1
 		if l.topology.GetServing() {
+			rank += 4
+		}
+		if !l.topology.GetLagging() {
 			rank += 2
 		}
 		if l.id == u.door.cfg.Server {
@@ -225,4 +228,11 @@ func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		return nil, nil
 	}
 	return best, best.queries
+}
+
+// hasPromptServer reports whether some server answers queries and does not lag.
+func (u *upstream) hasPromptServer() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.ContainsFunc(u.links, func(l *link) bool { return l.alive() && l.topology.GetServing() && !l.topology.GetLagging() })
 }

@@ -89,7 +89,7 @@ func (r *Replica) announce() {
 	r.doors.mu.Lock()
 	defer r.doors.mu.Unlock()
 	s := r.standing.Load()
-	t := &pb.Topology{Server: r.cfg.ID, Term: s.Term, Leading: s.Leading, Serving: s.serving(), DiskFull: r.diskFull(),
+	t := &pb.Topology{Server: r.cfg.ID, Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
 		Members: s.Members, Gateways: r.doors.gatewaysLocked()}
 	for _, l := range r.doors.links {
 		l.out.SendMessage(wire.TypeTopology, t)

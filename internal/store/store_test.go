@@ -243,3 +243,30 @@ func TestEachEventIsWrittenAtMostThreeTimes(t *testing.T) {
 		t.Errorf("wrote %d bytes, of which %d became runs", fs.written.Load(), bytes)
 	}
 }
+
+// openingFS counts the files opened.
+type openingFS struct {
+	disk.FS
+	opened *atomic.Int64
+}
+
+func (o openingFS) Open(name string) (disk.File, error) {
+	o.opened.Add(1)
+	return o.FS.Open(name)
+}
+
+func TestASilentStreamIsReadWithoutTheNewerRuns(t *testing.T) {
+	h, fs := newHistory(1, 2), openingFS{newMem(1), new(atomic.Int64)}
+	n := newNode(t, h, fs, Options{WindowBytes: 4 << 10, FanIn: 2})
+	for i := range 1000 {
+		h.bundle(1, func() (wire.ShardID, [][]byte) { return wire.ShardID(min(i, 1)), [][]byte{make([]byte, 200)} })
+	}
+	n.settle()
+	must(t, n.Close())
+	n.open()
+	fs.opened.Store(0)
+	must(t, n.read(0, 1, 2))
+	if runs := len(n.catalog.Runs()); runs < 10 || fs.opened.Load() != 1 {
+		t.Errorf("the read opened %d of %d runs", fs.opened.Load(), runs)
+	}
+}

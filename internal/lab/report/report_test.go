@@ -62,3 +62,12 @@ func TestPageStandsAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadComparesTheHeaviestPhaseWithThoseBefore(t *testing.T) {
+	r := Report{Timeline: []Second{{Confirmed: 50}, {Confirmed: 100}, {Confirmed: 90, P99Ms: 500}, {Confirmed: 70, P99Ms: 900},
+		{Confirmed: 120, P99Ms: 2000}, {Confirmed: 10, P99Ms: 5}}}
+	r.FillPhases([]Phase{{OfferedPerS: 1}, {OfferedPerS: 50}, {StartS: 1, OfferedPerS: 110}, {StartS: 2, OfferedPerS: 300}, {StartS: 4, OfferedPerS: 10}, {StartS: 9}})
+	if want := (Overload{100, 300, 80, 3, 80, 1}); r.Overload != want || len(r.Phases) != 4 {
+		t.Errorf("got %+v from %+v, want %+v", r.Overload, r.Phases, want)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -256,4 +257,25 @@ func FuzzRun(f *testing.F) {
 			_, _, _ = read(block, infoOf(block))
 		}
 	})
+}
+
+func TestALargeIndexWaitsInAScratchFile(t *testing.T) {
+	var list []piece
+	for shard := range wire.ShardID(500_000) {
+		list = append(list, piece{Span: Span{Shard: shard, First: 1, End: 1 << 30, LastIndex: 11, Trimmed: true}})
+	}
+	events, ended := sample(10)
+	events[len(events)-1].Shard = 1 << 30
+	list = append(list, events[len(events)-1])
+	want, wantInfo := write(t, list, ended)
+	var got bytes.Buffer
+	path := filepath.Join(t.TempDir(), "scratch")
+	info, err := Write(t.Context(), &got, Contents{Header: sampleHeader, Spans: &pieces{list: list}, Ended: each(ended),
+		Scratch: func() (Scratch, error) { return os.Create(path) }})
+	if err != nil || info != wantInfo || !bytes.Equal(got.Bytes(), want) {
+		t.Errorf("with a scratch file the run is %v (%v), and without it %v", info, err, wantInfo)
+	}
+	if scratch, err := os.Stat(path); err != nil || scratch.Size() < int64(len(want))-2*spillBytes {
+		t.Errorf("too little of %d bytes went through the scratch file: %v", len(want), err)
+	}
 }
