@@ -17,6 +17,8 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/wal"
 )
 
 // sharedMemory is a file system that outlives a process but not its machine.
@@ -102,9 +104,13 @@ func Start(c Config) (_ *Server, err error) {
 		return nil, err
 	}
 
+	files, err := disk.Recycle(c.Faults.FS(folder.dir), catalog.Dir, wal.SnapshotDir)
+	if err != nil {
+		return nil, err
+	}
 	network := c.network(self)
 	undo.addFunc(network.Close)
-	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: c.Faults.FS(folder.dir), Witness: witness,
+	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness,
 		Net: network, Clock: c.Clock, Logger: c.Logger, Store: c.Store})
 	if err != nil {
 		return nil, err

@@ -216,7 +216,7 @@ func (l *Log) resync(head foundWrite) error {
 func (l *Log) followSnapshot() {
 	snap := l.snapshot
 	if snap.Index < l.terms.base {
-		l.snapshotDamage = &Damage{File: snapshotDir, First: 1, Last: l.terms.base, Snapshot: true}
+		l.snapshotDamage = &Damage{File: SnapshotDir, First: 1, Last: l.terms.base, Snapshot: true}
 		return
 	}
 	if snap.Index > l.terms.last || l.terms.of(snap.Index) != snap.Term {

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	snapshotDir    = "snapshot"
-	snapshotFormat = snapshotDir + "/%016x-%016x.snap"
+	// SnapshotDir is the folder of snapshots.
+	SnapshotDir    = "snapshot"
+	snapshotFormat = SnapshotDir + "/%016x-%016x.snap"
 )
 
 // ErrNoSnapshot means that the folder holds no snapshot.
@@ -36,7 +37,7 @@ func (l *Log) Snapshot() Snapshot {
 }
 
 func (l *Log) findSnapshot() error {
-	names, err := l.survey(snapshotDir)
+	names, err := l.survey(SnapshotDir)
 	if err != nil {
 		return err
 	}
@@ -152,7 +153,7 @@ type Received struct {
 func (l *Log) stage(write func(io.Writer) (Snapshot, error)) (*Received, error) {
 	l.mu.Lock()
 	l.temporaries++
-	r := &Received{log: l, temporary: fmt.Sprintf("%s/%d.tmp", snapshotDir, l.temporaries)}
+	r := &Received{log: l, temporary: fmt.Sprintf("%s/%d.tmp", SnapshotDir, l.temporaries)}
 	l.mu.Unlock()
 	file, err := l.fs.Create(r.temporary)
 	if err != nil {
@@ -188,7 +189,7 @@ func (r *Received) Install() error {
 	if err := l.fs.Rename(r.temporary, r.name()); err != nil {
 		return errors.Join(err, r.Discard())
 	}
-	if err := l.fs.SyncDir(snapshotDir); err != nil {
+	if err := l.fs.SyncDir(SnapshotDir); err != nil {
 		return l.poison(final(err))
 	}
 	l.mu.Lock()

@@ -47,7 +47,7 @@ func TestASnapshotTravels(t *testing.T) {
 			t.Fatal("receiving installed the snapshot, or read too far")
 		}
 		check(t, errors.Join(received.Install(), saveSnapshot(to, 8, 1)))
-		if names, _ := mem.List(snapshotDir); len(names) != 1 {
+		if names, _ := mem.List(SnapshotDir); len(names) != 1 {
 			t.Errorf("files left: %v", names)
 		}
 		mem.Crash()
@@ -76,7 +76,7 @@ func TestADamagedSnapshot(t *testing.T) {
 			t.Fatalf("byte %d: a damaged snapshot was sent", offset)
 		}
 		l = open(t, mem, tiny)
-		if d := l.Damage(); len(d) != 1 || !d[0].Snapshot || d[0].Last != 20 || !strings.HasPrefix(d[0].File, snapshotDir) {
+		if d := l.Damage(); len(d) != 1 || !d[0].Snapshot || d[0].Last != 20 || !strings.HasPrefix(d[0].File, SnapshotDir) {
 			t.Fatalf("byte %d: %+v", offset, d)
 		}
 		if _, _, err := readSnapshot(l); err == nil {

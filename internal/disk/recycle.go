@@ -1,0 +1,272 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"sync"
+)
+
+const (
+	// SpareDir holds the files that a Recycler keeps. Nothing in it has any meaning.
+	SpareDir = "spare"
+
+	// Only files of these sizes are worth keeping, and only so many of them from each folder.
+	minSpare, maxSpare = 1 << 20, 512 << 20
+	maxSpareBytes      = 1 << 30
+	// With less room than this on the disk, spares are given up.
+	roomForSpares = 4 << 30
+)
+
+// Recycler is an FS that writes new files over the blocks of removed ones, in the folders given.
+// Freeing blocks and taking fresh ones makes the disk stall the log's syncs for 10 ms at a time,
+// and overwriting does not.
+//
+// It is for files that are written once from their start, under a temporary name. A created file
+// has its true size on the disk only after Close.
+type Recycler struct {
+	FS
+
+	mu     sync.Mutex
+	pools  map[string]*pool // by folder
+	opened map[string]*usage
+	count  int
+}
+
+type pool struct {
+	ready []spare // oldest first
+	bytes int64   // including those that are still open
+}
+
+type spare struct {
+	name string
+	size int64
+}
+
+// usage counts the open handles of a file. A removed one becomes ready when the last is closed.
+type usage struct {
+	name    string
+	handles int
+	removed *pool
+	size    int64
+}
+
+// Recycle returns a Recycler for these folders of fs. It removes the spares of an earlier run.
+func Recycle(fs FS, dirs ...string) (*Recycler, error) {
+	r := &Recycler{FS: fs, pools: map[string]*pool{}, opened: map[string]*usage{}}
+	for _, dir := range dirs {
+		r.pools[dir] = new(pool)
+	}
+	if err := fs.MkdirAll(SpareDir); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(SpareDir)
+	for _, name := range names {
+		err = errors.Join(err, fs.Remove(path.Join(SpareDir, name)))
+	}
+	return r, err
+}
+
+// Create implements FS.
+func (r *Recycler) Create(name string) (File, error) {
+	p := r.pools[path.Dir(name)]
+	if p == nil {
+		return r.FS.Create(name)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(p.ready) == 0 {
+		return r.track(name, r.FS.Create)
+	}
+	s := p.ready[0]
+	p.ready, p.bytes = slices.Delete(p.ready, 0, 1), p.bytes-s.size
+	if err := r.rename(s.name, name); err != nil {
+		return r.track(name, r.FS.Create)
+	}
+	f, err := r.track(name, r.FS.Open)
+	if err != nil {
+		return nil, err
+	}
+	return &reused{File: f}, nil
+}
+
+// Open implements FS.
+func (r *Recycler) Open(name string) (File, error) {
+	if r.pools[path.Dir(name)] == nil {
+		return r.FS.Open(name)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.track(name, r.FS.Open)
+}
+
+func (r *Recycler) track(name string, open func(string) (File, error)) (File, error) {
+	f, err := open(name)
+	if err != nil {
+		return nil, err
+	}
+	u := r.opened[name]
+	if u == nil {
+		u = &usage{name: name}
+		r.opened[name] = u
+	}
+	u.handles++
+	return &tracked{File: f, release: sync.OnceFunc(func() { r.release(u) })}, nil
+}
+
+func (r *Recycler) release(u *usage) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if u.handles--; u.handles > 0 {
+		return
+	}
+	if r.opened[u.name] == u {
+		delete(r.opened, u.name)
+	}
+	if p := u.removed; p != nil {
+		p.ready = append(p.ready, spare{u.name, u.size})
+	}
+}
+
+// Rename implements FS.
+func (r *Recycler) Rename(from, to string) error {
+	if r.pools[path.Dir(from)] == nil && r.pools[path.Dir(to)] == nil {
+		return r.FS.Rename(from, to)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.rename(from, to)
+}
+
+func (r *Recycler) rename(from, to string) error {
+	if err := r.FS.Rename(from, to); err != nil {
+		return err
+	}
+	delete(r.opened, to)
+	if u := r.opened[from]; u != nil {
+		delete(r.opened, from)
+		u.name, r.opened[to] = to, u
+	}
+	return nil
+}
+
+// Remove implements FS.
+func (r *Recycler) Remove(name string) error {
+	if p := r.pools[path.Dir(name)]; p != nil {
+		if kept, err := r.keep(name, p); kept {
+			return err
+		}
+		r.mu.Lock()
+		delete(r.opened, name)
+		r.mu.Unlock()
+	}
+	return r.FS.Remove(name)
+}
+
+// keep moves a file among the spares, if it is worth keeping.
+func (r *Recycler) keep(name string, p *pool) (kept bool, _ error) {
+	f, err := r.Open(name)
+	if err != nil {
+		return false, nil
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if free, _ := r.Free(); err != nil || size < minSpare || size > maxSpare || free < roomForSpares {
+		return false, nil
+	}
+	r.mu.Lock()
+	r.count++
+	u := r.opened[name]
+	kept = u != nil && p.bytes+size <= maxSpareBytes && r.rename(name, path.Join(SpareDir, fmt.Sprint(r.count))) == nil
+	r.mu.Unlock()
+	if !kept {
+		return false, nil
+	}
+	// The old name must be gone for good before other bytes can appear under it.
+	if err := r.SyncDir(path.Dir(name)); err != nil {
+		return true, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	u.removed, u.size = p, size
+	p.bytes += size
+	return true, nil
+}
+
+// Free implements FS. It gives up the spares when room is short.
+func (r *Recycler) Free() (uint64, error) {
+	if free, err := r.FS.Free(); err != nil || free >= roomForSpares {
+		return free, err
+	}
+	var drop []spare
+	r.mu.Lock()
+	for _, p := range r.pools {
+		for _, s := range p.ready {
+			drop, p.bytes = append(drop, s), p.bytes-s.size
+		}
+		p.ready = nil
+	}
+	r.mu.Unlock()
+	for _, s := range drop {
+		_ = r.FS.Remove(s.name) // or else the next start does
+	}
+	return r.FS.Free()
+}
+
+type tracked struct {
+	File
+	release func()
+}
+
+func (f *tracked) Close() error {
+	defer f.release()
+	return f.File.Close()
+}
+
+// reused is a spare being written over. It hides the old bytes beyond what has been written.
+type reused struct {
+	File
+	mu   sync.Mutex
+	size int64
+}
+
+func (f *reused) Size() (int64, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.size, nil
+}
+
+func (f *reused) ReadAt(p []byte, offset int64) (int, error) {
+	size, _ := f.Size()
+	return io.NewSectionReader(f.File, 0, size).ReadAt(p, offset)
+}
+
+func (f *reused) WriteAt(p []byte, offset int64) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if offset > f.size { // a hole must read as zeros
+		if err := f.File.Truncate(f.size); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.File.WriteAt(p, offset)
+	f.size = max(f.size, offset+int64(n))
+	return n, err
+}
+
+func (f *reused) Truncate(size int64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := errors.Join(f.File.Truncate(min(size, f.size)), f.File.Truncate(size)); err != nil {
+		return err
+	}
+	f.size = size
+	return nil
+}
+
+func (f *reused) Close() error {
+	size, _ := f.Size()
+	return errors.Join(f.File.Truncate(size), f.Sync(), f.File.Close())
+}

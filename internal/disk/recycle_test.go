@@ -1,0 +1,68 @@
+package disk
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"testing"
+)
+
+type roomy struct {
+	*Mem
+	free uint64
+}
+
+func (r *roomy) Free() (uint64, error) { return r.free, nil }
+
+func TestRecyclerReusesOnlyWhatNobodyReads(t *testing.T) {
+	mem := &roomy{NewMem(rand.New(rand.NewPCG(1, 1))), roomForSpares}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fs, err := Recycle(mem, "runs")
+	check(err)
+	check(fs.MkdirAll("runs"))
+	check(fs.SyncDir("."))
+	write := func(name string, data []byte) {
+		check(Replace(fs, name, func(w io.Writer) error { _, err := w.Write(data); return err }))
+	}
+	wantSpares := func(want int) {
+		t.Helper()
+		if names, _ := mem.List(SpareDir); len(names) != want {
+			t.Fatalf("the spares are %q, and there should be %d", names, want)
+		}
+	}
+	old, short := bytes.Repeat([]byte("old"), minSpare), []byte("short")
+
+	write("runs/a", old)
+	reader, err := fs.Open("runs/a")
+	check(err)
+	check(fs.Remove("runs/a"))
+	write("runs/b", bytes.Repeat([]byte("new"), minSpare))
+	wantSpares(1)
+	if got, _ := io.ReadAll(io.NewSectionReader(reader, 0, int64(len(old)))); !bytes.Equal(got, old) {
+		t.Fatal("a removed file changed under its reader")
+	}
+
+	check(reader.Close())
+	write("runs/c", short)
+	wantSpares(0)
+	check(fs.Remove("runs/b"))
+	wantSpares(1)
+	mem.free--
+	_, err = fs.Free()
+	check(err)
+	wantSpares(0)
+
+	mem.Crash()
+	mem.Restart()
+	if got, err := ReadFile(mem, "runs/c"); err != nil || !bytes.Equal(got, short) {
+		t.Fatalf("after a crash the reused file has %d bytes, not %d: %v", len(got), len(short), err)
+	}
+	if _, err := mem.Open("runs/a"); err == nil {
+		t.Fatal("a recycled file came back under its old name")
+	}
+}
