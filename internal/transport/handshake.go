@@ -123,7 +123,7 @@ func (n *Network) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 	return conn, &id, nil
 }
 
-func readHello(conn net.Conn) (hello, error) {
+func readHello(conn io.Reader) (hello, error) {
 	t, body, err := readFrame(conn)
 	switch {
 	case errors.Is(err, wire.ErrVersion):
@@ -139,7 +139,7 @@ func readHello(conn net.Conn) (hello, error) {
 }
 
 // readFrame reads one frame and nothing beyond it, since the rest belongs to the service.
-func readFrame(conn net.Conn) (wire.Type, []byte, error) {
+func readFrame(conn io.Reader) (wire.Type, []byte, error) {
 	r := wire.NewReader(byteByByte{conn})
 	r.Limit = maxHandshake
 	return r.Next()
