@@ -2,6 +2,7 @@ package door
 
 import (
 	"fmt"
+	"net"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,6 +18,8 @@ const (
 	// maxCommandBytes fits the longest list of the longest names.
 	maxCommandBytes = wire.MaxShardsPerCall*(wire.MaxNameBytes+32) + 1024
 	maxWaitingBytes = 64 << 20
+	// Once this much waits, a connection is refused if it has more than an even share of it.
+	sharedWaitingBytes = maxWaitingBytes / 4
 	// commandOverhead is roughly what a waiting command costs beyond its coded size.
 	commandOverhead = 256
 	// renewEvery is for how many answered bundles of appends renewals gather.
@@ -24,17 +27,26 @@ const (
 )
 
 // commandLane packs one kind of command into entries, with one entry unanswered at a time.
+// Connections take turns, so one that floods the door delays only itself.
 type commandLane struct {
 	upstream *upstream
 	kind     wire.Kind
 
-	mu      sync.Mutex
-	waiting []command
-	bytes   int
-	flying  []command
+	mu     sync.Mutex
+	queues map[net.Conn]*commandQueue // none is empty
+	turns  []*commandQueue            // the same, with the next to send first
+	bytes  int
+	flying []command
 	// gather is how many more bundles of appends may be answered before commands go. It is above
 	// zero only while one of those is sure to be.
 	gather int
+}
+
+// commandQueue holds one connection's waiting commands, in the order that they came.
+type commandQueue struct {
+	from     net.Conn
+	commands []command
+	bytes    int
 }
 
 type command struct {
@@ -43,7 +55,11 @@ type command struct {
 	size    int
 }
 
-func (l *commandLane) add(req *pb.Request, reply replyFunc) {
+func newCommandLane(u *upstream, kind wire.Kind) *commandLane {
+	return &commandLane{upstream: u, kind: kind, queues: map[net.Conn]*commandQueue{}}
+}
+
+func (l *commandLane) add(from net.Conn, req *pb.Request, reply replyFunc) {
 	size := proto.Size(req)
 	if size > maxCommandBytes {
 		reply(failure(pb.Code_CODE_INVALID, "a request is at most %d bytes, and this one has %d", maxCommandBytes, size))
@@ -51,13 +67,36 @@ func (l *commandLane) add(req *pb.Request, reply replyFunc) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bytes > maxWaitingBytes {
+	q := l.queues[from]
+	if l.bytes > maxWaitingBytes || q != nil && l.bytes > sharedWaitingBytes && q.bytes > sharedWaitingBytes/len(l.queues) {
 		reply(failure(pb.Code_CODE_UNAVAILABLE, "too many requests are waiting for the leader"))
 		return
 	}
-	l.waiting = append(l.waiting, command{req, reply, size + commandOverhead})
-	l.bytes += size + commandOverhead
+	if q == nil {
+		q = &commandQueue{from: from}
+		l.queues[from], l.turns = q, append(l.turns, q)
+	}
+	size += commandOverhead
+	q.commands = append(q.commands, command{req, reply, size})
+	q.bytes += size
+	l.bytes += size
 	l.send()
+}
+
+// next takes the oldest command of the connection whose turn it is.
+func (l *commandLane) next() command {
+	q := l.turns[0]
+	c := q.commands[0]
+	l.turns[0], q.commands[0] = nil, command{}
+	l.turns, q.commands = l.turns[1:], q.commands[1:]
+	q.bytes -= c.size
+	l.bytes -= c.size
+	if len(q.commands) > 0 {
+		l.turns = append(l.turns, q)
+	} else {
+		delete(l.queues, q.from)
+	}
+	return c
 }
 
 // onAppends follows each answer to a bundle of appends. While more are under way, renewals gather
@@ -75,17 +114,15 @@ func (l *commandLane) onAppends(more bool) {
 }
 
 func (l *commandLane) send() {
-	if l.gather > 0 || len(l.flying) > 0 || len(l.waiting) == 0 {
+	if l.gather > 0 || len(l.flying) > 0 || len(l.turns) == 0 {
 		return
 	}
 	var requests []*pb.Request
-	for weight := 0; weight < bundleWeight && len(requests) < len(l.waiting); {
-		c := l.waiting[len(requests)]
-		requests = append(requests, c.request)
+	for weight := 0; weight < bundleWeight && len(l.turns) > 0; {
+		c := l.next()
+		l.flying, requests = append(l.flying, c), append(requests, c.request)
 		weight += 1 + len(c.request.GetAcquire().GetShards()) + len(c.request.GetRelease().GetLeases()) + c.size>>10
-		l.bytes -= c.size
 	}
-	l.flying, l.waiting = l.waiting[:len(requests)], l.waiting[len(requests):]
 	number := l.upstream.nextNumber()
 	l.upstream.submit(number, wire.CommandsEntry(l.kind, number, requests...), l)
 }
@@ -110,6 +147,5 @@ func (l *commandLane) answered(responses []byte) error {
 		c.reply(response)
 		responses = responses[tag+n:]
 	}
-	clear(commands)
 	return err
 }

@@ -231,7 +231,7 @@ func (c *conn) onRequest(body []byte) error {
 	case paged && c.isBehind():
 		reply(behind)
 	default:
-		c.door.handle(c.key, req, c.door.sessions.watch(c, req, reply))
+		c.door.handle(c.raw, c.key, req, c.door.sessions.watch(c, req, reply))
 	}
 	return nil
 }

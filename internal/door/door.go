@@ -79,9 +79,9 @@ func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.upstream = newUpstream(d)
-	d.renewals = &commandLane{upstream: d.upstream, kind: wire.KindRenewals}
+	d.renewals = newCommandLane(d.upstream, wire.KindRenewals)
 	d.appends = &appendLane{upstream: d.upstream, renewals: d.renewals, clock: cfg.Clock}
-	d.commands = &commandLane{upstream: d.upstream, kind: wire.KindCommands}
+	d.commands = newCommandLane(d.upstream, wire.KindCommands)
 	d.queries = &queries{door: d, pending: map[uint64]*query{}}
 	d.keys = &keys{door: d}
 	d.announce(cfg.Seeds, nil)

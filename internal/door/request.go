@@ -3,6 +3,7 @@ package door
 import (
 	"bytes"
 	"context"
+	"net"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,14 +16,14 @@ import (
 type replyFunc func(response []byte)
 
 // handle routes a client's request.
-func (d *Door) handle(key *pb.Key, req *pb.Request, reply replyFunc) {
+func (d *Door) handle(from net.Conn, key *pb.Key, req *pb.Request, reply replyFunc) {
 	req.KeyId = key.GetId()
 	switch wire.Lane(req) {
 	case wire.KindRenewals:
-		d.renewals.add(req, reply)
+		d.renewals.add(from, req, reply)
 		return
 	case wire.KindCommands:
-		d.commands.add(req, reply)
+		d.commands.add(from, req, reply)
 		return
 	}
 	switch req.GetBody().(type) {
@@ -37,9 +38,17 @@ func (d *Door) handle(key *pb.Key, req *pb.Request, reply replyFunc) {
 	}
 }
 
+type connInContext struct{}
+
+// WithConn marks the calls made under ctx as those of one connection, which takes turns with the others.
+func WithConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connInContext{}, conn)
+}
+
 // Call handles a request as if a client with this key had sent it. An error in the response is returned as a *pb.Error.
 func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Response, error) {
-	return d.await(ctx, func(reply replyFunc) { d.handle(key, req, reply) })
+	from, _ := ctx.Value(connInContext{}).(net.Conn)
+	return d.await(ctx, func(reply replyFunc) { d.handle(from, key, req, reply) })
 }
 
 // Append sends one append as if a client with this key had, and waits for the answer. After an

@@ -66,8 +66,9 @@ func Start(c Config) *Site {
 	s.server = &http.Server{
 		Handler: guard(c.LocalOnly, mux), Protocols: &protocols, MaxHeaderBytes: 16 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute,
-		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
-		ErrorLog: slog.NewLogLogger(c.Logger.Handler(), slog.LevelDebug),
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
+		ConnContext: door.WithConn,
+		ErrorLog:    slog.NewLogLogger(c.Logger.Handler(), slog.LevelDebug),
 	}
 	go s.server.Serve(listener{s}) //nolint:errcheck // it only ever says that the site closed
 	return s
