@@ -53,10 +53,11 @@ a write, so a client that stopped reading held a page for each of up to 4,096 ca
 | A server whose state was older than the first key welcomed that key's bearer as nobody, to be refused for good later | It answers "unavailable" |
 | A feed delivered events to a key that was revoked during its wait | The key is checked again |
 | A deposed leader could answer a command whose second copy was still on its way, and would undo what the client did next | Only the latest leader's results count |
+| Commands waited in one queue, so a connection that flooded it put up to 64 MiB ahead of others' renewals, and then had them refused | Connections take turns, and have shares. Behind a flood of 16,384, a neighbour's command is in the next entry |
+| Nothing bounded the sum of HTTP bodies: 7 MiB for each of 4,096 calls on each connection | They share 256 MiB. Reserving the announced size would let idle senders hold it all, and waiting for room could deadlock half-read bodies, so bytes count as they arrive and a call is refused |
 
 Left as they are:
 
-- Commands wait in one queue at each door, with no share for each connection. Only appends have that.
 - Renewals go first at the leader, but share the connection to it with a door's unanswered appends, up to 128 MiB.
 - A query is still answered after its client has gone.
 - A revoked key can ask for the status until its connection closes.

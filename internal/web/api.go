@@ -26,6 +26,7 @@ const (
 func newAPI(s service) http.Handler {
 	_, api := pbconnect.NewDriftproofHandler(s, strictJSON(), connect.WithInterceptors(connect.UnaryInterceptorFunc(requireSession)),
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes))
+	api = (&bodyBudget{limit: maxBodiesBytes}).guard(api)
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := checkCall(r); err != nil {
