@@ -24,6 +24,7 @@ type Conn struct {
 
 	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
+	why     Reason      // of the search that found it
 	welcome *pb.Welcome // the latest that the handshake saw
 }
 
@@ -44,11 +45,16 @@ func (c *Conn) Close() { _ = c.raw.Close() }
 
 var errNoLeader = errors.New("the door has no leader")
 
+// dialError is a failure to reach a door at all, which has cost that door nothing.
+type dialError struct{ error }
+
+func (e dialError) Unwrap() error { return e.error }
+
 // open connects to one door and greets it. With needLeader, the door must be in touch with one.
 func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn, error) {
 	raw, err := f.config.Dialer(ctx, addr)
 	if err != nil {
-		return nil, err
+		return nil, dialError{err}
 	}
 	raw = socket.Wrap(raw)
 	stream := raw

@@ -39,6 +39,9 @@ const (
 	Uneven   Reason = "a new door needs its share of the clients"
 )
 
+// flees reports whether the client leaves a door that it is connected to for being too slow.
+func (r Reason) flees() bool { return r == Silent || r == CutOff }
+
 const (
 	// A door that was listed this recently still has its clients, so it is not new.
 	stillKnown = 2 * time.Second
@@ -46,6 +49,13 @@ const (
 	evenOutOver = 3 * time.Second
 	// grace is what the old door is given once a search that was slow to succeed has another.
 	grace = 200 * time.Millisecond
+	// An overloaded door looks like a failed one, and each move sends all that is unanswered again.
+	// So a client that keeps fleeing stays longer at each new door, unless the connection ends. After
+	// settledAfter at one door it may flee at once again.
+	firstStay, longestStay = 500 * time.Millisecond, 2 * time.Second
+	settledAfter           = 4 * time.Second
+	// outageGap is the longest that a client at a door with no leader waits between other doors.
+	outageGap = 2 * time.Second
 )
 
 // Finder remembers a cluster's doors. It is safe for concurrent use.
@@ -57,6 +67,9 @@ type Finder struct {
 	doors, servers []string                 // from the latest Welcome that had any
 	listedAt       map[string]clock.Instant // when each recent door was last among them
 	drawn          string                   // the new door that this client is to move to, or ""
+	fled           bool
+	fledAt         clock.Instant
+	stay           time.Duration // from fledAt
 }
 
 // NewFinder returns a Finder that knows only the configured addresses.
@@ -115,10 +128,33 @@ func (f *Finder) Adopt(c *Conn) Reason {
 	why := f.Learn(c.welcome)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if c.why.flees() {
+		if _, restless := f.sinceFlight(); restless {
+			f.stay = min(max(2*f.stay, firstStay), longestStay)
+		} else {
+			f.stay = 0
+		}
+		f.fled, f.fledAt = true, f.config.Clock.Now()
+	}
 	if f.drawn = ""; why == Uneven {
 		return ""
 	}
 	return why
+}
+
+func (f *Finder) sinceFlight() (since time.Duration, restless bool) {
+	since = f.config.Clock.Now().Sub(f.fledAt)
+	return since, f.fled && 0 <= since && since < settledAfter
+}
+
+// stayLeft returns how long the client must still keep its door.
+func (f *Finder) stayLeft(why Reason) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if since, restless := f.sinceFlight(); restless && why != Dead {
+		return max(f.stay-since, 0)
+	}
+	return 0
 }
 
 func (f *Finder) preferred(w *pb.Welcome) []string {
@@ -160,14 +196,14 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 // Another looks for a door that is better than the one at from, until it has one or ctx ends.
 // Only for Dead can it fail otherwise, when the cluster refuses this client.
 func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
-	s := search{finder: f, patience: 5 * time.Second, longestGap: 800 * time.Millisecond}
+	s := search{finder: f, from: from, patience: 5 * time.Second, longestGap: 800 * time.Millisecond}
 	jitter := 100 * time.Millisecond
 	switch why {
 	case Dead:
 		s.refusable, jitter = true, 25*time.Millisecond
 	case CutOff:
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
-		s.needLeader, s.slow, s.longestGap = true, true, 5*time.Second
+		s.needLeader, s.slow, s.longestGap = true, true, outageGap
 	case Unlisted:
 		s.needLeader, s.needListed, s.longestGap = true, true, 5*time.Second
 	case Uneven:
@@ -175,20 +211,24 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
 	clk := f.config.Clock
-	if err := clock.Sleep(ctx, clk, rand.N(jitter)); err != nil {
+	if err := clock.Sleep(ctx, clk, f.stayLeft(why)+rand.N(jitter)); err != nil {
 		return nil, err
 	}
 	began := clk.Now()
 	c, err := s.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.why = why
 	// If other doors were no better at first, an outage may just have ended, and the old door be
 	// about to recover too. Without a pause, a whole fleet would move to whichever was quickest.
-	if err == nil && (why == Silent || why == CutOff) && clk.Now().Sub(began) > firstGap/2 {
+	if why.flees() && clk.Now().Sub(began) > firstGap/2 {
 		if err := clock.Sleep(ctx, clk, grace); err != nil {
 			c.Close()
 			return nil, err
 		}
 	}
-	return c, err
+	return c, nil
 }
 
 func (f *Finder) alternatives(from string, why Reason) []string {

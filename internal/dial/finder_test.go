@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -188,5 +189,53 @@ func TestTheOldDoorHasTimeToRecoverWhenAnOutageEnds(t *testing.T) {
 	conn.Close()
 	if waited := time.Since(began) - <-recovered; waited < grace {
 		t.Fatalf("moved %v after another door had a leader", waited)
+	}
+}
+
+// move runs a search, adopts what it finds, and says how long that took.
+func move(t *testing.T, f *Finder, from *string, why Reason) time.Duration {
+	t.Helper()
+	began := time.Now()
+	conn, err := f.Another(t.Context(), *from, why)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Adopt(conn)
+	conn.Close()
+	*from = conn.Addr
+	return time.Since(began)
+}
+
+func TestAClientThatKeepsFleeingStaysLongerEachTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, f, at := connect(t, false)
+		const jitter = 100 * time.Millisecond
+		want := func(why Reason, stay time.Duration) {
+			t.Helper()
+			if took := move(t, f, &at, why); took < stay || took > stay+jitter {
+				t.Fatalf("%s: the move took %v, and should have waited %v", why, took, stay)
+			}
+		}
+		for _, stay := range []time.Duration{0, 0, firstStay, 2 * firstStay, longestStay, longestStay} {
+			want(Silent, stay)
+		}
+		want(Dead, 0)
+		time.Sleep(settledAfter)
+		want(CutOff, 0)
+		want(Silent, 0)
+	})
+}
+
+func TestAClientThatStaysCutOffMovesSoonAfterALongOutage(t *testing.T) {
+	for outage := 30 * time.Second; outage < 40*time.Second; outage += 170 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			c, f, _ := connect(t, false)
+			c.doors = map[string]behaviour{"g1:1": leaderless, "g2:1": down, "g3:1": down, "s:1": leaderless}
+			time.AfterFunc(outage, func() { c.set("s:1", well) })
+			at := "g1:1"
+			if late := move(t, f, &at, CutOff) - outage; late > outageGap+firstGap+grace {
+				t.Fatalf("it moved %v after the outage", late)
+			}
+		})
 	}
 }

@@ -33,7 +33,9 @@ type search struct {
 
 	once      bool // there is one round
 	refusable bool // a round that meets a refusal, and no welcome, ends the search
-	slow      bool // a failed attempt does not bring the next one forward
+	// slow spaces out the handshakes: only an attempt that reached no door brings the next one forward.
+	slow bool
+	from string // the door that the client has
 
 	needLeader, needListed bool
 	patience, longestGap   time.Duration
@@ -83,7 +85,11 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			if s.slow {
 				gap = min(gap*3/2, s.longestGap)
 			}
-			timer.Reset(gap - rand.N(gap/4))
+			wait := gap
+			if s.slow && len(untried) > 0 && untried[0] == s.from {
+				wait = firstGap // it is the least likely to help, and must not double the wait for another
+			}
+			timer.Reset(wait - rand.N(wait/4))
 		case a := <-results:
 			if a.err == nil {
 				return a.conn, nil
@@ -91,12 +97,13 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			running--
 			failures[a.addr] = a.err
 			allFailed := !slices.ContainsFunc(round, func(addr string) bool { return failures[addr] == nil })
+			_, unreached := errors.AsType[dialError](a.err)
 			switch refusal := refusalAmong(failures); {
 			case refusal != nil && (s.once && pb.CodeOf(refusal) == pb.Code_CODE_UNAUTHENTICATED || allFailed && (s.once || s.refusable)):
 				return nil, refusal
 			case s.once && running == 0 && len(untried) == 0:
 				return nil, unreachable(failures)
-			case len(untried) > 0 && !s.slow:
+			case len(untried) > 0 && (!s.slow || unreached):
 				turn = turns
 			}
 		}

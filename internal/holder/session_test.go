@@ -147,3 +147,23 @@ func TestCloseLeavesPoolsFlushesAndThenEnds(t *testing.T) {
 	_, due := h.core.Wake()
 	h.want("nothing is left", !due && len(h.core.calls.byID) == 0)
 }
+
+// A new leader may be asked before it has applied what the old one gave notice of. It repeats the
+// notice once it has, on a connection that may overtake its answer.
+func TestAGrantArrivesThoughTheLeaderChangesBeforeTheFetch(t *testing.T) {
+	for _, overtakes := range []bool{false, true} {
+		h, notice := newHarness(t), wire.Notice{Secret: 7, Version: 1}
+		h.session.Acquire("a", true, nil)
+		h.reply(take(h, (*pb.Request).GetAcquire), 0)
+		h.core.Notice(notice)
+		fetch := take(h, (*pb.Request).GetChanges)
+		if overtakes {
+			h.core.Notice(notice)
+		}
+		if h.reply(fetch, 0); !overtakes {
+			h.core.Notice(notice)
+		}
+		h.reply(take(h, (*pb.Request).GetChanges), 0, h.change(pb.Change_KIND_GRANTED, "a", 1))
+		h.want("granted with no time passing", h.count(Granted) == 1, overtakes)
+	}
+}

@@ -46,6 +46,7 @@ type watch struct {
 	probing      bool // a probe is unanswered
 	probedAt     clock.Instant
 	leaderless   bool          // a probe was told so, and no leader has answered since
+	ledAt        clock.Instant // when the door last went from leaderless to having a leader
 	slowness     time.Duration // of recent probes, decaying
 }
 
@@ -58,6 +59,9 @@ func (c *Core) Probed(hasLeader bool) {
 	w := &c.watch
 	if w.probing {
 		w.slowness = max(c.now.Sub(w.probedAt), w.slowness/2)
+	}
+	if w.leaderless && hasLeader {
+		w.ledAt = c.now
 	}
 	w.probing, w.leaderless = false, !hasLeader
 	if w.overdue {
@@ -127,7 +131,7 @@ func (c *Core) checkDoor() {
 	case w.probing && c.now >= silentAt:
 		w.verdict = DoorSilent
 	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2,
-		waited >= stuckAfter && c.now.Sub(w.progressAt) >= stuckAfter:
+		waited >= stuckAfter && c.now.Sub(max(w.progressAt, w.ledAt)) >= stuckAfter:
 		w.verdict = DoorCutOff
 	default:
 		w.verdict = DoorWell

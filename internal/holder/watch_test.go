@@ -64,3 +64,12 @@ func TestADoorThatClaimsALeaderAndAnswersNothingIsLeft(t *testing.T) {
 	h.want("at first", h.passAnswering(stuckAfter, true) == DoorWell)
 	h.want("later", h.passAnswering(2*time.Second, true) == DoorCutOff)
 }
+
+func TestADoorHasTimeForItsBacklogWhenAnOutageEnds(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.want("in the outage", h.passAnswering(15*time.Second, false) == DoorCutOff)
+	h.passAnswering(probeEveryInOutage, true)
+	h.want("after it", h.passAnswering(stuckAfter-probeEveryInOutage, true) == DoorWell)
+	h.want("still no answer", h.passAnswering(2*time.Second, true) == DoorCutOff)
+}
