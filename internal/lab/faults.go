@@ -33,8 +33,6 @@ func (p *process) apply(o *occurrence) error {
 	switch o.Do {
 	case scenario.Stop:
 		p.signal(syscall.SIGTERM)
-	case scenario.FailSync:
-		l.doomed.Store(true) // ending is the right answer to a failed sync
 	case scenario.ClockStep:
 		p.clock.Step(o.By.Duration, o.Clock == "both")
 	case scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Corrupt:
@@ -67,19 +65,35 @@ func (p *process) undo(o *occurrence) (err error) {
 	}
 	p.faults = slices.DeleteFunc(p.faults, func(other *occurrence) bool { return other == o })
 	p.settle()
-	if o.Do == scenario.FailSync {
-		select {
-		case <-l.judged:
-		case <-time.After(time.Second): // it may be on its way out
-			l.doomed.Store(false)
-		}
-	}
-	down := slices.ContainsFunc(p.faults, func(other *occurrence) bool { return other.Do.Ends() })
-	if pid, _ := p.state(); pid == 0 && !down && (o.Do.Ends() || o.Do == scenario.FailSync) {
-		err = errors.Join(err, p.start())
-		p.settle()
+	switch {
+	case o.Do.Ends():
+		err = errors.Join(err, p.revive())
+	case o.Do == scenario.FailSync:
+		go p.reviveAfterFailedSync(l)
 	}
 	return err
+}
+
+// revive starts the process again, unless it runs or a fault keeps it down.
+func (p *process) revive() error {
+	if pid, _ := p.state(); pid != 0 || slices.ContainsFunc(p.faults, func(o *occurrence) bool { return o.Do.Ends() }) {
+		return nil
+	}
+	defer p.settle()
+	return p.start()
+}
+
+// reviveAfterFailedSync sets no limit on the wait: a server that is starved or paused exits late.
+func (p *process) reviveAfterFailedSync(l *life) {
+	<-l.judged
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !l.endedOfSync || p.retired || p.life.Load() != l {
+		return
+	}
+	if err := p.revive(); err != nil {
+		p.host.crash(err.Error())
+	}
 }
 
 // awaitStop kills a process that another fault keeps from stopping, as a supervisor would.
@@ -131,6 +145,7 @@ func (p *process) settle() {
 			full = true
 		case scenario.FailSync:
 			failSyncs = true
+			p.life.Load().syncsFailed.Store(true)
 		case scenario.ClockDrift:
 			rate = o.Rate
 		case scenario.ClockFreeze:

@@ -74,6 +74,9 @@ type life struct {
 	began time.Time
 	// doomed is set once its end, however it comes, would be no surprise.
 	doomed, paused atomic.Bool
+	// syncsFailed is set once a fault has made its syncs fail. It may then end, if it gives that as the cause.
+	syncsFailed atomic.Bool
+	endedOfSync bool // set before judged is closed
 	// judged is closed once it has ended and any crash is noted.
 	judged chan struct{}
 }
@@ -127,7 +130,11 @@ func (p *process) start() error {
 	return nil
 }
 
-var panicked = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+var (
+	panicked = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+	// blamesDisk matches the error with which a node exits, if that is a failed sync.
+	blamesDisk = regexp.MustCompile(`(?ms)^driftproof: .*sync .*: input/output error`)
+)
 
 // judge waits for a life to end, and reports it if it panicked or was not meant to end.
 func (p *process) judge(l *life, logStart int64) {
@@ -135,9 +142,10 @@ func (p *process) judge(l *life, logStart int64) {
 	<-l.Done()
 	log, _ := os.ReadFile(p.logFile()) // without it the report is only less helpful
 	log = bytes.TrimSpace(log[min(logStart, int64(len(log))):])
+	l.endedOfSync = l.syncsFailed.Load() && blamesDisk.Match(log)
 	if at := panicked.FindIndex(log); at != nil {
 		p.host.crash(fmt.Sprintf("%s panicked: %.1500s", p.name, log[at[0]:]))
-	} else if !l.doomed.Load() {
+	} else if !l.doomed.Load() && !l.endedOfSync {
 		p.host.crash(fmt.Sprintf("%s ended by itself (%v): %s", p.name, l.Err(), log[bytes.LastIndexByte(log, '\n')+1:]))
 	}
 }
