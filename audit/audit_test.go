@@ -90,7 +90,7 @@ func (s story) check(skew time.Duration) *verdict {
 func TestDoctoredRecords(t *testing.T) {
 	staleHold := func(s story) { s["a held"].Began, s["a held"].At = seconds(9), seconds(9) }
 	giveUp := func(s story) {
-		s["a result 2"].Outcome, s["a stopping"] = unknown, &entry{Kind: kindStopping, Who: "a@1", At: seconds(8)}
+		s["a result 2"].Outcome, s["a gave up"] = unknown, &entry{Kind: kindGaveUp, Who: "a@1", Began: seconds(8), At: seconds(10), Lease: 2 * time.Second}
 	}
 	wild := func(who string, from, to int) func(story) {
 		return func(s story) {
@@ -138,6 +138,7 @@ func TestDoctoredRecords(t *testing.T) {
 		{"outcome unknown", "answered", func(s story) { s["a result 2"].Outcome = unknown }},
 		{"outcome unknown to a worker that is ending", "", giveUp},
 		{"outcome unknown to a worker that ends in calm", "answered", func(s story) { giveUp(s); s["calm"] = &entry{Kind: kindCalm} }},
+		{"a worker gives up at once", "answered", func(s story) { giveUp(s); s["a gave up"].At = seconds(8) }},
 		{"never told", "answered", func(s story) { delete(s, "a result 2") }},
 		{"killed before it was told", "", func(s story) { delete(s, "a result 2"); delete(s, "a stop") }},
 		{"old cursor handed on", "cursor", func(s story) { s["b grant"].Cursor = "2" }},

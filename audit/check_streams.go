@@ -45,12 +45,13 @@ func (c *checker) checkOutcomes() {
 	for _, e := range c.entries[kindStop] {
 		stopped[e.Who] = true
 	}
-	// A worker that is told to end while it cannot reach the cluster may give up. Once all is calm, none may.
+	// A worker that is told to end may give up after a lease in which it cannot reach the cluster. Half
+	// of that is demanded, since the two times are noted beside Work. Once all is calm, none may give up.
 	gaveUp := map[string]int64{}
-	for _, e := range c.entries[kindStopping] {
-		if calm := c.entries[kindCalm]; len(calm) == 0 || e.At < calm[0].At {
-			gaveUp[e.Who] = e.At
-		}
+	for _, e := range c.entries[kindGaveUp] {
+		calm, waited := c.entries[kindCalm], e.At-e.Began >= int64(e.Lease/2) || c.outsideBound(e)
+		c.require("answered", waited && (len(calm) == 0 || e.Began < calm[0].At), e.String)
+		gaveUp[e.Who] = e.Began
 	}
 	for _, send := range c.entries[kindSend] {
 		result := c.results[send.Batch]

@@ -31,7 +31,7 @@ const (
 	kindWild     kind = "wild"     // Note names a process whose clock was outside the bound from Began
 	kindCalm     kind = "calm"     // every fault is over
 	kindProbe    kind = "probe"    // Check, and a Note if it failed
-	kindStopping kind = "stopping" // the worker was told to end
+	kindGaveUp   kind = "gave up"  // Lease: Work was told to end at Began, and returned without handing its shards on
 	kindStop     kind = "stop"     // the worker ended in good order
 )
 
@@ -51,13 +51,14 @@ type entry struct {
 	// What the entry tells of happened between Began and At.
 	Began   int64 `json:",omitempty"`
 	At      int64
-	Shard   string  `json:",omitempty"`
-	Token   uint64  `json:",omitempty"`
-	Seq     uint64  `json:",omitempty"`
-	Cursor  string  `json:",omitempty"`
-	Batch   string  `json:",omitempty"`
-	Count   uint64  `json:",omitempty"`
-	Outcome outcome `json:",omitempty"`
+	Shard   string        `json:",omitempty"`
+	Token   uint64        `json:",omitempty"`
+	Seq     uint64        `json:",omitempty"`
+	Cursor  string        `json:",omitempty"`
+	Batch   string        `json:",omitempty"`
+	Lease   time.Duration `json:",omitempty"`
+	Count   uint64        `json:",omitempty"`
+	Outcome outcome       `json:",omitempty"`
 	// Pass joins the entries of one read, follow or feed.
 	Pass  string `json:",omitempty"`
 	Spans []span `json:",omitempty"`

@@ -40,9 +40,8 @@ func (w *workerCmd) Run(ctx context.Context) error {
 	work := map[string]func(context.Context) error{
 		"go": w.workGo, "steady": w.workSteady, "http": w.workHTTP, "cli": w.workCLI, "revoker": w.revoke, "keys": w.tryKeys,
 	}[w.Kind]
-	defer context.AfterFunc(ctx, func() { w.rec.add(entry{Kind: kindStopping}) })()
 	err := work(ctx)
-	if gaveUp := ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable); err != nil && !errors.Is(err, ctx.Err()) && !gaveUp {
+	if interrupted := ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable); err != nil && !errors.Is(err, ctx.Err()) && !interrupted {
 		w.rec.probe("worker-errors", false, "%v", err)
 		return err
 	}
@@ -70,7 +69,14 @@ func (w *workerCmd) workGo(ctx context.Context) error {
 	defer client.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return client.Work(ctx, poolName, func(l *driftproof.Lease) error { return w.write(l.Draining(), l, 0) })
+		toldAt := make(chan int64, 1)
+		context.AfterFunc(ctx, func() { toldAt <- now() })
+		err := client.Work(ctx, poolName, func(l *driftproof.Lease) error { return w.write(l.Draining(), l, 0) })
+		if ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable) {
+			w.rec.add(entry{Kind: kindGaveUp, Began: <-toldAt, Lease: w.Lease})
+			return nil
+		}
+		return err
 	})
 	for i := range 2 {
 		rng := random(w.Seed, w.Name+strconv.Itoa(i))
