@@ -21,7 +21,7 @@ The first six came from reading the code while writing the tests, not from faili
 
 `go run ./internal/web/bench` times every interface. On a shared machine with a load average above 100, its times were too noisy to
 quote, but the order was clear. Over JSON, 16 readers got a sixth of the Go client's rate of small events and under half of gRPC's.
-`BenchmarkJSON` showed why, and writing pages directly (`internal/web/pages.go`) fixed it:
+`BenchmarkJSON` showed why, and writing pages directly (`internal/web/json.go`) fixed it:
 
 | Coding one page | protojson | Direct |
 | --- | --- | --- |

@@ -14,7 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// Since zeros are written out, this also fails if the .proto gains a field that pages.go lacks.
+// Since zeros are written out, this also fails if the .proto gains a field that json.go lacks.
 func TestPagesMatchProtoJSON(t *testing.T) {
 	events := []*pb.Event{{}, {Seq: math.MaxUint64, Token: 2, TimeUnixMs: -3, Data: []byte{0xff, 0xfe, 0, '"'}}}
 	const name = `é/"<\` + "\u2028"

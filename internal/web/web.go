@@ -44,7 +44,7 @@ func Start(c Config) *Site {
 	mux.Handle(apiPath, authenticated(c.Door, newAPI(service{c.Door, c.Clock})))
 	mux.Handle("GET /metrics", authenticated(c.Door, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
 	mux.Handle("POST "+backup.Path, authenticated(c.Door, adminOnly(http.HandlerFunc(c.serveBackup))))
-	servePage(mux)
+	serveStatusPage(mux)
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := c.Door.Ready(); err != nil {

@@ -10,7 +10,7 @@ import (
 //go:embed page/index.html page/page.css page/page.js page/icon.svg
 var page embed.FS
 
-func servePage(mux *http.ServeMux) {
+func serveStatusPage(mux *http.ServeMux) {
 	mux.Handle("GET /page/", http.FileServerFS(page))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/index.html") })
 }
