@@ -62,3 +62,16 @@ Two things in them are not explained:
   is a fixed 250 ms, and does not grow when it keeps proving wrong.
 
 After stalls, servers also warned of workers whose clocks ran 15 to 22% fast, when the true drift was 0.1%.
+
+## Checking a run that does not fit on the disk
+
+Thirty minutes at 200,000 events/s is 360 million events, over 20 GB on each server. A retention rule would bound
+that, but could delete what a server that was down had not yet shown. Following each feed at its head would check
+only the tail in memory. So the read-back trails each server's feed by 30 s and trims what all have delivered: an
+event is checked after sealing, merging and any rebuild, just before it goes.
+
+Faults that end a node also end its leaks, so `soak.toml` has those only in its first half, and the report gives
+each process's age beside its growth.
+
+The first full merge comes after 16 GiB, so no short run would ever upload. Scenarios can make runs small. That is
+no flag of the shipped binary, since servers that disagree on it cannot share history.
