@@ -21,9 +21,10 @@ import (
 // Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, Restored and
 // the snapshot methods write, so the others may share a read lock.
 type Machine struct {
-	index uint64
-	drift int64 // the bound on each clock's rate error, in parts per million
-	clock serviceClock
+	failover uint64 // sessions opened before this index are void
+	index    uint64
+	drift    int64 // the bound on each clock's rate error, in parts per million
+	clock    serviceClock
 	// floor only grows. Every grant's token is above it.
 	floor   wire.Token
 	tickets uint64 // the last place given in any queue
@@ -150,7 +151,9 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	case wire.KindDeal:
 		m.work()
 	default:
-		if entry == nil {
+		if len(entry) == 0 {
+			m.failover = index
+			m.barSessions(0)
 			m.clock.gap = m.clock.now // perhaps a new leader, and time without one is not counted
 		}
 	}
