@@ -21,10 +21,9 @@ import (
 // Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, Restored and
 // the snapshot methods write, so the others may share a read lock.
 type Machine struct {
-	failover uint64 // sessions opened before this index are void
-	index    uint64
-	drift    int64 // the bound on each clock's rate error, in parts per million
-	clock    serviceClock
+	index uint64
+	drift int64 // the bound on each clock's rate error, in parts per million
+	clock serviceClock
 	// floor only grows. Every grant's token is above it.
 	floor   wire.Token
 	tickets uint64 // the last place given in any queue
@@ -151,9 +150,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	case wire.KindDeal:
 		m.work()
 	default:
-		if len(entry) == 0 {
-			m.failover = index
-			m.barSessions(0)
+		if entry == nil {
 			m.clock.gap = m.clock.now // perhaps a new leader, and time without one is not counted
 		}
 	}

@@ -109,9 +109,7 @@ func (m *Machine) indexSession(s *session) {
 func (m *Machine) fit(s *session) bool { return m.mayWrite(s) && !s.overdue && !s.log.full() }
 
 // mayWrite turns false, for good, when the session ends or its key is revoked.
-func (m *Machine) mayWrite(s *session) bool {
-	return !s.ended && m.keys.valid(s.key) && s.opened > m.failover
-}
+func (m *Machine) mayWrite(s *session) bool { return !s.ended && m.keys.valid(s.key) }
 
 // findSession returns the live session that a request names.
 func (m *Machine) findSession(key uint64, id *pb.Session) (*session, error) {
@@ -119,7 +117,7 @@ func (m *Machine) findSession(key uint64, id *pb.Session) (*session, error) {
 		return nil, err
 	}
 	s := m.bySecret[wire.Secret(id.GetSecret())]
-	if s == nil || s.opened != id.GetOpened() || s.opened < m.failover {
+	if s == nil || s.opened != id.GetOpened() {
 		return nil, pb.Errorf(pb.Code_CODE_SESSION_ENDED, "the session has ended, and its leases with it: open a new one")
 	}
 	if m.keys.required() && s.key != key {
