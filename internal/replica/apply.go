@@ -29,24 +29,21 @@ func (a app) Apply(entries []consensus.Entry) {
 
 func (r *Replica) apply(e consensus.Entry) error {
 	out := &r.outcome
-	batch := store.Batch{Index: e.Index, Entry: e.Data}
 	mine := e.Term == r.leader.lastTerm.Load()
 
 	r.mu.Lock()
-	if len(e.Data) > 0 {
-		out.Quiet = !mine
-		if err := r.machine.Apply(e.Index, e.Data, out); err != nil {
-			r.mu.Unlock()
-			return err
-		}
-		batch.Appends, batch.Statuses, batch.Ended = out.Bundle.Appends, out.Statuses, out.Ended
-		batch.Cut = len(out.Cuts) > 0
-		r.sample.take(out)
+	out.Quiet = !mine
+	if err := r.machine.Apply(e.Index, e.Data, out); err != nil {
+		r.mu.Unlock()
+		return err
 	}
-	r.index, batch.ServiceTime = e.Index, r.machine.ServiceTime()
+	batch := store.Batch{Index: e.Index, ServiceTime: r.machine.ServiceTime(), Entry: e.Data,
+		Appends: out.Bundle.Appends, Statuses: out.Statuses, Ended: out.Ended, Cut: len(out.Cuts) > 0}
+	r.index = e.Index
+	r.sample.take(out)
 	r.leader.dealing.Store(r.machine.HasWork())
 	r.lastTrim.Store(r.machine.LastTrim())
-	if len(e.Data) > 0 && out.Verify {
+	if out.Verify {
 		r.beginVerification()
 	}
 	if batch.Cut {
@@ -57,7 +54,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 	if mine {
 		r.answer(e, out)
 	}
-	if len(e.Data) > 0 && (out.Owners || len(out.Notices) > 0) {
+	if out.Owners || len(out.Notices) > 0 {
 		r.owners.fire()
 	}
 	r.maybeSnapshot(e, r.store.Add(batch))
