@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -114,31 +115,6 @@ func (d decoder) decode() (Message, error) {
 	return parseMessage(body)
 }
 
-// cursor reads from a body, and yields zeros once it has run out.
-type cursor struct {
-	rest []byte
-	bad  bool
-}
-
-func (c *cursor) number() uint64 {
-	v, n := binary.Uvarint(c.rest)
-	if n <= 0 {
-		c.bad = true
-		return 0
-	}
-	c.rest = c.rest[n:]
-	return v
-}
-
-func (c *cursor) bytes(n uint64) (b []byte) {
-	if n > uint64(len(c.rest)) {
-		c.bad = true
-	} else if n > 0 {
-		b, c.rest = c.rest[:n:n], c.rest[n:]
-	}
-	return b
-}
-
 // parseMessage returns a message whose entries point into body.
 func parseMessage(body []byte) (m Message, err error) {
 	malformed := func() (Message, error) {
@@ -151,39 +127,39 @@ func parseMessage(body []byte) (m Message, err error) {
 	for i, set := range m.flags() {
 		*set = body[1]&(1<<i) != 0
 	}
-	c := cursor{rest: body[2:]}
+	c := varint.Reader{Rest: body[2:]}
 	for _, n := range m.numbers() {
-		*n = c.number()
+		*n = c.Next()
 	}
-	memberBytes, count := c.number(), c.number()
-	if count > uint64(len(c.rest)/3) {
+	memberBytes, count := c.Next(), c.Next()
+	if count > uint64(len(c.Rest)/3) {
 		return malformed()
 	}
 	sizes := make([]uint64, count)
 	m.Entries = make([]*raftpb.Entry, count)
 	for i := range count {
-		m.Entries[i], sizes[i] = newEntry(m.Index+1+i, c.number(), raftpb.EntryType(c.number()), nil), c.number()
+		m.Entries[i], sizes[i] = newEntry(m.Index+1+i, c.Next(), raftpb.EntryType(c.Next()), nil), c.Next()
 	}
 	if memberBytes > 0 {
 		var list pb.Membership
-		if err := wire.ParseMessage(c.bytes(memberBytes), &list); err != nil {
+		if err := wire.ParseMessage(c.Bytes(memberBytes), &list); err != nil {
 			return Message{}, err
 		}
 		m.Members = list.Members
 	}
 	for i, e := range m.Entries {
-		e.Data = c.bytes(sizes[i])
+		e.Data = c.Bytes(sizes[i])
 		if isAbridged(e) {
-			c.bad = c.bad || len(e.Data) != abridgedSize || m.Kind != KindAppend && m.Kind != KindLack
+			c.Bad = c.Bad || len(e.Data) != abridgedSize || m.Kind != KindAppend && m.Kind != KindLack
 		} else if m.Kind == KindLack {
-			c.bad = true
+			c.Bad = true
 		} else if e.GetType() != raftpb.EntryNormal {
 			if _, err := membershipOf(e); err != nil {
 				return Message{}, err
 			}
 		}
 	}
-	if c.bad || len(c.rest) > 0 {
+	if c.Bad || len(c.Rest) > 0 {
 		return malformed()
 	}
 	return m, nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -18,18 +19,18 @@ type counts struct{ keys, rules, runs, slots uint64 }
 
 func (m *Machine) appendHead(b []byte) []byte {
 	c, t := &m.clock, &m.totals
-	b = appendNumbers(b, m.index, uint64(m.drift), uint64(m.floor), m.tickets,
+	b = varint.Append(b, m.index, uint64(m.drift), uint64(m.floor), m.tickets,
 		uint64(c.now), uint64(c.grace), uint64(c.linger), uint64(c.gap),
 		t.Grants, t.Revokes, t.Expired, t.Appends, t.Fenced, t.Events,
 		uint64(len(m.keys.all)), uint64(len(m.rules)), uint64(len(m.archive)), uint64(len(m.sessions)-1),
 		uint64(m.shardCount), uint64(len(m.pools)))
 	for _, p := range m.pools {
-		b = appendNumbers(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
+		b = varint.Append(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
 			uint64(p.gather.began), uint64(p.gather.ends), uint64(p.calm.began), uint64(p.calm.ends))
 	}
-	b = appendNumbers(b, uint64(m.nextPool), uint64(len(m.extents)))
+	b = varint.Append(b, uint64(m.nextPool), uint64(len(m.extents)))
 	for _, e := range m.extents {
-		b = appendNumbers(b, uint64(e.pool.number), uint64(e.id), uint64(e.count))
+		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count))
 	}
 	return b
 }
@@ -68,7 +69,7 @@ func (m *Machine) appendShard(b []byte, id wire.ShardID) []byte {
 	if sh.token == 0 {
 		return append(b, 0)
 	}
-	b = appendNumbers(b, uint64(sh.token), uint64(sh.last), uint64(sh.before), uint64(sh.trimmed),
+	b = varint.Append(b, uint64(sh.token), uint64(sh.last), uint64(sh.before), uint64(sh.trimmed),
 		uint64(sh.holder), uint64(sh.pos), uint64(sh.granted), m.LastAppend(id))
 	return appendBytes(append(b, byte(sh.phase), sh.strikes), m.cursors.get(sh))
 }
@@ -106,25 +107,25 @@ func appendSession(b []byte, s *session) []byte {
 	if s == nil {
 		return append(b, 0)
 	}
-	b = appendNumbers(b, uint64(s.secret), s.opened, s.key, uint64(s.lease.Milliseconds()), uint64(s.renewed), s.number,
+	b = varint.Append(b, uint64(s.secret), s.opened, s.key, uint64(s.lease.Milliseconds()), uint64(s.renewed), s.number,
 		s.heard, uint64(s.deaf), s.rate.millis, uint64(s.rate.at), s.rate.ppm,
 		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
-	b = appendNumbers(appendBytes(b, s.worker), uint64(len(s.holdings)-1))
+	b = varint.Append(appendBytes(b, s.worker), uint64(len(s.holdings)-1))
 	for _, h := range s.holdings[1:] {
-		b = appendNumbers(b, uint64(h.pool.number), uint64(one(h.member)))
+		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)))
 	}
-	b = appendNumbers(b, uint64(len(s.waiting)))
+	b = varint.Append(b, uint64(len(s.waiting)))
 	if len(s.waiting) > 0 {
 		for _, id := range slices.Sorted(maps.Keys(s.waiting)) {
-			b = appendNumbers(b, uint64(id), s.waiting[id])
+			b = varint.Append(b, uint64(id), s.waiting[id])
 		}
 	}
 	// Adding a heap's items in their order builds the same heap.
-	b = appendNumbers(b, uint64(s.timers.Len()))
+	b = varint.Append(b, uint64(s.timers.Len()))
 	for _, t := range s.timers.items {
-		b = appendNumbers(b, uint64(t.at), uint64(t.token), uint64(t.shard), uint64(t.phase))
+		b = varint.Append(b, uint64(t.at), uint64(t.token), uint64(t.shard), uint64(t.phase))
 	}
-	b = appendNumbers(b, s.log.forgotten, uint64(len(s.log.changes)))
+	b = varint.Append(b, s.log.forgotten, uint64(len(s.log.changes)))
 	for i := range s.log.changes {
 		b = appendChange(b, &s.log.changes[i])
 	}
@@ -174,9 +175,9 @@ func (m *Machine) readSession(d *decoder, at slot) *session {
 
 func appendChange(b []byte, c *change) []byte {
 	if r := c.refusal; r != nil {
-		return appendBytes(appendBytes(appendBytes(appendNumbers(b, uint64(c.kind), uint64(r.code)), r.shard), r.pool), r.message)
+		return appendBytes(appendBytes(appendBytes(varint.Append(b, uint64(c.kind), uint64(r.code)), r.shard), r.pool), r.message)
 	}
-	return appendBytes(appendNumbers(b, uint64(c.kind), uint64(c.shard), uint64(c.token), uint64(c.next)), c.cursor)
+	return appendBytes(varint.Append(b, uint64(c.kind), uint64(c.shard), uint64(c.token), uint64(c.next)), c.cursor)
 }
 
 func (m *Machine) readChange(d *decoder) change {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/varint"
 )
 
 // A segment is a row of sectors, and a write fills a whole number of them. Integers are little-endian.
@@ -106,13 +107,6 @@ type summary struct {
 	sealed   bool   // the log goes on in the next segment, which exists
 }
 
-func appendUvarints(b []byte, values ...uint64) []byte {
-	for _, v := range values {
-		b = binary.AppendUvarint(b, v)
-	}
-	return b
-}
-
 func bit(b bool) uint64 {
 	if b {
 		return 1
@@ -122,50 +116,34 @@ func bit(b bool) uint64 {
 
 func (s summary) append(b []byte) []byte {
 	st, t := s.state, s.terms
-	b = appendUvarints(b, s.previous, bit(s.sealed), bit(st.Lost), st.Term, st.Vote, st.Commit,
+	b = varint.Append(b, s.previous, bit(s.sealed), bit(st.Lost), st.Term, st.Vote, st.Commit,
 		st.TermFloor, st.FloorIndex, st.FloorTerm, st.Run, t.base, t.last, uint64(len(t.runs)))
 	var before run
 	for _, r := range t.runs {
-		b = appendUvarints(b, r.index-before.index, r.term-before.term)
+		b = varint.Append(b, r.index-before.index, r.term-before.term)
 		before = r
 	}
 	return append(b, st.Extra...)
 }
 
-// uvarints reads numbers until one is malformed, and zeros from then on.
-type uvarints struct {
-	rest []byte
-	bad  bool
-}
-
-func (u *uvarints) next() uint64 {
-	v, n := binary.Uvarint(u.rest)
-	if n <= 0 {
-		u.rest, u.bad = nil, true
-		return 0
-	}
-	u.rest = u.rest[n:]
-	return v
-}
-
 func parseSummary(b []byte) (summary, error) {
-	u := uvarints{rest: b}
-	s := summary{previous: u.next(), sealed: u.next() == 1}
-	s.state = State{Lost: u.next() == 1, Term: u.next(), Vote: u.next(), Commit: u.next(),
-		TermFloor: u.next(), FloorIndex: u.next(), FloorTerm: u.next(), Run: u.next()}
-	t := terms{base: u.next(), last: u.next()}
+	u := varint.Reader{Rest: b}
+	s := summary{previous: u.Next(), sealed: u.Next() == 1}
+	s.state = State{Lost: u.Next() == 1, Term: u.Next(), Vote: u.Next(), Commit: u.Next(),
+		TermFloor: u.Next(), FloorIndex: u.Next(), FloorTerm: u.Next(), Run: u.Next()}
+	t := terms{base: u.Next(), last: u.Next()}
 	var before run
-	for n := u.next(); n > 0 && !u.bad; n-- {
-		r := run{before.index + u.next(), before.term + u.next()}
+	for n := u.Next(); n > 0 && !u.Bad; n-- {
+		r := run{before.index + u.Next(), before.term + u.Next()}
 		if len(t.runs) > 0 && r.index <= before.index {
 			return s, errHeader
 		}
 		t.runs, before = append(t.runs, r), r
 	}
-	if u.bad || len(t.runs) == 0 || t.runs[0].index > t.base || t.base > t.last || before.index > t.last {
+	if u.Bad || len(t.runs) == 0 || t.runs[0].index > t.base || t.base > t.last || before.index > t.last {
 		return s, errHeader
 	}
-	s.terms, s.state.Extra = t, string(u.rest)
+	s.terms, s.state.Extra = t, string(u.Rest)
 	return s, nil
 }
 
@@ -174,7 +152,7 @@ func appendHeader(b []byte, s summary, entries []Entry) []byte {
 	b = s.append(append(b, 0, 0, 0, 0))
 	le.PutUint32(b[start:], uint32(len(b)-start-4))
 	for _, e := range entries {
-		b = appendUvarints(b, e.Index, e.Term, uint64(e.Type), uint64(len(e.Data)))
+		b = varint.Append(b, e.Index, e.Term, uint64(e.Type), uint64(len(e.Data)))
 	}
 	return b
 }

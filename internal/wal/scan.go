@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	"github.com/driftproof/driftproof/internal/varint"
 )
 
 // content says what a sector holds.
@@ -168,9 +170,9 @@ func (sc *scanner) examine(t trailer) error {
 // list notes the entries of a write.
 func (sc *scanner) list(w foundWrite, directory []byte) error {
 	p, limit := w.beforeEntries(), (w.start+w.count)*payloadSize
-	for u := (uvarints{rest: directory}); len(u.rest) > 0; {
-		index, term, kind, size := u.next(), u.next(), u.next(), u.next()
-		if u.bad || size > uint64(limit-p.offset-p.size) {
+	for u := (varint.Reader{Rest: directory}); len(u.Rest) > 0; {
+		index, term, kind, size := u.Next(), u.Next(), u.Next(), u.Next()
+		if u.Bad || size > uint64(limit-p.offset-p.size) {
 			return errHeader
 		}
 		p = p.next(uint8(kind), int(size))
