@@ -56,8 +56,8 @@ Pebble's files are also not divided by age, so expiry and object storage would m
 
 - Merges recompress every block. By arithmetic on the traffic's skew, copying a hot stream's whole blocks would save
   about a third of the last merge.
-- Nothing points from a stream to the last run that has it, so reading a long-silent stream is linear in the newer
-  runs. A pointer would need 8 bytes a stream in the snapshot.
+- The state points from a stream to its last event only. A read across a long silence in the middle of a stream is still
+  linear in the runs of that silence.
 
 ## Growth with history
 
