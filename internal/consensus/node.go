@@ -164,6 +164,8 @@ func (n *Node) tick(struct{}) {
 		n.ticker.Reset(TickEvery)
 		n.core.Tick(now)
 		n.tendRemotes()
+		n.spread.proposals.tick()
+		n.spread.copies.tick()
 	})
 }
 

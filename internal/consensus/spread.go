@@ -28,8 +28,11 @@ const (
 	// entryAbridged is the type, on a connection only, of an entry whose body is replaced by its digest.
 	entryAbridged raftpb.EntryType = 127
 	abridgedSize                   = wire.EntryHeader + sha256.Size
-	// A stash keeps at least this many of the latest bytes, and at most twice as many.
-	stashBytes, stashOverhead = maxInflightBytes, 128
+	// A stash keeps an entry until this many ticks or bytes have followed it, and at most twice as
+	// many. That must cover the backlog after a hiccup: a forgotten entry reaches the follower twice,
+	// as a copy and whole, and then the follower may never catch up.
+	stashTicks, stashBytes = 200, 256 << 20
+	stashOverhead          = 128
 	// These count both the follower's ticks and the leader's beats, since either clock may stand still.
 	askAfter, giveUpAfter = 6, 400
 )
@@ -41,16 +44,26 @@ type (
 
 // stash holds recent entries, and forgets them half at a time.
 type stash[K comparable, V any] struct {
-	mu         sync.Mutex
-	fresh, old map[K]V
-	bytes      int // put into fresh
+	mu           sync.Mutex
+	fresh, old   map[K]V
+	bytes, ticks int // since fresh was new
+}
+
+func (s *stash[K, V]) turn() { s.fresh, s.old, s.bytes, s.ticks = map[K]V{}, s.fresh, 0, 0 }
+
+func (s *stash[K, V]) tick() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ticks++; s.ticks >= stashTicks {
+		s.turn()
+	}
 }
 
 func (s *stash[K, V]) put(key K, value V, size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fresh == nil || s.bytes >= stashBytes {
-		s.fresh, s.old, s.bytes = map[K]V{}, s.fresh, 0
+		s.turn()
 	}
 	s.fresh[key] = value
 	s.bytes += size + stashOverhead
