@@ -14,9 +14,13 @@ import (
 // Batching follows load, with no timer. What has arrived goes at once if nothing is unanswered.
 // Otherwise a bundle fills until an answer comes, or it is large enough to cost little for each
 // event, or the last one left bundleSpacing ago, so that a long round trip is not waited out twice.
+// That last reason holds for a few bundles only: more would cost the servers more than they save.
 const (
 	bundleSpacing = 500 * time.Microsecond
+	spacedBundles = 3
 	largeBundle   = 128 << 10
+	// No bundle goes while this much is on its way, since renewals queue behind it on the same link.
+	mostFlying = 8 << 20
 )
 
 // Push-back. Below calmBytes unanswered a door takes everything. Above, a connection gets at most
@@ -37,14 +41,15 @@ type appendLane struct {
 	waits      metrics.Durations
 	busy, full atomic.Uint64 // appends pushed back
 
-	mu      sync.Mutex
-	filling []*appendBundle // oldest first; only the last takes more
-	free    []*appendBundle
-	flying  int           // bundles sent and not answered
-	packing bool          // a goroutine is compressing and sending, which keeps bundles in order
-	bytes   int           // unanswered
-	sentAt  clock.Instant // of the last bundle
-	senders int           // with unanswered bytes
+	mu          sync.Mutex
+	filling     []*appendBundle // oldest first; only the last takes more
+	free        []*appendBundle
+	flying      int // bundles sent and not answered
+	flyingBytes int
+	packing     bool          // a goroutine is compressing and sending, which keeps bundles in order
+	bytes       int           // unanswered
+	sentAt      clock.Instant // of the last bundle
+	senders     int           // with unanswered bytes
 }
 
 type appendBundle struct {
@@ -129,11 +134,12 @@ func (l *appendLane) open() *appendBundle {
 
 // claim reports whether a bundle is due to be sent and the caller is the one to do it.
 func (l *appendLane) claim() bool {
-	if l.packing || len(l.filling) == 0 {
+	if l.packing || len(l.filling) == 0 || l.flyingBytes >= mostFlying {
 		return false
 	}
 	now := l.clock.Now()
-	if l.flying > 0 && now.Sub(l.sentAt) < bundleSpacing && l.filling[0].builder.Size() < largeBundle {
+	due := l.flying == 0 || l.flying < spacedBundles && now.Sub(l.sentAt) >= bundleSpacing
+	if !due && l.filling[0].builder.Size() < largeBundle {
 		return false
 	}
 	l.packing, l.sentAt = true, now
@@ -144,10 +150,12 @@ func (l *appendLane) claim() bool {
 func (l *appendLane) packOne() {
 	b := l.filling[0]
 	l.filling = l.filling[:copy(l.filling, l.filling[1:])]
-	l.flying++
 	l.mu.Unlock()
 	number := l.upstream.nextNumber()
 	b.entry = b.builder.Finish(b.entry[:0], number)
+	l.mu.Lock()
+	l.flying, l.flyingBytes = l.flying+1, l.flyingBytes+len(b.entry)
+	l.mu.Unlock()
 	l.upstream.submit(number, b.entry, b)
 	l.mu.Lock()
 	l.packing = false
@@ -166,7 +174,7 @@ func (b *appendBundle) answered(statuses []byte) error {
 	l := b.lane
 	l.waits.Observe(l.clock.Now().Sub(b.opened), len(b.acks))
 	l.mu.Lock()
-	l.flying--
+	l.flying, l.flyingBytes = l.flying-1, l.flyingBytes-len(b.entry)
 	for _, s := range b.spans {
 		s.from.bytes -= s.bytes
 		l.bytes -= s.bytes

@@ -24,19 +24,22 @@ const (
 	commandOverhead = 256
 	// renewEvery is for how many answered bundles of appends renewals gather.
 	renewEvery = 4
+	// mostRenewalEntries may be unanswered, if they are full. Behind a backlog of appends a round trip
+	// takes a second, and one entry in each would renew too few sessions to keep a door's alive.
+	mostRenewalEntries = 64
 )
 
-// commandLane packs one kind of command into entries, with one entry unanswered at a time.
+// commandLane packs one kind of command into entries, mostly with one entry unanswered at a time.
 // Connections take turns, so one that floods the door delays only itself.
 type commandLane struct {
 	upstream *upstream
 	kind     wire.Kind
 
-	mu     sync.Mutex
-	queues map[net.Conn]*commandQueue // none is empty
-	turns  []*commandQueue            // the same, with the next to send first
-	bytes  int
-	flying []command
+	mu           sync.Mutex
+	queues       map[net.Conn]*commandQueue // none is empty
+	turns        []*commandQueue            // the same, with the next to send first
+	count, bytes int                        // of the commands in them
+	flying       int                        // entries
 	// gather is how many more bundles of appends may be answered before commands go. It is above
 	// zero only while one of those is sure to be.
 	gather int
@@ -79,7 +82,7 @@ func (l *commandLane) add(from net.Conn, req *pb.Request, reply replyFunc) {
 	size += commandOverhead
 	q.commands = append(q.commands, command{req, reply, size})
 	q.bytes += size
-	l.bytes += size
+	l.count, l.bytes = l.count+1, l.bytes+size
 	l.send()
 }
 
@@ -90,7 +93,7 @@ func (l *commandLane) next() command {
 	l.turns[0], q.commands[0] = nil, command{}
 	l.turns, q.commands = l.turns[1:], q.commands[1:]
 	q.bytes -= c.size
-	l.bytes -= c.size
+	l.count, l.bytes = l.count-1, l.bytes-c.size
 	if len(q.commands) > 0 {
 		l.turns = append(l.turns, q)
 	} else {
@@ -114,24 +117,36 @@ func (l *commandLane) onAppends(more bool) {
 }
 
 func (l *commandLane) send() {
-	if l.gather > 0 || len(l.flying) > 0 || len(l.turns) == 0 {
-		return
+	for l.gather == 0 && l.flying == 0 && l.count > 0 ||
+		l.kind == wire.KindRenewals && l.flying < mostRenewalEntries && l.count >= bundleWeight {
+		l.sendEntry()
 	}
+}
+
+// commandBundle is an entry that awaits its answer.
+type commandBundle struct {
+	lane     *commandLane
+	commands []command
+}
+
+func (l *commandLane) sendEntry() {
+	b := &commandBundle{lane: l}
 	var requests []*pb.Request
 	for weight := 0; weight < bundleWeight && len(l.turns) > 0; {
 		c := l.next()
-		l.flying, requests = append(l.flying, c), append(requests, c.request)
+		b.commands, requests = append(b.commands, c), append(requests, c.request)
 		weight += 1 + len(c.request.GetAcquire().GetShards()) + len(c.request.GetRelease().GetLeases()) + c.size>>10
 	}
+	l.flying++
 	number := l.upstream.nextNumber()
-	l.upstream.submit(number, wire.CommandsEntry(l.kind, number, requests...), l)
+	l.upstream.submit(number, wire.CommandsEntry(l.kind, number, requests...), b)
 }
 
 // answered implements bundle. It splits a coded pb.Responses without decoding the responses.
-func (l *commandLane) answered(responses []byte) error {
+func (b *commandBundle) answered(responses []byte) error {
+	l, commands := b.lane, b.commands
 	l.mu.Lock()
-	commands := l.flying
-	l.flying = nil
+	l.flying--
 	l.send()
 	l.mu.Unlock()
 

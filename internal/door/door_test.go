@@ -192,3 +192,15 @@ func TestQueriesLeaveAServerThatLags(t *testing.T) {
 		c.ask(read)
 	}
 }
+
+func TestRenewalsDoNotWaitForEachOthersRoundTrips(t *testing.T) {
+	r := newRig(t)
+	c := r.greet()
+	const entries = 4
+	for range 1 + (entries-1)*bundleWeight {
+		c.ask(renewRequest)
+	}
+	for range entries { // none is answered
+		<-r.servers[0].bundles
+	}
+}
