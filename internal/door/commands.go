@@ -24,9 +24,9 @@ const (
 	commandOverhead = 256
 	// renewEvery is for how many answered bundles of appends renewals gather.
 	renewEvery = 4
-	// mostRenewalEntries may be unanswered, if they are full. Behind a backlog of appends a round trip
-	// takes a second, and one entry in each would renew too few sessions to keep a door's alive.
-	mostRenewalEntries = 64
+	// Enough renewals to fill an entry go at once, unless this many bytes are unanswered. Behind a backlog
+	// of appends a round trip takes a second, and one entry in each would keep too few sessions alive.
+	mostRenewing = 4 << 20
 )
 
 // commandLane packs one kind of command into entries, mostly with one entry unanswered at a time.
@@ -35,11 +35,12 @@ type commandLane struct {
 	upstream *upstream
 	kind     wire.Kind
 
-	mu           sync.Mutex
-	queues       map[net.Conn]*commandQueue // none is empty
-	turns        []*commandQueue            // the same, with the next to send first
-	count, bytes int                        // of the commands in them
-	flying       int                        // entries
+	mu       sync.Mutex
+	queues   map[net.Conn]*commandQueue // none is empty
+	turns    []*commandQueue            // the same, with the next to send first
+	bytes    int
+	renewals int // among the commands in them
+	flying   int // bytes of the entries that are unanswered
 	// gather is how many more bundles of appends may be answered before commands go. It is above
 	// zero only while one of those is sure to be.
 	gather int
@@ -82,7 +83,10 @@ func (l *commandLane) add(from net.Conn, req *pb.Request, reply replyFunc) {
 	size += commandOverhead
 	q.commands = append(q.commands, command{req, reply, size})
 	q.bytes += size
-	l.count, l.bytes = l.count+1, l.bytes+size
+	l.bytes += size
+	if req.GetRenew() != nil {
+		l.renewals++
+	}
 	l.send()
 }
 
@@ -93,7 +97,10 @@ func (l *commandLane) next() command {
 	l.turns[0], q.commands[0] = nil, command{}
 	l.turns, q.commands = l.turns[1:], q.commands[1:]
 	q.bytes -= c.size
-	l.count, l.bytes = l.count-1, l.bytes-c.size
+	l.bytes -= c.size
+	if c.request.GetRenew() != nil {
+		l.renewals--
+	}
 	if len(q.commands) > 0 {
 		l.turns = append(l.turns, q)
 	} else {
@@ -117,8 +124,7 @@ func (l *commandLane) onAppends(more bool) {
 }
 
 func (l *commandLane) send() {
-	for l.gather == 0 && l.flying == 0 && l.count > 0 ||
-		l.kind == wire.KindRenewals && l.flying < mostRenewalEntries && l.count >= bundleWeight {
+	for l.gather == 0 && l.flying == 0 && len(l.turns) > 0 || l.renewals >= bundleWeight && l.flying < mostRenewing {
 		l.sendEntry()
 	}
 }
@@ -127,6 +133,7 @@ func (l *commandLane) send() {
 type commandBundle struct {
 	lane     *commandLane
 	commands []command
+	size     int
 }
 
 func (l *commandLane) sendEntry() {
@@ -137,16 +144,18 @@ func (l *commandLane) sendEntry() {
 		b.commands, requests = append(b.commands, c), append(requests, c.request)
 		weight += 1 + len(c.request.GetAcquire().GetShards()) + len(c.request.GetRelease().GetLeases()) + c.size>>10
 	}
-	l.flying++
 	number := l.upstream.nextNumber()
-	l.upstream.submit(number, wire.CommandsEntry(l.kind, number, requests...), b)
+	entry := wire.CommandsEntry(l.kind, number, requests...)
+	b.size = len(entry)
+	l.flying += b.size
+	l.upstream.submit(number, entry, b)
 }
 
 // answered implements bundle. It splits a coded pb.Responses without decoding the responses.
 func (b *commandBundle) answered(responses []byte) error {
 	l, commands := b.lane, b.commands
 	l.mu.Lock()
-	l.flying--
+	l.flying -= b.size
 	l.send()
 	l.mu.Unlock()
 
