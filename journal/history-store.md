@@ -61,7 +61,7 @@ Pebble's files are also not divided by age, so expiry and object storage would m
 
 ## Growth with history
 
-`BenchmarkHistory` with 300 million events **was not completed**: the shared machine (load average 100 to 200)
+At first, `BenchmarkHistory` with 300 million events **was not completed**: the shared machine (load average 100 to 200)
 gave it about 280,000 events/s. It was stopped at 134 million, with a level 1 merge still due, and the reads were
 timed on the folder that it left. The two columns ran under different load from other programs.
 
@@ -81,3 +81,32 @@ So this run does not show the targets of a cold read within 2 times and memory w
 page for each run passed and a block for each run that has the stream, so it follows the number of runs not yet fully
 merged. That swings between 0 and 30 whatever the size of the history. A smaller fan-in would narrow the swing, and
 multiply the runs in a week. Reading one recent event from the tail took 1.1 µs.
+
+Two changes followed.
+
+- **The state keeps the log index of each stream's last event,** and a read leaves out the runs after it. It costs
+  8 bytes a stream, in a table beside the shards' records, which fill their cache line. A bitmap of streams in each
+  run would still be linear in the runs, and a table kept only by the store would be empty after each restart.
+  A read also no longer looks twice in a run that lacks the stream.
+- **A merge's index waits in a scratch file,** not on the heap, where the collector doubled it. So the index of a
+  large merge is written twice. Events are still written three times.
+
+Then the whole benchmark ran, on tmpfs, with 3 threads on a shared machine:
+
+| | 30 million | 300 million | Ratio |
+| --- | --- | --- | --- |
+| Runs | 11 | 19 | |
+| Resident memory, at most while loading | 517 MiB | 609 MiB | 1.18 |
+| At rest | 422 MiB | 504 MiB | 1.19 |
+| Opening the store | 358 µs | 304 µs | 0.85 |
+| A cold stream's last event, p50 | 71 µs | 84 µs | 1.18 |
+| Its last 10 | 297 µs | 494 µs | 1.66 |
+| Its first | 110 µs | 189 µs | 1.72 |
+| Its first 100, or all | 254 µs | 716 µs | 2.82 |
+| A silent stream's last 10 | 118 µs | 62 µs | 0.53 |
+| The hot stream's first 100 | 120 µs | 140 µs | 1.17 |
+
+The read of up to 100 is not within 2 times, but a cold stream then also has ten times the events to return. The
+earlier miss was probably in large part the machine's load: the hot stream's read, which no silence affects, had
+slowed by 3.3 times beside the cold one's 3.8. The old code was not run again to separate the two. Restart is that of
+the store alone; a server also loads its snapshot and replays its log, and neither grows with history.
