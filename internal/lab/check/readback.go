@@ -208,6 +208,9 @@ type server struct {
 
 func newServer(in Input, addr string, src *source.Source, v *violations) *server {
 	shares := max(1, min(runtime.GOMAXPROCS(0)/len(in.Servers), 12))
+	if in.Scenario.History.TrimAfter.Duration > 0 {
+		shares = max(shares, trailShares)
+	}
 	return &server{in: in, copyOf: newCopy("the server at "+addr, src, v, shares), addr: addr, positions: make([][]byte, shares)}
 }
 

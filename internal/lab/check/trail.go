@@ -19,6 +19,8 @@ const (
 	trimRounds = 5
 	// trimsAtOnce shares each commit among many trims.
 	trimsAtOnce = 256
+	// A share gets one page for each round trip to the leader, which on a busy host is too few to keep up.
+	trailShares = 5
 )
 
 // Trail is a read-back that begins during the run, so that a long run fits on the disk. It follows
