@@ -52,3 +52,15 @@ it drew one that is new. That gives the new door an even share and moves nobody 
 A search's pauses use the process's clock. If that is stepped back while the client has no connection,
 the search waits out the step. A client that only follows a stream notices a silent door when its poll
 is overdue, after up to 3 s.
+
+## The storm with 1,000 processes on one host
+
+`thousand-nodes` collapsed before its first fault: 17,000 to 29,000 of 200,000 events/s confirmed, and up to 1.5 million
+healthy leases lost. With the host short of CPU, answers took over 350 ms, so all 40,000 clients took their doors for dead.
+In 20 s they opened 517,000 connections and overflowed the listen queues 353,000 times, which kept the answers slow.
+Backing off between moves did not help, because the first wave was enough.
+
+A client had learned that its door was slow only from a probe, and by then it had judged. It now also takes two earlier
+signs: appends that are slow without being overdue, and its own timers running late. It waits eight times the worst of
+those, fading over 10 s. A calm client sees neither sign, and leaves a paused door as quickly as before. The same 20 s then
+opened 81,000 connections, of which 80,000 are the start, with no overflow and the full rate.

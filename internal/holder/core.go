@@ -125,6 +125,7 @@ func (c *Core) Advance(boot clock.Instant) {
 	for len(c.timers) > 0 && c.timers[0].at <= c.now {
 		t := c.timers[0]
 		c.stop(t)
+		c.noteStrain(c.now.Sub(t.at))
 		t.fire()
 	}
 }

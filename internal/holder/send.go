@@ -52,6 +52,9 @@ func (c *Core) Ack(ack wire.Ack) {
 	if l == nil || l.ID != ack.Shard || l.Token != ack.Token || b.seq != ack.Seq {
 		return // about a batch that has had its answer
 	}
+	if b.sentAt > c.watch.probedAt { // or else it was overdue, and the probe has measured the door
+		c.noteStrain(c.now.Sub(b.sentAt))
+	}
 	switch ack.Status {
 	case wire.Stored:
 		for end := b.end(); l.Pending() && l.stored < end && !w.slots[l.head].rejected; {

@@ -48,6 +48,25 @@ type watch struct {
 	leaderless   bool          // a probe was told so, and no leader has answered since
 	ledAt        clock.Instant // when the door last went from leaderless to having a leader
 	slowness     time.Duration // of recent probes, decaying
+
+	strain     time.Duration // as it was at strainedAt; it fades from then
+	strainedAt clock.Instant
+}
+
+// strain is the worst recent sign that machines are short of CPU: an append that was slow with no
+// outage to explain it, or a timer of this process that ran late. A fleet that took slow doors for
+// dead ones would add its probes, handshakes and resent appends to the load, and never recover.
+func (c *Core) strain() time.Duration {
+	w := &c.watch
+	left := max(forgetSlownessAfter-c.now.Sub(w.strainedAt), 0)
+	return time.Duration(float64(w.strain) * float64(left) / float64(forgetSlownessAfter))
+}
+
+func (c *Core) noteStrain(delay time.Duration) {
+	// A longer delay is a pause or a step of the clock.
+	if w := &c.watch; delay > silentAfter/8 && delay < silentAtMost/2 && delay > c.strain() {
+		w.strain, w.strainedAt = delay, c.now
+	}
 }
 
 // Door says how the door is doing.
@@ -103,7 +122,7 @@ func (c *Core) checkDoor() {
 		w.sweptAt = c.now
 		c.sweepForgotten()
 	}
-	appendsDue := c.window.movedAt.Add(overdueAfter)
+	appendsDue := c.window.movedAt.Add(min(max(overdueAfter, 2*c.strain()), silentAtMost/2))
 	if c.calls.overdue == 0 && (c.window.inFlight == 0 || c.now < appendsDue) {
 		c.resetWatch()
 		if c.window.inFlight > 0 {
@@ -126,7 +145,7 @@ func (c *Core) checkDoor() {
 		c.probe()
 	}
 
-	silentAt := max(w.probedAt, w.heardAt).Add(min(max(silentAfter, 4*w.slowness), silentAtMost))
+	silentAt := max(w.probedAt, w.heardAt).Add(min(max(silentAfter, 4*w.slowness, 8*c.strain()), silentAtMost))
 	switch {
 	case w.probing && c.now >= silentAt:
 		w.verdict = DoorSilent

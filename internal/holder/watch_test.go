@@ -73,3 +73,31 @@ func TestADoorHasTimeForItsBacklogWhenAnOutageEnds(t *testing.T) {
 	h.want("after it", h.passAnswering(stuckAfter-probeEveryInOutage, true) == DoorWell)
 	h.want("still no answer", h.passAnswering(2*time.Second, true) == DoorCutOff)
 }
+
+func TestSlowAnswersAndLateTimersAreNotTakenForSilence(t *testing.T) {
+	const delay = 120 * time.Millisecond
+	for name, strain := range map[string]func(*harness, *Lease){
+		"a slow answer": func(h *harness, l *Lease) {
+			copies := h.send(l, 1)
+			h.pass(delay)
+			h.ack(wire.Stored, copies...)
+		},
+		"a late timer": func(h *harness, _ *Lease) {
+			h.core.set(&timer{fire: func() {}}, h.core.now.Add(-delay))
+			h.pass(time.Millisecond)
+		},
+	} {
+		for _, later := range []time.Duration{0, forgetSlownessAfter} {
+			h := newHarness(t)
+			l := h.acquire("a")
+			h.pass(time.Millisecond)
+			strain(h, l)
+			h.core.watch.strainedAt = h.core.watch.strainedAt.Add(-later)
+			h.send(l, 1)
+			h.pass(2 * (overdueAfter + silentAfter))
+			h.want(name+": patient only while it is recent", (h.core.Door() == DoorWell) == (later == 0), later)
+			h.pass(time.Second)
+			h.want(name+": silent in the end", h.core.Door() == DoorSilent)
+		}
+	}
+}
