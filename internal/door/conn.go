@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -95,13 +96,35 @@ func (c *conn) serve(doorFull bool) {
 		c.dropAt.Store(0)
 		c.door.serveHTTP(&httpConn{Conn: c.stream, read: first})
 		_ = c.raw.Close()
+		c.door.forget(c)
 		return
 	}
 	err := c.handshake(doorFull)
-	for err == nil {
+	if err == nil {
 		c.dropAt.Store(0)
-		err = c.handleFrame()
+		if loops := c.door.loops; len(loops) > 0 && c.stream == c.raw && c.frames.Buffered() == 0 {
+			c.inRounds = true
+			if loops[rand.IntN(len(loops))].Adopt(c.raw, c.handleFrames, func(err error) { go c.end(err) }) {
+				return
+			}
+			c.inRounds = false
+		}
+		err = c.handleFrames()
 	}
+	c.end(err)
+}
+
+func (c *conn) handleFrames() error {
+	for {
+		if err := c.handleFrame(); err != nil {
+			return err
+		}
+		c.dropAt.Store(0)
+	}
+}
+
+func (c *conn) end(err error) {
+	defer c.door.forget(c)
 	refusal := refusalFor(err)
 	if refusal == nil {
 		_ = c.raw.Close()
@@ -110,6 +133,9 @@ func (c *conn) serve(doorFull bool) {
 	c.out.SendMessage(wire.TypeError, refusal)
 	// Closing with bytes unread would reset the connection, and the client might never see why.
 	c.door.cfg.Clock.AfterFunc(farewell, func() { _ = c.raw.Close() })
+	if c.inRounds {
+		return
+	}
 	_, _ = io.Copy(io.Discard, c.raw)
 	c.out.Close()
 }
