@@ -3,21 +3,13 @@ package driftproof
 import (
 	"github.com/driftproof/driftproof/internal/holder"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // host takes the core's effects, under the client's lock. It wakes those who wait, and queues hooks.
 type host struct{ *Client }
 
-var direct = socket.Knob("DIRECT", 0) > 0
-
 func (h host) SendAppend(item []byte) {
-	if direct && h.core.InFlight() == len(item) {
-		h.link.conn.Out.StageMore(wire.TypeAppends, func(b []byte) []byte { return append(b, item...) })
-		h.link.conn.Out.Flush()
-		return
-	}
 	h.link.conn.Out.Extend(wire.TypeAppends, func(b []byte) []byte { return append(b, item...) })
 }
 

@@ -41,8 +41,6 @@ type appendLane struct {
 	waits      metrics.Durations
 	busy, full atomic.Uint64 // appends pushed back
 
-	writers ackWriters
-
 	mu          sync.Mutex
 	filling     []*appendBundle // oldest first; only the last takes more
 	free        []*appendBundle
@@ -65,10 +63,9 @@ type appendBundle struct {
 
 // sender is where appends come from: a connection, or one call of Door.Append.
 type sender struct {
-	out      *wire.Outbox     // a connection's
-	status   chan wire.Status // a call's
-	bytes    int              // unanswered; guarded by appendLane.mu
-	inRounds bool             // a loop reads it, and calls sendDue after each round
+	out    *wire.Outbox     // a connection's
+	status chan wire.Status // a call's
+	bytes  int              // unanswered; guarded by appendLane.mu
 }
 
 // span is a stretch of a bundle's appends that came from one sender.
@@ -110,25 +107,13 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 		b.spans[len(b.spans)-1].count++
 	}
 	b.spans[len(b.spans)-1].bytes = size
-	if !c.inRounds {
-		l.packDue()
-	}
-	return 0
-}
-
-func (l *appendLane) sendDue() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.packDue()
-}
-
-func (l *appendLane) packDue() {
 	if l.claim() {
 		l.packOne()
 		if l.claim() {
 			go l.packAll() // the reader goes back to its own client
 		}
 	}
+	return 0
 }
 
 // open returns a bundle that has room.
@@ -222,10 +207,6 @@ func (b *appendBundle) answered(statuses []byte) error {
 const flushShare = 12
 
 func (b *appendBundle) flushAcks() {
-	if writerShare > 0 && len(b.spans) > flushShare {
-		b.lane.writers.add(b.spans)
-		return
-	}
 	spans := b.spans
 	for ; len(spans) > flushShare; spans = spans[flushShare:] {
 		go flush([flushShare]span(spans))

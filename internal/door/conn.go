@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -96,35 +95,13 @@ func (c *conn) serve(doorFull bool) {
 		c.dropAt.Store(0)
 		c.door.serveHTTP(&httpConn{Conn: c.stream, read: first})
 		_ = c.raw.Close()
-		c.door.forget(c)
 		return
 	}
 	err := c.handshake(doorFull)
-	if err == nil {
+	for err == nil {
 		c.dropAt.Store(0)
-		if loops := c.door.loops; len(loops) > 0 && c.stream == c.raw && c.frames.Buffered() == 0 {
-			c.inRounds = true
-			if loops[rand.IntN(len(loops))].Adopt(c.raw, c.handleFrames, func(err error) { go c.end(err) }) {
-				return
-			}
-			c.inRounds = false
-		}
-		err = c.handleFrames()
+		err = c.handleFrame()
 	}
-	c.end(err)
-}
-
-func (c *conn) handleFrames() error {
-	for {
-		if err := c.handleFrame(); err != nil {
-			return err
-		}
-		c.dropAt.Store(0)
-	}
-}
-
-func (c *conn) end(err error) {
-	defer c.door.forget(c)
 	refusal := refusalFor(err)
 	if refusal == nil {
 		_ = c.raw.Close()
@@ -133,9 +110,6 @@ func (c *conn) end(err error) {
 	c.out.SendMessage(wire.TypeError, refusal)
 	// Closing with bytes unread would reset the connection, and the client might never see why.
 	c.door.cfg.Clock.AfterFunc(farewell, func() { _ = c.raw.Close() })
-	if c.inRounds {
-		return
-	}
 	_, _ = io.Copy(io.Discard, c.raw)
 	c.out.Close()
 }

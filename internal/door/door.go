@@ -9,7 +9,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +62,6 @@ type Door struct {
 	maxConns  int
 	serveHTTP func(net.Conn)
 
-	loops              []*socket.Loop
 	upstream           *upstream
 	appends            *appendLane
 	renewals, commands *commandLane
@@ -86,14 +84,6 @@ func Start(cfg Config) *Door {
 	d.commands = newCommandLane(d.upstream, wire.KindCommands)
 	d.queries = &queries{door: d, pending: map[uint64]*query{}}
 	d.keys = &keys{door: d}
-	if n := socket.Knob("PROCS", 0); n > 0 && cfg.Server == 0 {
-		runtime.GOMAXPROCS(n)
-	}
-	for range socket.Knob("LOOPS", 0) {
-		if l, err := socket.NewLoop(time.Duration(socket.Knob("NAP", 0))*time.Microsecond, d.appends.sendDue); err == nil {
-			d.loops = append(d.loops, l)
-		}
-	}
 	d.announce(cfg.Seeds, nil)
 	d.upstream.start()
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
@@ -141,16 +131,13 @@ func (d *Door) accept(raw net.Conn) {
 	c := newConn(d, raw)
 	d.conns[c] = struct{}{}
 	full := len(d.conns) > d.maxConns
-	d.tasks.Add(1)
-	go c.serve(full)
-}
-
-func (d *Door) forget(c *conn) {
-	defer d.tasks.Done()
-	d.sessions.drop(c)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.conns, c)
+	d.tasks.Go(func() {
+		c.serve(full)
+		d.sessions.drop(c)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.conns, c)
+	})
 }
 
 // Close drops every client and link, and waits for the door's goroutines.

@@ -115,9 +115,6 @@ func (c *Core) send(l *Lease) {
 	}
 }
 
-// InFlight returns the bytes of appends that are sent and unanswered.
-func (c *Core) InFlight() int { return c.window.inFlight }
-
 func (c *Core) sendReady() {
 	w := &c.window
 	for len(w.ready) > 0 && w.inFlight < w.allowed {

@@ -129,7 +129,7 @@ func (h *host) prepare(p *process) (err error) {
 // machine with one connection has work for only one.
 func machineThreads(machines int, shareConnection bool) int {
 	cores := runtime.GOMAXPROCS(0)
-	if os.Getenv("DP_ONE") != "" || machines > 4*cores || (shareConnection && 2*machines > cores) {
+	if machines > 4*cores || (shareConnection && 2*machines > cores) {
 		return 1
 	}
 	return max(2, cores/machines)

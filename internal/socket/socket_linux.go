@@ -5,7 +5,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -20,11 +19,6 @@ func Wrap(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	if reno {
-		_ = raw.Control(func(fd uintptr) {
-			_ = syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "reno")
-		})
-	}
 	s := &socket{Conn: conn, raw: raw, in: transfer{call: syscall.SYS_READ}, out: transfer{call: syscall.SYS_WRITE}}
 	s.in.try, s.out.try = s.in.attempt, s.out.attempt
 	return s
@@ -34,7 +28,6 @@ type socket struct {
 	net.Conn
 	raw     syscall.RawConn
 	in, out transfer
-	member  atomic.Pointer[member] // set once a Loop has adopted it
 }
 
 // transfer holds the arguments and results of one direction's system call, so that a call allocates nothing.
@@ -73,9 +66,6 @@ func (t *transfer) run(poll func(func(uintptr) bool) error, p []byte, wait bool,
 func (s *socket) Read(p []byte) (int, error) {
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
-	if m := s.member.Load(); m != nil {
-		return m.read(s, p)
-	}
 	n, err := s.in.run(s.raw.Read, p, true, "read")
 	if n == 0 && err == nil && len(p) > 0 {
 		err = io.EOF
@@ -87,11 +77,7 @@ func (s *socket) Write(p []byte) (written int, err error) {
 	s.out.mu.Lock()
 	defer s.out.mu.Unlock()
 	for n := 0; written < len(p) && err == nil; written += n {
-		if m := s.member.Load(); m != nil {
-			n, err = m.write(s, p[written:])
-		} else {
-			n, err = s.out.run(s.raw.Write, p[written:], true, "write")
-		}
+		n, err = s.out.run(s.raw.Write, p[written:], true, "write")
 	}
 	return written, err
 }
@@ -100,15 +86,5 @@ func (s *socket) WriteNow(p []byte) int {
 	s.out.mu.Lock()
 	defer s.out.mu.Unlock()
 	n, _ := s.out.run(s.raw.Write, p, false, "write")
-	if lateAck {
-		_ = s.raw.Control(delayAcks)
-	}
 	return n
-}
-
-var reno, lateAck = Knob("RENO", 0) > 0, Knob("LATEACK", 0) > 0 && len(os.Args) < 2
-
-func delayAcks(fd uintptr) {
-	var off int32
-	_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), 4, 0)
 }
