@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"runtime"
 
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -124,7 +125,14 @@ Example:
     driftproof gateway --config /etc/driftproof/driftproof.toml`
 }
 
+// gatewayThreads is how many cores a gateway uses, unless GOMAXPROCS says otherwise. With more, Go
+// spends them on waking threads for single packets. With four, waits grew at 165,000 appends a second.
+const gatewayThreads = 6
+
 func (c gatewayCmd) Run(a *app) error {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > gatewayThreads {
+		runtime.GOMAXPROCS(gatewayThreads)
+	}
 	node, err := c.node(a, 0)
 	if err != nil {
 		return err
