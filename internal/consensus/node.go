@@ -84,7 +84,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, errors.Join(err, n.Stop())
 	}
 	cfg.Net.Handle(transport.Raft, n.receiver(transport.Raft))
-	cfg.Net.Handle(transport.RaftBulk, n.receiver(transport.RaftBulk))
+	cfg.Net.Handle(transport.RaftBulk, transport.Striped(n.receiver(transport.RaftBulk)))
 	cfg.Net.Handle(transport.Repair, n.serveSnapshot)
 	n.group.Go(func() { consume(n.ctx, n.ticks, n.tick) })
 	n.group.Go(func() { consume(n.ctx, n.writes, n.write) })

@@ -235,7 +235,11 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 	n.mu.Lock()
 	self, to := n.core.Member(n.config.ID), n.core.Member(l.to)
 	n.mu.Unlock()
-	conn, err := n.config.Net.Dial(ctx, to.PeerAddr, l.service)
+	dial := n.config.Net.Dial
+	if l.service == transport.RaftBulk { // to catch up, a follower needs much more than the rate of appends
+		dial = n.config.Net.DialStriped
+	}
+	conn, err := dial(ctx, to.PeerAddr, l.service)
 	if err != nil {
 		return err
 	}

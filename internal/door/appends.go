@@ -2,6 +2,7 @@ package door
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,6 +153,9 @@ func (l *appendLane) packOne() {
 	l.filling = l.filling[:copy(l.filling, l.filling[1:])]
 	l.mu.Unlock()
 	number := l.upstream.nextNumber()
+	if !slices.ContainsFunc(b.spans, func(s span) bool { return s.from.out == nil }) {
+		number |= wire.Unchanging
+	}
 	b.entry = b.builder.Finish(b.entry[:0], number)
 	l.mu.Lock()
 	l.flying, l.flyingBytes = l.flying+1, l.flyingBytes+len(b.entry)
@@ -231,7 +235,9 @@ func (s *sender) acknowledge(acks []wire.Ack, statuses []byte) {
 	}
 	s.out.StageMore(wire.TypeAcks, func(out []byte) []byte {
 		for i, ack := range acks {
-			ack.Status = wire.Status(statuses[i])
+			if ack.Status = wire.Status(statuses[i]); ack.Status == wire.Repeated {
+				ack.Status = wire.Stored // see wire.Unchanging
+			}
 			out = ack.AppendTo(out)
 		}
 		return out

@@ -204,3 +204,17 @@ func TestRenewalsDoNotWaitForEachOthersRoundTrips(t *testing.T) {
 		<-r.servers[0].bundles
 	}
 }
+
+func TestOnlyRepeatsThatMayDifferAreCompared(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	c.append(1, 100)
+	e := <-leader.bundles
+	leader.out.SendBytes(wire.TypeResults, e.Number, []byte{byte(wire.Repeated)})
+	r.until("the Go client's repeat is confirmed", func() bool { return c.sync()[wire.Stored] == 1 })
+
+	go r.door.Append(t.Context(), &pb.Key{Role: pb.Role_ROLE_ADMIN}, wire.Append{Secret: 1, Token: 1, Seq: 1}, [][]byte{{1}}) //nolint:errcheck // it is never answered
+	if call := <-leader.bundles; e.Number&wire.Unchanging == 0 || call.Number&wire.Unchanging != 0 {
+		t.Errorf("the bundles have the numbers %x and %x", e.Number, call.Number)
+	}
+}

@@ -157,7 +157,7 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome) {
 	case door == nil:
 	case e.Kind != wire.KindAppends:
 		door.out.SendCall(wire.TypeResults, e.Number, &pb.Responses{Responses: out.Responses})
-	case slices.Contains(out.Statuses, wire.Repeated):
+	case e.Number&wire.Unchanging == 0 && slices.Contains(out.Statuses, wire.Repeated):
 		statuses := slices.Clone(out.Statuses)
 		r.tasks.Go(func() {
 			r.compareRepeats(applied.Index, e.Body, statuses)

@@ -194,3 +194,39 @@ func BenchmarkRoundTrip(b *testing.B) {
 		})
 	}
 }
+
+func TestStripedBytesArriveInOrder(t *testing.T) {
+	server, addr := serve(t, Config{Cluster: "c", Self: 1})
+	got := make(chan []byte)
+	server.Handle(RaftBulk, Striped(func(conn net.Conn, _ uint64) {
+		defer conn.Close()
+		got <- must(io.ReadAll(conn))
+	}))
+	dialler, _ := serve(t, Config{Cluster: "c", Self: 2})
+	// The rest of an earlier dial, which broke off, must not spoil this one.
+	abandoned := must(dialler.Dial(t.Context(), addr, RaftBulk))
+	must(abandoned.Write(make([]byte, 9)))
+	second := must(dialler.Dial(t.Context(), addr, RaftBulk))
+	must(second.Write(make([]byte, 9)))
+	ended := make(chan struct{}, 2)
+	for _, c := range []net.Conn{abandoned, second} {
+		go func() {
+			_, _ = c.Read(make([]byte, 1))
+			ended <- struct{}{}
+		}()
+	}
+	<-ended // one has displaced the other, which now waits
+
+	conn := must(dialler.DialStriped(t.Context(), addr, RaftBulk))
+	var want []byte
+	for _, size := range []int{1, stripeChunk, stripeChunk - 1, 0, stripeChunk + 1, 2 * stripes * stripeChunk, 7} {
+		part := make([]byte, size)
+		must(rand.Read(part))
+		must(conn.Write(part))
+		want = append(want, part...)
+	}
+	if conn.Close(); !bytes.Equal(<-got, want) {
+		t.Error("other bytes arrived")
+	}
+	<-ended
+}

@@ -112,8 +112,8 @@ type Status uint8
 const (
 	// Stored means that this batch, and so every earlier one of its token, is durable.
 	Stored Status = 1 + iota
-	// Repeated means that the numbers were stored before, under this token. Only the state machine
-	// says it: the server compares the bytes and answers Stored or Conflict.
+	// Repeated means that the numbers were stored before, under this token. No client hears it: the
+	// server compares the bytes and answers Stored or Conflict, or the door knows that they are the same.
 	Repeated
 	// OutOfOrder means that an earlier batch is missing. Send again, in order.
 	OutOfOrder

@@ -36,6 +36,10 @@ type Entry struct {
 	Body      []byte
 }
 
+// Unchanging is set in a bundle's number if all its appends are from Go clients, which bind each
+// batch to its numbers for good. A repeat then needs no comparing with the stored bytes.
+const Unchanging = 1 << 63
+
 // BeginEntry starts an entry at the end of b. Append the body to it.
 func BeginEntry(b []byte, kind Kind, number uint64) []byte {
 	b = append(b, Version, byte(kind), 0, 0, 0, 0)
