@@ -26,6 +26,7 @@ describe the product.
 | **Clients and operators** | |
 | [client-api](client-api.md) | The Go client's API and core |
 | [choosing-a-door](choosing-a-door.md) | When a client leaves its door |
+| [connections](connections.md) | A goroutine for each connection, or an event loop |
 | [other-languages](other-languages.md) | HTTP/JSON and gRPC |
 | [command-line](command-line.md) | The `driftproof` command |
 | [monitoring](monitoring.md) | Metrics and alerts |
