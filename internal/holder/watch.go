@@ -13,8 +13,10 @@ const (
 	probeEvery   = 200 * time.Millisecond
 	// A door is silent if a probe goes unanswered for this long, or for some times as long as
 	// recent probes took, so that a saturated machine does not look like a dead one.
-	silentAfter, silentAtMost = 200 * time.Millisecond, 2 * time.Second
-	forgetSlownessAfter       = 10 * time.Second
+	silentAfter, silentAtMost = 200 * time.Millisecond, 4 * time.Second
+	// A delay longer than this is a pause or a step of the clock, not strain.
+	longestStrain       = time.Second
+	forgetSlownessAfter = 10 * time.Second
 	// A door is cut off if it still has no leader this long after a request became overdue.
 	cutOffAfter = 450 * time.Millisecond
 	// It is also if it claims a leader and yet answers nothing for this long.
@@ -63,8 +65,7 @@ func (c *Core) strain() time.Duration {
 }
 
 func (c *Core) noteStrain(delay time.Duration) {
-	// A longer delay is a pause or a step of the clock.
-	if w := &c.watch; delay > silentAfter/8 && delay < silentAtMost/2 && delay > c.strain() {
+	if w := &c.watch; delay > silentAfter/8 && delay < longestStrain && delay > c.strain() {
 		w.strain, w.strainedAt = delay, c.now
 	}
 }
@@ -122,7 +123,7 @@ func (c *Core) checkDoor() {
 		w.sweptAt = c.now
 		c.sweepForgotten()
 	}
-	appendsDue := c.window.movedAt.Add(min(max(overdueAfter, 2*c.strain()), silentAtMost/2))
+	appendsDue := c.window.movedAt.Add(min(max(overdueAfter, 2*c.strain()), longestStrain))
 	if c.calls.overdue == 0 && (c.window.inFlight == 0 || c.now < appendsDue) {
 		c.resetWatch()
 		if c.window.inFlight > 0 {
@@ -141,6 +142,8 @@ func (c *Core) checkDoor() {
 	if waited > 2*cutOffAfter {
 		every = probeEveryInOutage
 	}
+	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
+	every = min(max(every, 4*w.slowness, 4*c.strain()), silentAtMost)
 	if !w.probing && c.now.Sub(w.probedAt) >= every {
 		c.probe()
 	}
