@@ -64,3 +64,10 @@ A client had learned that its door was slow only from a probe, and by then it ha
 signs: appends that are slow without being overdue, and its own timers running late. It waits eight times the worst of
 those, fading over 10 s. A calm client sees neither sign, and leaves a paused door as quickly as before. The same 20 s then
 opened 81,000 connections, of which 80,000 are the start, with no overflow and the full rate.
+
+That was not the whole of it. The full run still collapsed, at its first takeover or sooner, and so did one with slower
+probes, and one with searches that backed off to 4 s, which we dropped. The nodes' threads were waiting 17 times as long as they ran.
+The lab gave each machine a third of a node thread's weight, so 1,000 runnable machines held the nodes to 9 cores when they
+needed 12. Machines now take the lowest priority, as if the nodes had cores of their own. The scenario, its seed and its bounds
+are unchanged. What remains true of the product: if doors are starved of CPU for seconds, 40,000 clients keep dialling, at
+about one attempt a second each, and that can keep the doors starved.
