@@ -158,10 +158,8 @@ func (r *Recycler) Remove(name string) error {
 		if kept, err := r.keep(name, p); kept {
 			return err
 		}
-		r.mu.Lock()
-		delete(r.opened, name)
-		r.mu.Unlock()
 	}
+	// Open handles stay counted, since this may fail. At worst they delay the reuse of a later file of that name.
 	return r.FS.Remove(name)
 }
 

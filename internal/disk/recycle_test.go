@@ -14,6 +14,40 @@ type roomy struct {
 
 func (r *roomy) Free() (uint64, error) { return r.free, nil }
 
+// stubborn removes nothing.
+type stubborn struct{ *roomy }
+
+func (stubborn) Remove(string) error { return io.ErrUnexpectedEOF }
+
+func TestAFailedRemoveForgetsNoReader(t *testing.T) {
+	mem := &roomy{NewMem(rand.New(rand.NewPCG(1, 1))), 0}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fs, err := Recycle(stubborn{mem}, "runs")
+	check(err)
+	check(fs.MkdirAll("runs"))
+	write := func(name string, data []byte) {
+		check(Replace(fs, name, func(w io.Writer) error { _, err := w.Write(data); return err }))
+	}
+	old := bytes.Repeat([]byte("old"), minSpare)
+	write("runs/a", old)
+	reader, err := fs.Open("runs/a")
+	check(err)
+	if fs.Remove("runs/a") == nil {
+		t.Fatal("a file was kept with no room for it")
+	}
+	mem.free = roomForSpares
+	check(fs.Remove("runs/a"))
+	write("runs/b", []byte("new"))
+	if got, _ := io.ReadAll(io.NewSectionReader(reader, 0, int64(len(old)))); !bytes.Equal(got, old) {
+		t.Fatal("a removed file changed under its reader")
+	}
+}
+
 func TestRecyclerReusesOnlyWhatNobodyReads(t *testing.T) {
 	mem := &roomy{NewMem(rand.New(rand.NewPCG(1, 1))), roomForSpares}
 	check := func(err error) {
