@@ -121,15 +121,24 @@ func loadReadBack(path string) (*readBack, error) {
 // readServers reads everything from each server. One that cannot be read is a violation: it is
 // running, and the faults are over.
 func readServers(ctx context.Context, in Input) (*readBack, error) {
+	// Late appends excuse only servers and cursors that differ. A wrong event counts, even if the next attempt gets it right.
+	wrong := new(violations)
+	if in.Trail != nil {
+		wrong = &in.Trail.violations
+	}
 	for attempt := 1; ; attempt++ {
-		back, err := readOnce(ctx, in)
-		if err != nil || !back.moved || attempt == mostAttempts {
-			return back, err
+		back, err := readOnce(ctx, in, wrong)
+		if err != nil {
+			return nil, err
+		}
+		if !back.moved || attempt == mostAttempts {
+			back.Violations = append(wrong.list(), back.Violations...)
+			return back, nil
 		}
 	}
 }
 
-func readOnce(ctx context.Context, in Input) (*readBack, error) {
+func readOnce(ctx context.Context, in Input, wrong *violations) (*readBack, error) {
 	if len(in.Servers) == 0 {
 		return nil, errors.New("no server is running, so nothing can be read back")
 	}
@@ -151,7 +160,7 @@ func readOnce(ctx context.Context, in Input) (*readBack, error) {
 		running.Go(func() {
 			s := begun[addr]
 			if s == nil {
-				s = newServer(in, addr, src, &v)
+				s = newServer(in, addr, src, wrong)
 			}
 			if err := s.read(ctx, &v); err != nil {
 				v.add("promises 1 and 7: %s could not be read back: %v", s.server, err)
@@ -172,9 +181,6 @@ func readOnce(ctx context.Context, in Input) (*readBack, error) {
 		return nil, errors.New(v.list()[0])
 	}
 	back := agree(summaries, &v)
-	if in.Trail != nil { // what its feeds found is not found again by another attempt
-		back.Violations = append(back.Violations, in.Trail.violations.list()...)
-	}
 	back.Doors, back.Probes, back.Grants, back.moved = in.Servers, probes, grants, moved
 	return back, nil
 }
@@ -325,7 +331,7 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client, v *violations
 			first = max(s.mayLack[shard], 1)
 		}
 		if uint64(info.First) > first {
-			v.add("promise 1: %s has deleted the events of %v below number %d, and nobody trimmed beyond %d", s.server, name(shard), info.First, first)
+			s.violations.add("promise 1: %s has deleted the events of %v below number %d, and nobody trimmed beyond %d", s.server, name(shard), info.First, first)
 			continue
 		}
 		next := first + random.Uint64N(max(stream.end()-first, 1))
@@ -335,7 +341,7 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client, v *violations
 				return err
 			}
 			if uint64(e.Seq) != next || uint64(e.Token) != stream.tokenAt(next) {
-				v.add("promise 2: a read of %v from %s gave number %d with token %d, where its feed gave number %d with token %d",
+				s.violations.add("promise 2: a read of %v from %s gave number %d with token %d, where its feed gave number %d with token %d",
 					name(shard), s.server, e.Seq, e.Token, next, stream.tokenAt(next))
 			}
 			s.shares[0].checkBytes(shard, &e)
@@ -344,7 +350,7 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client, v *violations
 			}
 		}
 		if next < until {
-			v.add("promise 1: a read of %v from %s ended before number %d, which its feed gave", name(shard), s.server, next)
+			s.violations.add("promise 1: a read of %v from %s ended before number %d, which its feed gave", name(shard), s.server, next)
 		}
 		s.progress()
 	}
