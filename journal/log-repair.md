@@ -42,3 +42,7 @@ reasons. All five are now fixed seeds of that test.
 
 If no reachable server has the entry or a fitting snapshot, the server waits and says so. A vouch does not help, since it
 cannot make the data readable. A single server needs a backup.
+
+The word "I never had it" counts for nothing from a server that has lost writes. If such servers make a majority with
+the damaged one, the entry may have been committed. The status then names them, and a vouch for *them* lets the entry be
+dropped (seed 9139 in `simulation.md`).

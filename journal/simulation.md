@@ -54,7 +54,26 @@ At most a minority of disks is wiped, old or damaged at a time; all may lose pow
 
 One check was itself wrong. Seeds 3302 and 3519 removed a received snapshot from under a running server, which stopped
 with a clear error, as it should. The simulation excused a stop only after an I/O error or a full disk. It now also excuses
-"file does not exist", in just that run of a server from under which it removed a file.
+"file does not exist", for just the file that it removed, and in just that run of the server.
+
+## The one state in which a healed cluster waits
+
+Seed 9139 found no leader in 30 s. Damage had hit the unused space of server 1's log, where nothing notices it, so the
+simulation took that server for whole again and wiped server 3. Server 1 then lost power while it wrote entry 23 over that
+place, and found the entry damaged. Server 2 never had it. So two disks of three were harmed at once.
+
+The entry was not committed, but the same three disks result if servers 1 and 3 commit it, a client is told, and then one is
+damaged and the other wiped. Dropping it would lose a confirmed append in that other run, so waiting is right.
+
+The status was wrong, though. It waited "for a server that has them" when all had said that they do not, and suggested
+emptying the folder, which would have accepted the loss without a word. It now says that the entry may have been
+committed, and names the servers whose disks must come back or be vouched for.
+
+We could have kept the simulation from harming the second disk, and would have lost the case. Instead its operator looks
+once, 15 s after the healing (`impasse.go`). It acts only if the simulation's own records show this state: no leader, a damaged
+entry that was never committed and that no disk can supply, and harmed, unsure voters that make a majority with its holder. The status
+must then name harmed servers only, the operator vouches for just those, and progress is due within the same 30 s as ever.
+`TestADamagedEntryThatWipedServersMayHaveHad` pins the wait, both remedies, and that one wiped server fewer needs none.
 
 ## Can the checks fail?
 

@@ -68,24 +68,38 @@ func (c *Core) readableAfter(index uint64) uint64 {
 	return last
 }
 
-// orphaned reports whether the first damaged entry is one that no other voter ever had. It was then
-// not committed, no leader counts on it, and it can never be repaired.
-func (c *Core) orphaned() bool {
+// unmatched reports whether the first damaged entry is not known to be committed, and every other
+// voter says that it does not have it. It can then never be repaired. If enough of them have lost
+// writes to have committed it with this server, it also returns those.
+func (c *Core) unmatched() (ok bool, forgetful []*pb.Member) {
 	r := &c.repair
 	if !r.abstains || c.members == nil || r.damage[0].First <= c.state.Commit || r.damage[0].First > c.log.last().index {
-		return false
+		return false, nil
 	}
 	for _, membership := range append([]*pb.Membership{c.members}, c.log.membershipsAfter(c.settled)...) {
+		var lost []*pb.Member
 		for _, m := range votersOf(membership.Members) {
-			if _, lacks := r.lacking[m.Id]; !lacks && m.Id != c.id {
-				return false
+			if hasLost, lacks := r.lacking[m.Id]; hasLost {
+				lost = append(lost, m)
+			} else if !lacks && m.Id != c.id {
+				return false, nil
 			}
 		}
 		if majority(membership.Members, func(id uint64) bool { return id == c.id || r.lacking[id] }) {
-			return false
+			if len(lost) == 0 { // this server is a majority by itself
+				return false, nil
+			}
+			forgetful = union(forgetful, lost)
 		}
 	}
-	return true
+	return true, forgetful
+}
+
+// orphaned reports whether the first damaged entry is one that no majority ever had. It was then
+// not committed, and no leader counts on it.
+func (c *Core) orphaned() bool {
+	ok, forgetful := c.unmatched()
+	return ok && len(forgetful) == 0
 }
 
 // dropOrphans ends the log before its first damaged entry. It needs an idle disk.

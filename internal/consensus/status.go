@@ -77,6 +77,14 @@ func (c *Core) problem() string {
 
 func (c *Core) damageProblem() string {
 	d := c.repair.damage[0]
+	if _, forgetful := c.unmatched(); len(forgetful) > 0 {
+		var ids []uint64
+		for _, m := range forgetful {
+			ids = append(ids, m.Id)
+		}
+		return fmt.Sprintf("entries %d to %d in %s are damaged, and no other voter has entry %[1]d. It may have been committed, since writes were lost on %[4]s: "+
+			"bring back the right disk there, or vouch for %[4]s and accept the loss of entries %[1]d to %[5]d", d.First, d.Last, d.File, servers(ids), c.log.last().index)
+	}
 	what := fmt.Sprintf("entries %d to %d in %s are damaged: it waits for a server that has them", d.First, d.Last, d.File)
 	if d.Snapshot {
 		what = fmt.Sprintf("%s is damaged: it waits for a server with a snapshot that reaches entry %d", d.File, c.log.base.index)

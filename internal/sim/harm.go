@@ -15,6 +15,12 @@ type harm struct {
 	through uint64
 }
 
+// robbery is the removal of a file during one life of a server.
+type robbery struct {
+	life int
+	file string
+}
+
 func (h *harm) started(w *world) {
 	if h == nil || h.through != 0 {
 		return
@@ -68,7 +74,7 @@ func (s *server) damage() {
 	w.tracef("%v: damage of kind %d to %s at %d of %d bytes", s, how, name, offset, size)
 	switch how {
 	case 0:
-		s.robbed, err = s.life, s.disk.Remove(name)
+		s.robbed, err = append(s.robbed, robbery{s.life, name}), s.disk.Remove(name)
 	case 1:
 		err = f.Truncate(offset)
 	case 2:
@@ -81,12 +87,18 @@ func (s *server) damage() {
 	}
 }
 
-// wouldKeep reports whether the server would have an entry after a power cut now.
-func (s *server) wouldKeep(id entryID) bool {
+// logAfterPowerCut opens a copy of the disk.
+func (s *server) logAfterPowerCut() *wal.Log {
 	after := s.disk.Clone()
 	after.Crash()
 	log, err := wal.Open(after, wal.Options{})
 	s.w.check(err, "opening a copy of a log")
+	return log
+}
+
+// wouldKeep reports whether the server would have an entry after a power cut now.
+func (s *server) wouldKeep(id entryID) bool {
+	log := s.logAfterPowerCut()
 	if id.index <= log.Snapshot().Index {
 		return true
 	}

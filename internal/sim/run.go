@@ -165,6 +165,7 @@ func (w *world) heal() {
 }
 
 func (w *world) demandProgress() {
+	w.after(healLimit/2, w.admin.breakImpasse)
 	w.await(func() string {
 		if w.admin.replacing {
 			return "the replacement of a server does not finish"

@@ -30,7 +30,7 @@ type server struct {
 	disk, memory *disk.Mem // the data folder and the witness's
 	backups      []*disk.Mem
 	harm         *harm
-	robbed       int // the life from under which a file was removed
+	robbed       []robbery
 	// hungUntil delays the disk's jobs, and slowUntil the application's.
 	hungUntil, slowUntil time.Duration
 	// doom, if set, is how the process ends once its disk has stopped.
@@ -159,7 +159,10 @@ func (s *server) died() bool {
 // exit is a server that stops by itself, which only a failing disk excuses. A supervisor starts it again.
 func (s *server) exit(err error) {
 	says := func(cause error) bool { return strings.Contains(err.Error(), cause.Error()) }
-	if !says(syscall.EIO) && !says(syscall.ENOSPC) && (!says(fs.ErrNotExist) || s.robbed != s.life) {
+	misses := func(r robbery) bool {
+		return r.life == s.life && strings.Contains(err.Error(), " "+r.file+": "+fs.ErrNotExist.Error())
+	}
+	if !says(syscall.EIO) && !says(syscall.ENOSPC) && !slices.ContainsFunc(s.robbed, misses) {
 		s.w.failf("%v stops: %v", s, err)
 	}
 	s.w.note("exits", s)

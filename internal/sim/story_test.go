@@ -262,6 +262,20 @@ func TestAServerWithoutItsSnapshotStillKnowsTheMembers(t *testing.T) {
 	})
 }
 
+// logAndDamage has a leader log an entry, and then damages it on the disk.
+func (s *server) logAndDamage() {
+	marker := bytes.Repeat([]byte{0xA5}, 100)
+	s.enqueue(s.view.Term, append(wire.BeginEntry(nil, wire.KindCommands, 0), marker...))
+	s.w.run(20 * time.Millisecond)
+	for _, name := range s.disk.Files() {
+		data, _ := disk.ReadFile(s.disk, name)
+		if at := bytes.Index(data, marker[:40]); at >= 0 {
+			s.harm = &harm{}
+			s.w.check(s.disk.Corrupt(name, int64(at), 1), "damaging the entry")
+		}
+	}
+}
+
 // The leader's only copy of an entry is damaged while it runs.
 func TestADamagedEntryThatNobodyElseHas(t *testing.T) {
 	for _, reboot := range []bool{false, true} {
@@ -275,16 +289,7 @@ func TestADamagedEntryThatNobodyElseHas(t *testing.T) {
 			l := k.awaitGrant()
 			leader := w.leader()
 			w.isolate(&leader.process, &k.process)
-			marker := bytes.Repeat([]byte{0xA5}, 100)
-			leader.enqueue(leader.view.Term, append(wire.BeginEntry(nil, wire.KindCommands, 0), marker...))
-			w.run(20 * time.Millisecond)
-			for _, name := range leader.disk.Files() {
-				data, _ := disk.ReadFile(leader.disk, name)
-				if at := bytes.Index(data, marker[:40]); at >= 0 {
-					leader.harm = &harm{}
-					w.check(leader.disk.Corrupt(name, int64(at), 1), "damaging the entry")
-				}
-			}
+			leader.logAndDamage()
 			w.net.cut = nil
 			w.until("the damage to be found", func() bool { return len(leader.jobs.Damage()) > 0 })
 			for _, s := range w.servers {
@@ -296,6 +301,59 @@ func TestADamagedEntryThatNobodyElseHas(t *testing.T) {
 			k.awaitGrant()
 			k.store(l)
 			w.until("all to be well", func() bool { return w.laggard(w.ledger.last()) == "" })
+		})
+	}
+}
+
+// The leader's only copy of an entry is damaged, and servers that could have committed it with the
+// leader are wiped. With one fewer, nobody can have been told of the entry, and nothing may wait.
+func TestADamagedEntryThatWipedServersMayHaveHad(t *testing.T) {
+	for _, remedy := range []string{"none needed", "the right disk", "a vouch"} {
+		t.Run(remedy, func(t *testing.T) {
+			tell(t, func(w *world) {
+				k := w.addWaiter(10 * time.Second)
+				l := k.awaitGrant()
+				k.store(l)
+				leader := w.leader()
+				w.isolate(&leader.process)
+				w.run(20 * time.Millisecond)
+				leader.logAndDamage()
+				for _, s := range w.servers {
+					s.losePower()
+				}
+				wiped := slices.DeleteFunc(slices.Clone(w.servers), func(s *server) bool { return s == leader })[:len(w.servers)/2]
+				if remedy == "none needed" {
+					wiped = wiped[1:]
+				}
+				for _, s := range wiped {
+					s.backups, s.disk, s.harm = []*disk.Mem{s.disk}, w.newDisk(), &harm{}
+				}
+				w.net.cut = nil
+				for _, s := range w.servers {
+					s.start()
+				}
+				w.assert(len(leader.jobs.Damage()) > 0, "the damage was not found")
+				damaged, _ := w.impasse()
+				w.assert((damaged == nil) == (remedy == "none needed"), "the simulation misjudges whether the cluster must wait")
+
+				if damaged != nil {
+					leaders := w.counts["leads"]
+					w.run(20 * time.Second)
+					w.assert(w.counts["leads"] == leaders && len(leader.jobs.Damage()) > 0, "an entry that may have been committed was dropped")
+				}
+				switch remedy {
+				case "the right disk":
+					wiped[0].losePower()
+					wiped[0].disk = wiped[0].backups[0]
+					wiped[0].start()
+				case "a vouch":
+					w.admin.breakImpasse()
+					w.assert(w.counts["is vouched for"] == len(wiped), "the status does not name every wiped server")
+				}
+				w.until("all to be well", func() bool { return w.laggard(w.ledger.last()) == "" })
+				k.awaitGrant()
+				k.store(l)
+			})
 		})
 	}
 }
