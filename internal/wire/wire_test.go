@@ -178,5 +178,7 @@ func FuzzFrame(f *testing.F) {
 		_, _, _ = ParseAck(data)
 		_, _, _ = ParseNotice(data)
 		_, _ = ParseTick(data)
+		_, _, _ = SplitID(data)
+		_, _, _, _ = SplitBundleHead(data)
 	})
 }
