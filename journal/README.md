@@ -31,6 +31,10 @@ describe the product.
 | [command-line](command-line.md) | The `driftproof` command |
 | [monitoring](monitoring.md) | Metrics and alerts |
 | **Speed** | |
+| [failover](failover.md) | Carrying leases over a failover, or granting them all again |
+| [front-doors](front-doors.md) | Front doors: bundles, resending and push-back |
+| [hundred-times](hundred-times.md) | What breaks first at 100 times Harborline |
+| [speed](speed.md) | Where the wait went, on one machine |
 | [peers](peers.md) | Comparing with etcd and NATS |
 | **Checking** | |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
@@ -42,4 +46,5 @@ describe the product.
 | [time-shim](time-shim.md) | A false clock for each process |
 | [mayhem](mayhem.md) | Every fault at once, with and without enough cores |
 | [planted-bugs](planted-bugs.md) | Whether the checks can fail |
+| [fuzzing](fuzzing.md) | Ten minutes for each parser |
 | [assumptions](assumptions.md) | Our use of Raft, Linux, S3 and Connect, checked against their sources |
