@@ -48,9 +48,10 @@ that was cut off ended well after the partition, from whose start the figure cou
 
 ## The audit, with real power loss
 
-Before the change to repeats: five servers with TLS, and the clients on a sixth machine, for 110 s: two servers lost power, then all five, then three, then
-all five again, with partitions between. All 23 checks passed, over 1.55 million events.
+Five servers with TLS, and the clients on a sixth machine. Two servers lost power, and later all five, twice, with partitions between. All 23 checks passed:
+over 1.55 million events before the change to repeats, and over 0.99 million at `9e9fbc5`.
 
 ## Open
 
+- A server that was down for 8 s at full load needs about 10 s to catch up. Another failure within that time can stall appends until it has.
 - The leader warns of workers' clocks at rates of 0.65 to 1.25 when renewals are delayed by load. The true error was 0.1%.

@@ -85,7 +85,11 @@ Yes: see [planted bugs](planted-bugs.md), which also says where the simulation i
 | --- | --- | --- |
 | Before the fixes for 26218 and 41152 | 1 to 40,000, and a part of the next 5,000 | those two failed |
 | After them | 1 to 400, and 25,001 to 35,000 | all passed |
+| `0b03ee8` | 1 to 100,000 | 9139 failed |
+| `9e9fbc5` | 1 to 100,000 | all passed |
 
-The 100,000 have not been run yet: they need about 5,500 seconds of one core, and the machine was shared. The last two bugs
-each showed in one seed of about 40,000, so more of that rarity may remain. Their fixes changed the course of the seeds,
-so each has a story of its own, which fails without the fix.
+In seed 9139 one server had lost writes, and another's copy of the last entry was damaged. That entry might have been committed, so waiting
+was right, and the check was wrong to demand progress. It now demands that the status names whom to vouch for (`impasse.go`).
+
+The seeds take about 5,500 seconds of one core, and were split over several machines with `-sim.seed` and `-sim.count`. The last two bugs each
+showed in one seed of about 40,000. Their fixes changed the course of the seeds, so each has a story of its own, which fails without the fix.
