@@ -38,6 +38,7 @@ describe the product.
 | [separate-machines](separate-machines.md) | What real networks and power cuts found, and the soak |
 | [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes |
+| [baseline](baseline.md) | The commit that later ones are timed against |
 | [peers](peers.md) | Comparing with etcd and NATS |
 | **Checking** | |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |

@@ -3,7 +3,7 @@
 ## Problem
 
 "Ten times any peer" means something only if the peers do the same job, tuned, under the same driver.
-[bench/peers](../bench/peers/README.md) is that comparison. Current figures are in `docs/performance.md`.
+[bench/peers](../bench/peers/README.md) is that comparison. Current figures are in `docs/performance-peers.md`.
 
 ## The first survey, before Driftproof existed
 
@@ -70,3 +70,93 @@ client's `TrySend` and its handling of acknowledgements took the most, and makin
 
 **The stale token.** Driftproof's client refuses an append by itself once it knows of a revoke, which would test
 nothing. So the check holds back that client's reads until the append is on its way.
+
+## Three runs of commit 9e9fbc5
+
+On a separate 32-vCPU VM that ran nothing else, though its host had other guests.
+[docs/performance-peers.md](../docs/performance-peers.md) has the command. These are all the runs that were made. Each took
+about 180 s, and in each all three systems stored what they acknowledged and refused a stale token.
+
+The vCPUs waited 94 s in all for the host. This is the worst run, and the one in the chart:
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 7201, 32 cores (AMD EPYC), sync 0.39 ms
+offered/s      driftproof  nats       etcd
+3000           3.06@16     4.96@12    5.26@8
+10000          7.63@16     8.51@12    7.22@8
+30000          9.02@16     19.33@12   47.10@8
+100000         12.22@16    50.30@12   behind
+250000         13.57@16    95.74@12   -
+500000         12.13@16    behind     -
+750000         14.30@16    -          -
+1000000        13.76@16    -          -
+1500000        70.14@16    -          -
+2000000        755.71@16   -          -
+2500000        behind      -          -
+p99<=10 up to  30000       10000      10000
+peak/s         1242824@16  270836@12  49962@8
+ its p99       111         1130       241
+ server cores  11.3        15.8       3.8
+ server GiB    3.4         10.7       7.7
+ driver cores  4.9         1.4        0.6
+```
+
+They waited 18 s:
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 7202, 32 cores (AMD EPYC), sync 0.26 ms
+offered/s      driftproof  nats       etcd
+3000           2.74@16     4.70@12    7.17@8
+10000          3.12@16     7.95@12    10.27@8
+30000          3.54@16     17.98@12   18.94@8
+100000         5.15@16     33.41@12   behind
+250000         9.41@16     79.36@12   -
+500000         8.67@16     behind     -
+750000         7.87@16     -          -
+1000000        9.50@16     -          -
+1500000        25.98@16    -          -
+2000000        173.57@16   -          -
+2500000        2596.86@16  -          -
+p99<=10 up to  1000000     10000      3000
+peak/s         2384204@16  323438@12  54881@8
+ its p99       50          731        236
+ server cores  17.7        16.8       3.8
+ server GiB    3.3         10.3       7.1
+ driver cores  7.9         1.5        0.6
+```
+
+They waited 6.5 s:
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 7203, 32 cores (AMD EPYC), sync 0.25 ms
+offered/s      driftproof  nats       etcd
+3000           2.81@16     4.74@12    6.50@8
+10000          3.33@16     6.99@12    9.06@8
+30000          3.70@16     15.01@12   27.01@8
+100000         5.95@16     38.14@12   behind
+250000         12.10@16    76.03@12   -
+500000         8.96@16     behind     -
+750000         8.80@16     -          -
+1000000        10.37@16    -          -
+1500000        28.42@16    -          -
+2000000        157.70@16   -          -
+2500000        860.16@16   -          -
+p99<=10 up to  750000      10000      10000
+peak/s         2395294@16  294631@12  48489@8
+ its p99       74          977        282
+ server cores  16.4        15.6       4.3
+ server GiB    3.3         10.8       7.1
+ driver cores  7.7         1.4        0.6
+```
+
+**The target of ten times the best peer's peak, at a p99 of 10 ms, is missed:** 0.11, 3.1 and 2.5 times.
+
+- From 250,000 to 1 million events/s the p99 is nearly flat, at 8 to 14 ms. So a few milliseconds move the rate that passes
+  from 1 million to 30,000.
+- The target needs 2.7 to 3.2 million/s, which is above the peak itself. At 2.4 million/s the servers took 16 to 18 cores and
+  the driver 8 to 9, of 32. No profile was taken in these runs.
+- The driver is part of the tail. Its send lag at 1 million/s had a p99 of 2.6 to 3.8 ms. That includes any time in which
+  a connection would take no more.
+- The first run's peak is below the 1.5 million/s that its ladder carried. The peak comes last, straight after an overload.
+  Whether that or the host held it down is not known.
+- The peers ran with their smaller connection count only, which was NATS's best in the trials above.

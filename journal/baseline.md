@@ -1,0 +1,59 @@
+# The baseline
+
+The tag `baseline` is commit `66848f542a81432688a4cbda96af4ebd57f478f7`. It does the main job, `harborline-shared`, with the history
+checker on, and later commits are timed against it. [speed](speed.md) tells of the tuning.
+
+## The first figures
+
+These are of the first working code, and not necessarily of the tagged commit itself.
+
+| Machine | Run | Result |
+| --- | --- | --- |
+| Crowded with other work | The full 40 s, at the earlier commit a1bb7ea | No violation. 452,005 events/s confirmed, p50 348 ms, p99 23 s |
+| Quiet | 10 s runs | p50 5.6 to 6.5 ms, p99 17 to 19 ms |
+| On a noisy host | One run | p99 2,154 ms |
+
+## Beside commit 101b173
+
+The two took turns on a separate 32-vCPU VM (AMD EPYC, ext4) that ran nothing else. Three servers and the fleet shared it, with
+20 connections and 500,000 events/s. Each commit built its own lab:
+
+```sh
+go build -o bin/ ./cmd/driftlab
+bin/driftlab run ../shared/scenarios/harborline-shared.toml --set duration=20s --set seed=7101
+```
+
+These are all the runs, in order. Host wait is the time that the vCPUs, summed, waited for the VM's host in a run of
+about 44 s. Other times are in ms.
+
+| Commit | Seed | Host wait, s | p50 | p99 | p99.9 | Max | Tail p99 | History p99 | Generator lag p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 7101 | 198 | 13.6 | 38.9 | 57.5 | 71.5 | 3,514 | 5,620 | 6.0 |
+| 101b173 | 7101 | 167 | 9.1 | 29.0 | 39.8 | 51.9 | 36 | 28 | 3.9 |
+| baseline | 7102 | 126 | 10.2 | 50.0 | 77.8 | 95.8 | 52 | 42 | 4.5 |
+| 101b173 | 7102 | 47 | 5.7 | 15.8 | 21.8 | 28.8 | 23 | 27 | 2.6 |
+| baseline | 7103 | 62 | 8.8 | 28.5 | 35.5 | 50.7 | 35 | 169 | 3.8 |
+| 101b173 | 7103 | 9 | 4.2 | 12.4 | 17.0 | 27.1 | 29 | 12 | 2.3 |
+
+| Commit | Seed | Leader, cores | All servers | Fleet | Largest RSS, MiB | Bytes an event | Sync, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 7101 | 3.1 | 10.6 | 9.9 | 1,176 | 89 | 0.14 |
+| 101b173 | 7101 | 4.4 | 11.5 | 6.1 | 1,034 | 89 | 0.15 |
+| baseline | 7102 | 4.0 | 10.9 | 10.9 | 1,030 | 89 | 0.19 |
+| 101b173 | 7102 | 4.9 | 12.4 | 6.2 | 949 | 89 | 0.13 |
+| baseline | 7103 | 4.2 | 11.3 | 11.5 | 933 | 89 | 0.15 |
+| 101b173 | 7103 | 4.4 | 12.3 | 5.9 | 959 | 89 | 0.18 |
+
+Every run confirmed every event, with no violation, election or healthy lease lost. Every run also missed three of the scenario's
+bounds: p99 of 5 ms, p99.9 of 15 ms, and 3 cores for the leader.
+
+## What the ratio is worth
+
+The median p99 fell 2.5 times, from 38.9 to 15.8 ms, and the worst 1.7 times. Not all of that is the product's:
+
+- **The host grew quieter,** and the later commit had the quieter run of each pair. Between runs with a like host wait the gain is
+  1.3 times (198 and 167 s) and 1.8 times (62 and 47 s). The two ranges overlap. The first runs on a quiet machine, above,
+  were faster than any of the baseline's here.
+- **The load generator became cheaper.** The fleet, which is the generator and the client library, fell from 10.9 cores to 6.1,
+  and the generator's lag counts in every wait. These runs cannot tell the lab's share from the product's.
+- **The servers use no less CPU:** 12.3 cores against 10.9 at the median.
