@@ -76,8 +76,10 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (written int, err error) {
 	s.out.mu.Lock()
 	defer s.out.mu.Unlock()
-	for n := 0; written < len(p) && err == nil; written += n {
+	for written < len(p) && err == nil {
+		var n int
 		n, err = s.out.run(s.raw.Write, p[written:], true, "write")
+		written += n
 	}
 	return written, err
 }
