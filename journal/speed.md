@@ -55,6 +55,9 @@ runs and snapshots over removed ones. Over 30 s at 500,000 events/s the p99 went
 from 25 to 7.6. It keeps up to 2 GiB of spares, and gives them up when under 4 GiB is free. Merged runs still take fresh
 blocks, as history must.
 
+Before that change, and with other work on six cores, `paused-holders` had a healthy p99 of 17.9 ms and `stampede` a healthy
+p50 of 13.6 ms, both over their bounds. After it, and with gateways kept to six cores and the machine quieter, they had 7.6 and 3.5 ms.
+
 ## What did not help
 
 | Tried | Result | Commit |
