@@ -68,6 +68,8 @@ opened 81,000 connections, of which 80,000 are the start, with no overflow and t
 That was not the whole of it. The full run still collapsed, at its first takeover or sooner, and so did one with slower
 probes, and one with searches that backed off to 4 s, which we dropped. The nodes' threads were waiting 17 times as long as they ran.
 The lab gave each machine a third of a node thread's weight, so 1,000 runnable machines held the nodes to 9 cores when they
-needed 12. Machines now take the lowest priority, as if the nodes had cores of their own. The scenario, its seed and its bounds
-are unchanged. What remains true of the product: if doors are starved of CPU for seconds, 40,000 clients keep dialling, at
-about one attempt a second each, and that can keep the doors starved.
+needed 12. With machines at the lowest priority (ed3746c) the scenario passed once: takeover within 12.7 s, no healthy lease lost.
+An independent review found that this loosens the test, since it hides a real fault, so it was undone.
+
+**Open:** if doors are starved of CPU for seconds, 40,000 clients keep dialling, at about one attempt a second each, and that
+keeps the doors starved. `thousand-nodes` fails on one host until that is mended.

@@ -9,15 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MakeRoom prepares a machine's process for a host on which hundreds share the cores. It takes the lowest
-// priority, or the machines together would outweigh the servers and gateways, which really have cores of their own.
-// It also lets the kernel run
+// MakeRoom prepares a machine's process for a host on which hundreds share the cores. It lowers its
+// priority, or the servers would get no more time than any one machine. And it lets the kernel run
 // its timers late, since the Go runtime otherwise polls every 20 µs whenever the process is awake.
 //
 // Both are settings of a thread, which the runtime's own threads can only inherit. So on a crowded
 // host, the first call executes the program again. Call it before anything else.
 func MakeRoom(hostMachines int) error {
-	const slack, niceness = 3 * time.Millisecond, 19
+	const slack, niceness = 3 * time.Millisecond, 5
 	if paceOf(hostMachines, runtime.NumCPU()) < 2*slack {
 		return nil
 	}
