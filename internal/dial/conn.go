@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -24,13 +25,17 @@ type Conn struct {
 
 	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
-	why     Reason      // of the search that found it
+	clock   clock.Clock
+	pulse   *pulse
 	welcome *pb.Welcome // the latest that the handshake saw
 }
 
 // Next returns the door's next frame. The door's parting error comes as a *pb.Error.
 func (c *Conn) Next() (wire.Type, []byte, error) {
 	t, body, err := c.in.Next()
+	if t == wire.TypeAcks {
+		c.pulse.beat(c.clock.Now())
+	}
 	if err == nil && t == wire.TypeError {
 		refusal := &pb.Error{}
 		if err = wire.ParseMessage(body, refusal); err == nil {
@@ -65,7 +70,7 @@ func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn,
 		}
 		stream = tls.Client(raw, config)
 	}
-	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream)}
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), clock: f.config.Clock, pulse: pulseOf(addr)}
 
 	stop := context.AfterFunc(ctx, c.Close)
 	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)

@@ -128,18 +128,22 @@ func (f *Finder) Adopt(c *Conn) Reason {
 	why := f.Learn(c.welcome)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if c.why.flees() {
-		if _, restless := f.sinceFlight(); restless {
-			f.stay = min(max(2*f.stay, firstStay), longestStay)
-		} else {
-			f.stay = 0
-		}
-		f.fled, f.fledAt = true, f.config.Clock.Now()
-	}
 	if f.drawn = ""; why == Uneven {
 		return ""
 	}
 	return why
+}
+
+// noteFlight follows a search that fled, whether it moved or the old door recovered first.
+func (f *Finder) noteFlight() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, restless := f.sinceFlight(); restless {
+		f.stay = min(max(2*f.stay, firstStay), longestStay)
+	} else {
+		f.stay = 0
+	}
+	f.fled, f.fledAt = true, f.config.Clock.Now()
 }
 
 func (f *Finder) sinceFlight() (since time.Duration, restless bool) {
@@ -196,7 +200,7 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 // Another looks for a door that is better than the one at from, until it has one or ctx ends.
 // Only for Dead can it fail otherwise, when the cluster refuses this client.
 func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
-	s := search{finder: f, from: from, patience: 5 * time.Second, longestGap: 800 * time.Millisecond}
+	s := search{finder: f, from: from, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
 	jitter := 100 * time.Millisecond
 	switch why {
 	case Dead:
@@ -205,21 +209,26 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
 		s.needLeader, s.slow, s.longestGap = true, true, outageGap
 	case Unlisted:
-		s.needLeader, s.needListed, s.longestGap = true, true, 5*time.Second
+		s.needLeader, s.needListed, s.slow, s.longestGap, jitter = true, true, true, 5*time.Second, evenOutOver
 	case Uneven:
-		s.needLeader, s.needListed, s.longestGap, jitter = true, true, time.Minute, evenOutOver
+		s.needLeader, s.needListed, s.slow, s.longestGap, jitter = true, true, true, time.Minute, evenOutOver
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
 	clk := f.config.Clock
 	if err := clock.Sleep(ctx, clk, f.stayLeft(why)+rand.N(jitter)); err != nil {
 		return nil, err
 	}
+	if why.flees() {
+		if err := f.bearWith(ctx, from); err != nil {
+			return nil, err
+		}
+		defer f.noteFlight()
+	}
 	began := clk.Now()
 	c, err := s.run(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c.why = why
 	// If other doors were no better at first, an outage may just have ended, and the old door be
 	// about to recover too. Without a pause, a whole fleet would move to whichever was quickest.
 	if why.flees() && clk.Now().Sub(began) > firstGap/2 {
@@ -229,6 +238,21 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		}
 	}
 	return c, nil
+}
+
+// bearWith waits while the door is seen to be at work, for busyPatience at most.
+func (f *Finder) bearWith(ctx context.Context, addr string) error {
+	clk, p := f.config.Clock, pulseOf(addr)
+	for patience := busyPatience; ; {
+		wait := min(p.left(clk.Now()), patience)
+		if wait == 0 {
+			return nil
+		}
+		if err := clock.Sleep(ctx, clk, wait); err != nil {
+			return err
+		}
+		patience -= wait
+	}
 }
 
 func (f *Finder) alternatives(from string, why Reason) []string {

@@ -19,6 +19,9 @@ import (
 // firstGap is how long an attempt has to itself before the next address is tried beside it.
 const firstGap = 250 * time.Millisecond
 
+// longestHedge is the longest gap that unanswered attempts can cause.
+const longestHedge = 2 * time.Second
+
 // turns spaces out the attempts of a process that has thousands of clients. An attempt keeps its
 // turn until it ends, or for firstGap.
 var turns = make(chan struct{}, 128)
@@ -26,7 +29,8 @@ var turns = make(chan struct{}, 128)
 var errUnlisted = errors.New(string(Unlisted))
 
 // A search tries addresses in rounds. It does not wait for an attempt to time out before it
-// starts the next, so a paused door costs it one gap, and a slow one can still win.
+// starts the next, so a paused door costs it one gap, and a slow one can still win. But several
+// silent doors are more likely busy than paused, so the gap doubles with each unanswered attempt.
 type search struct {
 	finder *Finder
 	addrs  func() []string // for the next round
@@ -80,7 +84,8 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 				turn = turns
 			}
 		case turn <- struct{}{}:
-			go s.try(ctx, untried[0], results)
+			addr := untried[0]
+			go s.try(ctx, addr, results)
 			untried, turn, running = untried[1:], nil, running+1
 			if s.slow {
 				gap = min(gap*3/2, s.longestGap)
@@ -88,6 +93,12 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			wait := gap
 			if s.slow && len(untried) > 0 && untried[0] == s.from {
 				wait = firstGap // it is the least likely to help, and must not double the wait for another
+			}
+			if !s.once {
+				wait = max(wait, min(firstGap<<min(running-1, 8), longestHedge))
+			}
+			if pulseOf(addr).left(s.finder.config.Clock.Now()) > 0 {
+				wait = max(wait, busyPatience)
 			}
 			timer.Reset(wait - rand.N(wait/4))
 		case a := <-results:

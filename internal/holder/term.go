@@ -70,7 +70,7 @@ func (s *Session) renew() {
 	if s.phase != open && s.phase != flushing || !c.connected {
 		return // Connected renews
 	}
-	c.set(&t.renewal, c.now.Add(c.jitter(min(s.duration/6, longestRenewalRetry))))
+	c.set(&t.renewal, c.now.Add(c.jitter(min(max(min(s.duration/6, longestRenewalRetry), 4*c.strain()), s.duration/3))))
 	if len(t.unanswered) > 0 && c.isCrowded() {
 		return
 	}
