@@ -26,7 +26,7 @@ type Conn struct {
 	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
 	clock   clock.Clock
-	pulse   *pulse
+	door    *door
 	welcome *pb.Welcome // the latest that the handshake saw
 }
 
@@ -34,7 +34,7 @@ type Conn struct {
 func (c *Conn) Next() (wire.Type, []byte, error) {
 	t, body, err := c.in.Next()
 	if t == wire.TypeAcks {
-		c.pulse.beat(c.clock.Now())
+		c.door.beat(c.clock.Now())
 	}
 	if err == nil && t == wire.TypeError {
 		refusal := &pb.Error{}
@@ -70,7 +70,7 @@ func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn,
 		}
 		stream = tls.Client(raw, config)
 	}
-	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), clock: f.config.Clock, pulse: pulseOf(addr)}
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), clock: f.config.Clock, door: doorAt(addr)}
 
 	stop := context.AfterFunc(ctx, c.Close)
 	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)

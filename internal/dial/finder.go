@@ -200,7 +200,7 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 // Another looks for a door that is better than the one at from, until it has one or ctx ends.
 // Only for Dead can it fail otherwise, when the cluster refuses this client.
 func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
-	s := search{finder: f, from: from, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
+	s := search{finder: f, from: from, optional: why != Dead, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
 	jitter := 100 * time.Millisecond
 	switch why {
 	case Dead:
@@ -242,9 +242,9 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 
 // bearWith waits while the door is seen to be at work, for busyPatience at most.
 func (f *Finder) bearWith(ctx context.Context, addr string) error {
-	clk, p := f.config.Clock, pulseOf(addr)
+	clk, d := f.config.Clock, doorAt(addr)
 	for patience := busyPatience; ; {
-		wait := min(p.left(clk.Now()), patience)
+		wait := min(d.atWorkFor(clk.Now()), patience)
 		if wait == 0 {
 			return nil
 		}

@@ -36,6 +36,7 @@ type search struct {
 	addrs  func() []string // for the next round
 
 	once      bool // there is one round
+	optional  bool // the client still has a connection
 	refusable bool // a round that meets a refusal, and no welcome, ends the search
 	// slow spaces out the handshakes: only an attempt that reached no door brings the next one forward.
 	slow bool
@@ -97,7 +98,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			if !s.once {
 				wait = max(wait, min(firstGap<<min(running-1, 8), longestHedge))
 			}
-			if pulseOf(addr).left(s.finder.config.Clock.Now()) > 0 {
+			if doorAt(addr).atWorkFor(s.finder.config.Clock.Now()) > 0 {
 				wait = max(wait, busyPatience)
 			}
 			timer.Reset(wait - rand.N(wait/4))
@@ -129,7 +130,7 @@ func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 
 	patient, cancel := clock.WithTimeout(ctx, clk, s.patience)
 	defer cancel()
-	conn, err := s.finder.open(patient, addr, s.needLeader)
+	conn, err := s.open(patient, addr)
 	switch {
 	case err != nil && patient.Err() != nil:
 		err = fmt.Errorf("no answer within %v", s.patience)
@@ -144,6 +145,14 @@ func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 			conn.Close()
 		}
 	}
+}
+
+func (s search) open(ctx context.Context, addr string) (*Conn, error) {
+	open := func() (*Conn, error) { return s.finder.open(ctx, addr, s.needLeader) }
+	if s.optional {
+		return doorAt(addr).pass(ctx, open)
+	}
+	return open()
 }
 
 // refusalAmong returns a door's answer that trying again cannot change, if there is one.
