@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/disk"
@@ -73,7 +72,7 @@ func (l *Log) obsolete(s *segment) bool {
 
 // NeedsMaintenance reports whether Maintain has work. Only a write turns it true.
 func (l *Log) NeedsMaintenance() bool {
-	_, _, next := l.following()
+	_, size, next := l.following()
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
@@ -81,10 +80,10 @@ func (l *Log) NeedsMaintenance() bool {
 			return l.err == nil
 		}
 	}
-	return next == nil && l.err == nil
+	return next == nil && l.err == nil && (l.reusable || l.blank < l.blankDue(size))
 }
 
-// Maintain drops the segments that hold no entry any more, and prepares the next one: syncing
+// Maintain drops the segments that hold no entry any more, and works on the next one: syncing
 // blocks that were written before takes half as long. Call it in the background. The log works
 // without it, more slowly, and also after it has failed, unless Err says otherwise.
 func (l *Log) Maintain() error {
@@ -93,6 +92,11 @@ func (l *Log) Maintain() error {
 	if err := l.Err(); err != nil {
 		return err
 	}
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.reusable = len(l.free) > 0
+	}()
 	if err := l.dropObsolete(); err != nil {
 		return err
 	}
@@ -107,23 +111,11 @@ func (l *Log) Maintain() error {
 		l.free = l.free[1:]
 	}
 	if len(l.free) == 0 {
-		blank := freeSegment{fmt.Sprintf(freeFormat, 0), size}
-		if err := disk.Replace(l.fs, blank.name, func(w io.Writer) error { return writeZeros(w, size) }); err != nil {
+		if whole, err := l.extendBlank(size); !whole {
 			return err
 		}
-		l.free = append(l.free, blank)
 	}
 	return l.recycle()
-}
-
-func writeZeros(w io.Writer, size int64) error {
-	zeros := make([]byte, min(size, 1<<20))
-	for ; size > 0; size -= int64(len(zeros)) {
-		if _, err := w.Write(zeros[:min(size, int64(len(zeros)))]); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // recycle makes the first free segment the next one, unless a write has just had to make its own.

@@ -112,6 +112,9 @@ type Log struct {
 	syncedBase     uint64  // terms.base as of the last synced write
 	segments       map[uint32]*segment
 	active         *segment // nil before the first write; changing it takes writing and naming too
+	used           int64    // bytes of active
+	blank          int64    // bytes of zeros in the unfinished blank
+	reusable       bool     // free is not empty
 	snapshot       Snapshot
 	snapshotDamage *Damage
 	temporaries    int

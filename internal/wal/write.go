@@ -132,7 +132,7 @@ func (l *Log) roll() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.active, l.tail = next, 0
+	l.active, l.tail, l.used = next, 0, 0
 	return nil
 }
 
@@ -159,7 +159,7 @@ func (l *Log) write(s summary, entries []Entry, publish func(place)) error {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.state, l.writes, l.syncedBase = s.state, t.number, s.terms.base
+	l.state, l.writes, l.syncedBase, l.used = s.state, t.number, s.terms.base, sectorOffset(l.tail)
 	for _, e := range entries {
 		l.active.highest = max(l.active.highest, e.Index)
 	}

@@ -1,0 +1,67 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+)
+
+// With no dropped segment at hand, the next one is made of zeros. Written all at once, they would
+// keep the disk from the log's syncs. So they are written in steps, a little ahead of the log.
+const (
+	blankName = logDir + "/blank.tmp"
+	blankStep = 256 << 10
+	blankLead = 1 << 20
+)
+
+var zeros [blankStep]byte
+
+// blankDue returns how much of a blank of this size should be written by now. It is whole once
+// the active segment is two thirds full. It needs l.mu.
+func (l *Log) blankDue(size int64) int64 {
+	var ahead int64
+	if l.active != nil {
+		ahead = l.used * 3 / 2 * size / max(l.active.size, 1)
+	}
+	return min(blankLead+ahead/blankStep*blankStep, size)
+}
+
+// extendBlank writes the zeros that are due. A whole blank becomes a free segment.
+func (l *Log) extendBlank(size int64) (whole bool, err error) {
+	l.mu.RLock()
+	written, due := l.blank, l.blankDue(size)
+	l.mu.RUnlock()
+	defer func() {
+		if whole || err != nil {
+			written = 0
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.blank = written
+	}()
+
+	open := l.fs.Open
+	if written == 0 {
+		open = l.fs.Create
+	}
+	file, err := open(blankName)
+	if err != nil {
+		return false, err
+	}
+	for written < due && err == nil {
+		step := zeros[:min(due-written, blankStep)]
+		if _, err = file.WriteAt(step, written); err == nil {
+			written, err = written+int64(len(step)), file.Sync()
+		}
+	}
+	if err = errors.Join(err, file.Close()); err == nil && written >= size {
+		free := freeSegment{fmt.Sprintf(freeFormat, 0), size}
+		if err = l.fs.Rename(blankName, free.name); err == nil {
+			l.free = append(l.free, free)
+			return true, nil
+		}
+	}
+	if err != nil {
+		_ = l.fs.Remove(blankName) // or else the next Open does
+	}
+	return false, err
+}
