@@ -16,6 +16,7 @@ type app struct{ *Replica }
 
 // Apply implements consensus.App.
 func (a app) Apply(entries []consensus.Entry) {
+	a.applying.Store(true)
 	for _, e := range entries {
 		if a.ctx.Err() != nil {
 			return
@@ -24,6 +25,7 @@ func (a app) Apply(entries []consensus.Entry) {
 			a.fail(fmt.Errorf("applying log entry %d: %w", e.Index, err))
 		}
 	}
+	a.applying.Store(false)
 	a.applied.fire()
 }
 

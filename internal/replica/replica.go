@@ -59,6 +59,7 @@ type Replica struct {
 	owners  signal  // a shard's holder or a session's holdings changed
 
 	outcome           state.Outcome // the apply goroutine's
+	applying          atomic.Bool   // the apply goroutine is at work, and fires applied when it is done
 	lastTrim          atomic.Uint64 // the machine's
 	verifying         atomic.Pointer[verification]
 	snapshots         snapshots

@@ -3,7 +3,9 @@ package replica
 import (
 	"io"
 	"sync/atomic"
+	"time"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/state"
 )
@@ -15,6 +17,8 @@ const (
 	snapshotEvery = 256 << 20
 	snapshotRatio = 10
 	entryCost     = 640
+
+	giveWayFor = time.Millisecond
 )
 
 type snapshots struct {
@@ -61,6 +65,7 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, runEnds bool) {
 func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err error) {
 	var chunk []byte
 	for done := false; !done && err == nil; {
+		r.giveWay()
 		r.mu.Lock()
 		chunk, done = snapshot.Next(chunk[:0])
 		r.mu.Unlock()
@@ -70,6 +75,21 @@ func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err
 		}
 	}
 	return size, err
+}
+
+// giveWay waits for the entries that are being applied. If each had to wait for a piece of a snapshot,
+// a busy server would fall behind. But one that is never idle must still get its snapshot.
+func (r *Replica) giveWay() {
+	applied := r.applied.wait()
+	if !r.applying.Load() {
+		return
+	}
+	patience, cancel := clock.WithTimeout(r.ctx, r.cfg.Clock, giveWayFor)
+	defer cancel()
+	select {
+	case <-applied:
+	case <-patience.Done():
+	}
 }
 
 func (r *Replica) abort(snapshot *state.Snapshot) {
