@@ -73,7 +73,7 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 }
 
 // syncEvery bounds a background writer's dirty pages. Flushing many at once would hold up the log's syncs.
-const syncEvery = 1 << 20
+const syncEvery = 256 << 10
 
 // Writer writes a file from its start, syncing as it goes.
 type Writer struct {
