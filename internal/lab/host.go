@@ -52,7 +52,7 @@ type host struct {
 
 	client  *driftproof.Client
 	view    *observer
-	trail   *check.Trail // nil unless the scenario trims
+	trail   *check.Trail // nil unless the scenario trims and the host has servers
 	journal *journal
 	closers []io.Closer
 
@@ -139,18 +139,15 @@ func (h *host) run(ctx context.Context) (err error) {
 			h.examine(ctx, false)
 		}
 	})
-	if h.scenario.History.TrimAfter.Duration > 0 {
-		in := check.Input{Scenario: h.scenario, Servers: h.doors(), Key: h.access.Key}
-		if in.TLS, err = h.access.tls(); err != nil {
+	if h.scenario.History.TrimAfter.Duration > 0 && len(h.own(serverRole)) > 0 {
+		if err := h.startTrail(watching); err != nil {
 			return err
 		}
-		h.trail = check.StartTrail(watching, in, h.client)
 		defer h.trail.Stop()
 	}
 
 	faults := h.injectFaults(ctx, watch)
 	h.drain(ctx)
-	h.examine(ctx, true)
 	h.killAll(h.own(machineRole, readersRole))
 	ended := time.Now()
 	stopWatching()
@@ -204,8 +201,10 @@ func (h *host) startCluster(ctx context.Context) error {
 func (h *host) late() bool { return h.shared != nil && time.Now().After(h.epoch) }
 
 // doors returns the addresses of all servers, those yet to be added included.
-func (h *host) doors() (doors []string) {
-	for _, p := range h.with(serverRole) {
+func (h *host) doors() []string { return doorsOf(h.with(serverRole)) }
+
+func doorsOf(nodes []*process) (doors []string) {
+	for _, p := range nodes {
 		doors = append(doors, p.door)
 	}
 	return doors
@@ -292,13 +291,16 @@ func (h *host) fleet(roles ...role) record.Status {
 	return sum
 }
 
-// drain waits for the events that are still under way. A host cannot see those of the others, and
-// must not leave them its shards, so across hosts all wait for the same time.
+// drain waits for the events that are still under way, and takes the second look at the nodes' vitals.
+// A host cannot see the events of the others, and must not leave them its shards, so across hosts all
+// wait for the same time. They look first, since an idle node gives memory back.
 func (h *host) drain(ctx context.Context) {
 	if h.shared != nil {
+		h.examine(ctx, true)
 		sleepUntil(ctx, h.end().Add(h.shared.Drain))
 		return
 	}
+	defer h.examine(ctx, true)
 	if h.Profiles != "" {
 		sleep(ctx, 2*time.Second) // for the machines to write them
 	}

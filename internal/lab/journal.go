@@ -15,11 +15,13 @@ import (
 )
 
 // A host's record is a folder with its journal and its fleet's records. Those are raw while they are
-// written, and packed once the host is done, if they must travel.
+// written, and packed once the host is done, if they must travel. After a run across hosts that
+// trims, it also has the read-back of the host's servers.
 const (
-	journalFile = "host.jsonl"
-	rawDir      = "raw"
-	packedDir   = "packed"
+	journalFile  = "host.jsonl"
+	readBackFile = "read-back"
+	rawDir       = "raw"
+	packedDir    = "packed"
 )
 
 // packRecord leaves the raw records in place until the packed ones are whole.
@@ -47,6 +49,16 @@ func fleetRecordsIn(records []string) (dirs []string) {
 		}
 	}
 	return dirs
+}
+
+// readBacksIn returns the read-backs that hosts have left in their records.
+func readBacksIn(records []string) (paths []string) {
+	for _, dir := range records {
+		if _, err := os.Stat(filepath.Join(dir, readBackFile)); err == nil {
+			paths = append(paths, filepath.Join(dir, readBackFile))
+		}
+	}
+	return paths
 }
 
 // entry is one line of a host's journal. Besides At, one field is set.

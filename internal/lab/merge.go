@@ -58,7 +58,7 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access, 
 	}
 	in := check.Input{
 		Scenario: s, Dirs: fleetRecordsIn(o.Records), Epoch: run.epoch, End: run.ended, Faults: run.faultsToCheck(), Skew: o.Skew,
-		Servers: run.doors, Key: a.Key, ReadBacks: o.ReadBacks, Trail: trail,
+		Servers: run.doors, Key: a.Key, ReadBacks: append(readBacksIn(o.Records), o.ReadBacks...), Trail: trail,
 	}
 	if in.TLS, err = a.tls(); err != nil {
 		return nil, err

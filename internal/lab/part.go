@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/lab/check"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/server"
@@ -51,6 +52,9 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 	if slices.ContainsFunc(earlier, func(e entry) bool { return !e.Epoch.IsZero() && !e.Epoch.Equal(part.Start) }) {
 		return fmt.Errorf("%s holds the record of a run with another --start: give each run a fresh --record", part.Record)
 	}
+	if len(earlier) > 0 && s.History.TrimAfter.Duration > 0 && slices.Contains(part.Servers, part.Self) && time.Now().After(part.Start) {
+		return errors.New("with history.trim_after, a host with servers cannot go on after a power cut, since what it had checked was in memory: start a new run")
+	}
 	h, err := newHost(s, o)
 	if err != nil {
 		return err
@@ -72,6 +76,11 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 	if err := packRecord(s, h.record); err != nil {
 		return err
 	}
+	if h.trail != nil {
+		if err := h.finishTrail(ctx); err != nil {
+			return fmt.Errorf("reading back: %w; %s", err, h.diagnose(ctx))
+		}
+	}
 	h.say("the record is in %s", h.record)
 	if len(h.own(serverRole)) > 0 {
 		h.say("staying up to be read from, for %v or until interrupted", part.Linger)
@@ -89,8 +98,10 @@ func (p *Part) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("a run has ports for at most %d servers and %d gateways", gatewayPorts, peerPorts-gatewayPorts)
 	case len(p.Gateways) == 0 && s.Gateways() > 0:
 		return fmt.Errorf("the scenario needs %d gateways: list their hosts with --gateways", s.Gateways())
-	case s.History.TrimAfter.Duration > 0 || s.History.ArchiveAfter.Duration > 0:
-		return errors.New("history.trim_after and history.archive_after work only in a run on one machine")
+	case s.History.ArchiveAfter.Duration > 0:
+		return errors.New("history.archive_after works only in a run on one machine")
+	case s.History.TrimAfter.Duration > 0 && s.Fleet.Shards > check.MostSharedShards:
+		return fmt.Errorf("across machines, history.trim_after works with at most %d shards", check.MostSharedShards)
 	case len(p.Fleet) == 0:
 		return errors.New("list the hosts for the workers with --fleet")
 	case !slices.Contains(slices.Concat(p.Servers, p.Gateways, p.Fleet), p.Self):

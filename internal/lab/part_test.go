@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -27,6 +28,34 @@ func freePorts(t *testing.T) int {
 	return int(netip.MustParseAddrPort(cluster.Servers[0].Door).Port())
 }
 
+// runHosts starts each host's part, and returns once all have left their records. They stay up until stop is called.
+func runHosts(t *testing.T, shared Part, run func(context.Context, Part, Options) error) (records []string, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running, recorded sync.WaitGroup
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	dir := t.TempDir()
+	t.Cleanup(stop)
+	for _, host := range slices.Compact(slices.Concat(shared.Servers, shared.Fleet)) {
+		part := shared
+		part.Self, part.Record = host, filepath.Join(dir, host, "record")
+		records = append(records, part.Record)
+		recorded.Add(1)
+		done := sync.OnceFunc(recorded.Done)
+		o := Options{Dir: filepath.Join(dir, host), Progress: io.MultiWriter(t.Output(), onLine{"the record is in", done})}
+		running.Go(func() {
+			defer done()
+			if err := run(ctx, part, o); err != nil {
+				t.Errorf("%s: %v", host, err)
+			}
+		})
+	}
+	recorded.Wait()
+	return records, stop
+}
+
 // Five hosts, told apart by their loopback addresses, share nothing but the file and the flags. One
 // of them is cut down and started again, and the merge has only their records and a read-back.
 func TestAcrossHosts(t *testing.T) {
@@ -42,31 +71,14 @@ func TestAcrossHosts(t *testing.T) {
 		Servers: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, Gateways: []string{"127.0.0.4"}, Fleet: []string{"127.0.0.4", "127.0.0.5"},
 		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour,
 	}
-	ctx, stop := context.WithCancel(t.Context())
-	var running, recorded sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	var records []string
-	for _, host := range slices.Concat(shared.Servers, shared.Fleet) {
-		part := shared
-		part.Self, part.Record = host, filepath.Join(dir, host, "record")
-		records = append(records, part.Record)
-		recorded.Add(1)
-		done := sync.OnceFunc(recorded.Done)
-		o := Options{Dir: filepath.Join(dir, host), Progress: io.MultiWriter(t.Output(), onLine{"the record is in", done})}
-		running.Go(func() {
-			defer done()
-			if host == "127.0.0.3" {
-				cut, cancel := context.WithDeadline(ctx, part.Start.Add(8*time.Second))
-				defer cancel()
-				_ = RunPart(cut, s, part, o)
-			}
-			if err := RunPart(ctx, s, part, o); err != nil {
-				t.Errorf("%s: %v", host, err)
-			}
-		})
-	}
-	recorded.Wait()
+	records, stop := runHosts(t, shared, func(ctx context.Context, part Part, o Options) error {
+		if part.Self == "127.0.0.3" {
+			cut, cancel := context.WithDeadline(ctx, part.Start.Add(8*time.Second))
+			defer cancel()
+			_ = RunPart(cut, s, part, o)
+		}
+		return RunPart(ctx, s, part, o)
+	})
 
 	var backs []string
 	for i, host := range shared.Servers {
@@ -75,13 +87,12 @@ func TestAcrossHosts(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer back.Close()
-		if err := ReadBack(ctx, s, []string{fmt.Sprint(host, ":", shared.Port+i)}, back); err != nil {
+		if err := ReadBack(t.Context(), s, []string{fmt.Sprint(host, ":", shared.Port+i)}, back); err != nil {
 			t.Fatal(err)
 		}
 		backs = append(backs, back.Name())
 	}
 	stop()
-	running.Wait()
 	r, err := Merge(t.Context(), s, MergeOptions{Records: records, ReadBacks: backs})
 	if err != nil {
 		t.Fatal(err)
@@ -93,5 +104,37 @@ func TestAcrossHosts(t *testing.T) {
 	}
 	if !slices.Equal(hit, []int{2, 1, 1}) || r.Faults[2].Do != string(scenario.PowerLoss) || r.Setup.Hosts != 5 {
 		t.Errorf("%d hosts saw the faults %+v", r.Setup.Hosts, r.Faults)
+	}
+}
+
+// The first host has two servers and trims, and the second has one. An event that was trimmed before
+// all three had delivered it would be a violation.
+func TestTrimmingAcrossHosts(t *testing.T) {
+	if testing.Short() || runtime.GOOS != "linux" {
+		t.Skip("runs a cluster for half a minute, on several loopback addresses")
+	}
+	t.Parallel()
+	s := load(t, "ci/storage-crashes.toml", "duration=16s", "history={trim_after='2s'}", "fault=[{at='4s', do='kill', target='followers', for='1s'}]")
+	s.Expect = nil
+	shared := Part{
+		Servers: []string{"127.0.0.1", "127.0.0.1", "127.0.0.2"}, Fleet: []string{"127.0.0.3"},
+		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour,
+	}
+	records, stop := runHosts(t, shared, func(ctx context.Context, part Part, o Options) error { return RunPart(ctx, s, part, o) })
+	stop()
+	r, err := Merge(t.Context(), s, MergeOptions{Records: records})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantSafe(t, r, 1)
+	if r.EventsTrimmed == 0 || r.EventsTrimmed >= r.EventsChecked || r.Growth.Nodes != 3 {
+		t.Errorf("%d of %d events were trimmed, and %d nodes examined", r.EventsTrimmed, r.EventsChecked, r.Growth.Nodes)
+	}
+
+	if err := os.Remove(filepath.Join(records[1], readBackFile)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Merge(t.Context(), s, MergeOptions{Records: records}); err == nil || !strings.Contains(err.Error(), "127.0.0.2") {
+		t.Errorf("a merge without one host's read-back gave %v", err)
 	}
 }

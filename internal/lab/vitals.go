@@ -22,7 +22,7 @@ const (
 	scrapeTimeout = 3 * time.Second
 )
 
-// checkup is what a node said of itself at the start of the timed part, or after the drain.
+// checkup is what a node said of itself at the start of the timed part, or after its end.
 type checkup struct {
 	Node  string
 	Final bool

@@ -79,9 +79,7 @@ func Run(ctx context.Context, in Input, r *report.Report) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if in.Trail != nil {
-		r.EventsTrimmed = in.Trail.events()
-	}
+	r.EventsTrimmed = back.Trimmed
 	return h.judge(back, r)
 }
 

@@ -42,6 +42,7 @@ type readBack struct {
 	Labels     uint64
 	Streams    streams
 	Events     int64          // in them
+	Trimmed    int64          // of those
 	Grants     int64          // that the pool has made
 	Probes     []record.Probe // a read of each of the probes' shards from each server
 	Violations []string
@@ -52,7 +53,7 @@ type readBack struct {
 func (b *readBack) stream(shard uint32) stream { return b.Streams.stream(shard) }
 
 // ReadBack does the part of Run that needs the servers, and writes the outcome for Input.ReadBacks.
-// It uses the input's Scenario, Servers, TLS and Key.
+// It uses the input's Scenario, Servers, TLS, Key and Trail.
 func ReadBack(ctx context.Context, in Input, w io.Writer) error {
 	back, err := readServers(ctx, in)
 	if err != nil {
@@ -91,7 +92,7 @@ func gather(ctx context.Context, in Input) (*readBack, error) {
 	all := parts[0]
 	for _, part := range parts[1:] {
 		all.summary().compare(part.summary(), &v)
-		all.Grants = max(all.Grants, part.Grants)
+		all.Grants, all.Trimmed = max(all.Grants, part.Grants), all.Trimmed+part.Trimmed
 		all.Probes, all.Violations = append(all.Probes, part.Probes...), append(all.Violations, part.Violations...)
 	}
 	all.Violations = append(all.Violations, v.list()...)
@@ -122,9 +123,11 @@ func loadReadBack(path string) (*readBack, error) {
 // running, and the faults are over.
 func readServers(ctx context.Context, in Input) (*readBack, error) {
 	// Late appends excuse only servers and cursors that differ. A wrong event counts, even if the next attempt gets it right.
-	wrong := new(violations)
+	wrong, trimmed := new(violations), int64(0)
 	if in.Trail != nil {
-		wrong = &in.Trail.violations
+		wrong, trimmed = &in.Trail.violations, in.Trail.events()
+	} else if in.Scenario.History.TrimAfter.Duration > 0 {
+		return nil, fmt.Errorf("the run trimmed its events, so only their own hosts can read back the servers %q: merge the records that those leave", in.Servers)
 	}
 	for attempt := 1; ; attempt++ {
 		back, err := readOnce(ctx, in, wrong)
@@ -132,7 +135,7 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 			return nil, err
 		}
 		if !back.moved || attempt == mostAttempts {
-			back.Violations = append(wrong.list(), back.Violations...)
+			back.Trimmed, back.Violations = trimmed, append(wrong.list(), back.Violations...)
 			return back, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,31 +27,45 @@ const (
 // Trail is a read-back that begins during the run, so that a long run fits on the disk. It follows
 // each server's feed at the distance history.trim_after, and trims what every server has delivered.
 // An event is thus checked when it has been through sealing, merging and the faults of that time,
-// and just before it is deleted. Run then reads only the rest.
+// and just before it is deleted. Run or ReadBack then reads only the rest.
+//
+// Each host with servers follows its own. The first of them trims, and the others publish their marks for it.
 type Trail struct {
 	violations violations
 	servers    map[string]*server // by door
-	// By shard: no trim that was sent goes beyond asked, and one that was confirmed reached trimmed.
-	asked, trimmed []uint64
+	// No trim, from any host, goes beyond checked. One from this host that was confirmed reached trimmed.
+	checked, trimmed marks
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
 
-// StartTrail uses the input's Scenario, Servers, TLS and Key, and trims through the given client.
-func StartTrail(ctx context.Context, in Input, c *driftproof.Client) *Trail {
+// StartTrail uses the input's Scenario, Servers, TLS and Key, and trims through the given client, which it closes.
+// Hosts names all that have a trail, in the same order on each, and self is this one.
+func StartTrail(ctx context.Context, in Input, c *driftproof.Client, hosts []string, self string) *Trail {
 	shards, keep := in.Scenario.Fleet.Shards, in.Scenario.History.TrimAfter.Duration
-	t := &Trail{servers: map[string]*server{}, asked: make([]uint64, shards), trimmed: make([]uint64, shards)}
+	t := &Trail{servers: map[string]*server{}, checked: make(marks, shards), trimmed: make(marks, shards)}
 	ctx, t.stop = context.WithCancel(ctx)
 	src := source.New(in.Scenario)
 	for _, addr := range in.Servers {
 		s := newServer(in, addr, src, &t.violations)
-		s.mayLack, t.servers[addr] = t.asked, s
+		s.mayLack, t.servers[addr] = t.checked, s
 		for i := range s.shares {
 			t.running.Go(func() { s.trail(ctx, i, keep) })
 		}
 	}
-	t.running.Go(func() { clock.Every(ctx, clock.System{}, keep/trimRounds, func() { t.trim(ctx, c) }) })
+	round := func() {
+		// After a failure, the next round tries again.
+		if t.mark(); self == hosts[0] {
+			_ = t.trim(ctx, c, hosts[1:])
+		} else {
+			_ = t.checked.publish(ctx, c, self)
+		}
+	}
+	t.running.Go(func() {
+		defer c.Close()
+		clock.Every(ctx, clock.System{}, keep/trimRounds, round)
+	})
 	return t
 }
 
@@ -71,21 +86,31 @@ func (s *server) trail(ctx context.Context, share int, keep time.Duration) {
 	}
 }
 
-// trim keeps each stream's last checked event, so that a reader always finds one.
-func (t *Trail) trim(ctx context.Context, c *driftproof.Client) {
-	for shard := range t.asked {
-		t.asked[shard] = math.MaxUint64
+// mark raises checked to what all of this host's servers have delivered.
+func (t *Trail) mark() {
+	for shard := range t.checked {
+		t.checked[shard] = math.MaxUint64
 	}
 	for _, s := range t.servers {
 		s.reading.Lock()
 		for shard, latest := range s.latest {
-			t.asked[shard] = min(t.asked[shard], latest.events)
+			t.checked[shard] = min(t.checked[shard], latest.events)
 		}
 		s.reading.Unlock()
 	}
+}
+
+// trim keeps each stream's last checked event, so that a reader always finds one.
+func (t *Trail) trim(ctx context.Context, c *driftproof.Client, otherHosts []string) error {
+	everywhere := slices.Clone(t.checked)
+	for _, host := range otherHosts {
+		if err := everywhere.lowerTo(ctx, c, host); err != nil {
+			return err
+		}
+	}
 	var trims errgroup.Group
 	trims.SetLimit(trimsAtOnce)
-	for shard, before := range t.asked {
+	for shard, before := range everywhere {
 		if before > t.trimmed[shard]+1 {
 			trims.Go(func() error {
 				_, err := c.Admin().Trim(ctx, source.Name(uint32(shard)), driftproof.Seq(before))
@@ -96,10 +121,10 @@ func (t *Trail) trim(ctx context.Context, c *driftproof.Client) {
 			})
 		}
 	}
-	_ = trims.Wait() // the next round asks again
+	return trims.Wait()
 }
 
-// events counts those that have been trimmed.
+// events counts those that this host has trimmed.
 func (t *Trail) events() (n int64) {
 	for _, trimmed := range t.trimmed {
 		n += int64(trimmed)
