@@ -188,6 +188,11 @@ func appendSteps(records []record, folder string) ([]record, error) {
 	for at, headSize := int64(0), int64(binary.Size(step{})); err == nil && at+headSize <= size; {
 		r, rest := record{folder: folder}, io.NewSectionReader(f, at, size-at)
 		err = binary.Read(rest, binary.LittleEndian, &r.step)
+		if min(r.PathSize, r.DataSize) < 0 {
+			return nil, fmt.Errorf("%s is damaged at offset %d", f.Name(), at)
+		} else if max(r.PathSize, r.DataSize) > size { // unfinished, and the sum could overflow
+			break
+		}
 		r.dataAt = at + headSize + r.PathSize
 		if at = r.dataAt + r.DataSize; err == nil && at <= size {
 			path := make([]byte, r.PathSize)

@@ -1,8 +1,12 @@
 package record
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/fnv"
+	"math"
+	"slices"
 	"time"
 )
 
@@ -55,6 +59,18 @@ type Note struct {
 	Durations *Durations `json:",omitempty"`
 	// Violation is a broken promise that the process saw by itself.
 	Violation string `json:",omitempty"`
+}
+
+// parseNote refuses durations that no Histogram could have given.
+func parseNote(text []byte) (n Note, err error) {
+	if err := json.Unmarshal(text, &n); err != nil || n.Durations == nil {
+		return n, err
+	}
+	outOfRange := func(c [2]int64) bool { return c[0] < 0 || c[0] > int64(bucket(math.MaxInt64)) }
+	if n.Durations.Metric >= Metrics || slices.ContainsFunc(n.Durations.Counts, outOfRange) {
+		return n, errors.New("a note has an unknown metric or bucket")
+	}
+	return n, nil
 }
 
 // Read is what a reader saw of a stream. The reader has checked the events; the checker compares

@@ -7,6 +7,7 @@ import (
 	"encoding/gob"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -243,7 +244,9 @@ func newDues(src *source.Source, epoch Time, g Grant) dues {
 func (d *dues) last(events uint64) Time {
 	due := d.stream.Due
 	for range events {
-		due = d.stream.Due
+		if due = d.stream.Due; due == source.Never { // a damaged record can claim any number
+			break
+		}
 		d.source.Advance(&d.stream)
 	}
 	return d.epoch.Add(min(due, d.source.End()))
@@ -276,13 +279,17 @@ func scanPacked(r io.Reader, v Visitor) error {
 			return err
 		}
 	}
+	return u.scan(v)
+}
+
+func (u *unpacker) scan(v Visitor) error {
 	for l := 0; l < u.Leases && u.err == nil; l++ {
 		u.lease(Lease(l), &v)
 	}
 	for i := 0; i < u.Notes && u.err == nil && v.Note != nil; i++ {
 		var n Note
 		at := u.Epoch + Time(u.get(colNotes))
-		if u.err = json.Unmarshal(u.take(colNotes, u.get(colNotes)), &n); u.err == nil {
+		if n, u.err = parseNote(u.take(colNotes, u.get(colNotes))); u.err == nil {
 			v.Note(at, n)
 		}
 	}
@@ -324,6 +331,9 @@ func (u *unpacker) lease(l Lease, v *Visitor) {
 		a := Answer{Lease: l, Outcome: Outcome(outcome), First: next, Events: uint64(u.get(colEvents))}
 		if outcome == misnumbered {
 			a.Outcome, a.First = Stored, uint64(u.get(colRare))
+		} else if outcome < 0 || outcome > misnumbered {
+			u.err = fmt.Errorf("unknown outcome %d", outcome)
+			return
 		}
 		next += a.Events
 		at := dues.last(a.Events)

@@ -3,7 +3,6 @@ package record
 import (
 	"bufio"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -111,7 +110,7 @@ func (s *scanner) entry(kind byte, v *Visitor) {
 	case kind == kindNote:
 		if text := s.tail(); s.err == nil && v.Note != nil {
 			var n Note
-			if s.err = json.Unmarshal(text, &n); s.err == nil {
+			if n, s.err = parseNote(text); s.err == nil {
 				v.Note(s.at, n)
 			}
 		}
