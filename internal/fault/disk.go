@@ -2,9 +2,11 @@ package fault
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -152,7 +154,7 @@ func (l *loggedFS) Rename(from, to string) error {
 		return err
 	}
 	replaced, _ := inodeOf(l.path(to)) // 0 if there is none
-	if err := l.log.add(step{Kind: renamed, Inode: moved, Replaced: replaced}, l.path(to), []byte(l.path(from))); err != nil {
+	if err := l.log.add(step{Kind: renamed, Inode: moved, Replaced: replaced}, l.path(to), strings.NewReader(l.path(from))); err != nil {
 		return err
 	}
 	return l.Dir.Rename(from, to)
@@ -196,10 +198,7 @@ func (f *loggedFile) save(k kind, offset, length int64) error {
 	if err != nil {
 		return err
 	}
-	old := make([]byte, max(0, min(length, size-offset)))
-	if _, err := f.ReadAt(old, offset); err != nil {
-		return err
-	}
+	old := io.NewSectionReader(f, offset, max(0, min(length, size-offset)))
 	return f.log.add(step{Kind: k, Inode: f.inode, Offset: offset, Length: length, OldSize: size}, "", old)
 }
 

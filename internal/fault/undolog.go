@@ -36,6 +36,7 @@ type undoLog struct {
 	mu      sync.Mutex
 	steps   *os.File
 	begun   clock.Instant
+	piece   [256 << 10]byte
 	pruning sync.Mutex
 }
 
@@ -75,10 +76,20 @@ func (l *undoLog) lock(inode uint64) *sync.Mutex {
 	return mu
 }
 
-func (l *undoLog) add(s step, path string, data []byte) error {
+// sizedReader is the data of a step. It is copied in pieces, since a truncation can cut off more than
+// the process has in memory, whose growth the lab measures.
+type sizedReader interface {
+	io.Reader
+	Size() int64
+}
+
+// add takes nil for a step without data.
+func (l *undoLog) add(s step, path string, data sizedReader) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s.At, s.PathSize, s.DataSize = trueClock.Boot(), int64(len(path)), int64(len(data))
+	if s.At, s.PathSize = trueClock.Boot(), int64(len(path)); data != nil {
+		s.DataSize = data.Size()
+	}
 	if l.steps == nil || s.At.Sub(l.begun) > folderSpan {
 		if err := l.begin(s.At); err != nil {
 			return err
@@ -93,8 +104,8 @@ func (l *undoLog) add(s step, path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = l.steps.Write(append(head, path...)); err == nil && len(data) > 0 {
-		_, err = l.steps.Write(data)
+	if _, err = l.steps.Write(append(head, path...)); err == nil && s.DataSize > 0 {
+		_, err = io.CopyBuffer(struct{ io.Writer }{l.steps}, data, l.piece[:]) // the file's ReadFrom would allocate
 	}
 	return err
 }
