@@ -164,8 +164,7 @@ func (n *Node) tick(struct{}) {
 		n.ticker.Reset(TickEvery)
 		n.core.Tick(now)
 		n.tendRemotes()
-		n.spread.proposals.tick()
-		n.spread.copies.tick()
+		n.spread.tick(n.core.matched)
 	})
 }
 

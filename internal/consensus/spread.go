@@ -98,6 +98,14 @@ type spread struct {
 	// a copy and then sees zero need wake nobody.
 	held            atomic.Int64
 	restored, asked atomic.Uint64
+
+	mu     sync.Mutex
+	logged []loggedProposal // those that have been sent abridged, by rising index
+}
+
+type loggedProposal struct {
+	index uint64
+	key   header
 }
 
 type proposal struct {
@@ -108,6 +116,30 @@ type proposal struct {
 
 func (s *spread) propose(entry []byte, copied []uint64) {
 	s.proposals.put(header(entry), proposal{entry, sha256.Sum256(entry[wire.EntryHeader:]), copied}, len(entry))
+}
+
+func (s *spread) noteLogged(e *raftpb.Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := len(s.logged); n == 0 || s.logged[n-1].index < e.GetIndex() {
+		s.logged = append(s.logged, loggedProposal{e.GetIndex(), header(e.Data)})
+	}
+}
+
+// tick ages both stashes, and drops the proposals that every member has. Otherwise a healthy leader
+// would hold seconds of its log for nothing.
+func (s *spread) tick(matched uint64) {
+	s.proposals.tick()
+	s.copies.tick()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; len(s.logged) > 0; s.logged = s.logged[1:] {
+		if oldest := s.logged[0]; oldest.index <= matched {
+			s.proposals.take(oldest.key)
+		} else if _, kept := s.proposals.get(oldest.key); kept {
+			return
+		}
+	}
 }
 
 func (s *spread) keep(entry []byte) {
@@ -183,7 +215,7 @@ func (s *spread) abridge(m *Message, sent *position) {
 		}
 		// Headers may repeat. The bytes mostly lie in the same place, and then comparing them is free.
 		if p, ok := s.proposals.get(header(e.Data)); ok && slices.Contains(p.copied, m.To) && bytes.Equal(p.data, e.Data) {
-			if shared {
+			if s.noteLogged(e); shared {
 				m.Entries, shared = slices.Clone(m.Entries), false
 			}
 			m.Entries[i] = newEntry(e.GetIndex(), e.GetTerm(), entryAbridged, slices.Concat(e.Data[:wire.EntryHeader], p.sum[:]))

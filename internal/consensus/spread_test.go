@@ -95,6 +95,29 @@ func TestSpreadEntryCrossesAsItsDigest(t *testing.T) {
 	}
 }
 
+func TestALeaderKeepsAProposalUntilEveryMemberHasIt(t *testing.T) {
+	p := &spreadPair{t: t}
+	var keys []header
+	for index := range uint64(3) {
+		_, stamped := bundle(1, index, 'a')
+		p.leader.propose(stamped, []uint64{2})
+		p.append(index, stamped)
+		keys = append(keys, header(stamped))
+	}
+	p.leader.tick(2)
+	for i, key := range keys {
+		if _, kept := p.leader.proposals.get(key); kept != (i == 2) {
+			t.Errorf("every member has entry 2, and entry %d is kept: %v", i+1, kept)
+		}
+	}
+	for range 2 * stashTicks {
+		p.leader.tick(2)
+	}
+	if len(p.leader.logged) > 0 {
+		t.Errorf("with a member down, the leader still lists %v", p.leader.logged)
+	}
+}
+
 // Copies come early, late, with other bytes or never, and headers and bodies repeat.
 func TestSpreadLeavesMessagesAsTheyWere(t *testing.T) {
 	for seed := range uint64(200) {

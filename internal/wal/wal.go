@@ -100,6 +100,7 @@ type Log struct {
 	attempt        uint64 // the last number given to a write, failed ones included
 	tail           uint32 // the first unused sector of active
 	header, buffer []byte
+	smallWrites    int // in a row, that needed little of buffer
 
 	free []freeSegment
 

@@ -136,6 +136,16 @@ func (l *Log) roll() error {
 	return nil
 }
 
+// shrinkBuffer gives up the room that a backlog needed, once it is long past.
+func (l *Log) shrinkBuffer() {
+	const alwaysKept, longPast = 4 << 20, 1000 // bytes, and writes
+	if l.smallWrites++; cap(l.buffer) <= alwaysKept || len(l.buffer) > cap(l.buffer)/8 {
+		l.smallWrites = 0
+	} else if l.smallWrites == longPast {
+		l.buffer = nil
+	}
+}
+
 // write writes and syncs at the tail. It then calls publish, under the lock, with an empty place
 // just before the first entry.
 func (l *Log) write(s summary, entries []Entry, publish func(place)) error {
@@ -156,6 +166,7 @@ func (l *Log) write(s summary, entries []Entry, publish func(place)) error {
 		return l.poison(fmt.Errorf("a sync failed: %w", final(err)))
 	}
 	l.tail += t.count
+	l.shrinkBuffer()
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

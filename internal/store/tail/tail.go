@@ -14,6 +14,8 @@ const (
 	// Sealed windows stay while the tail has no more than this many in all.
 	keepWindows = 4
 	spareArenas = 2
+	// A steady load needs one spare arena. Another is freed once this many windows have begun without it.
+	idleWindows = 16
 )
 
 // Tail is a row of windows. One goroutine calls Reset and Begin; the rest is safe for concurrent use.
@@ -27,6 +29,7 @@ type Tail struct {
 
 	spareMu sync.Mutex
 	spare   []arena
+	idle    int // windows that have begun since the last spare arena was taken
 	closed  bool
 }
 
@@ -81,6 +84,9 @@ func (t *Tail) Close() {
 func (t *Tail) takeArena() arena {
 	t.spareMu.Lock()
 	defer t.spareMu.Unlock()
+	if t.idle++; len(t.spare) <= 1 {
+		t.idle = 0
+	}
 	if n := len(t.spare) - 1; n >= 0 {
 		a := t.spare[n]
 		t.spare = slices.Delete(t.spare, n, n+1)
@@ -92,7 +98,7 @@ func (t *Tail) takeArena() arena {
 func (t *Tail) recycle(a arena) {
 	clear(a.table)
 	t.spareMu.Lock()
-	keep := !t.closed && len(t.spare) < spareArenas
+	keep := !t.closed && len(t.spare) < spareArenas && (len(t.spare) == 0 || t.idle < idleWindows)
 	if keep {
 		t.spare = append(t.spare, a)
 	}
