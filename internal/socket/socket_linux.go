@@ -19,7 +19,7 @@ func Wrap(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	s := &socket{Conn: conn, raw: raw, in: transfer{call: syscall.SYS_READ}, out: transfer{call: syscall.SYS_WRITE}}
+	s := &socket{Conn: conn, raw: raw, in: transfer{call: syscall.SYS_RECVFROM}, out: transfer{call: syscall.SYS_SENDTO, flags: syscall.MSG_NOSIGNAL}}
 	s.in.try, s.out.try = s.in.attempt, s.out.attempt
 	return s
 }
@@ -32,8 +32,10 @@ type socket struct {
 
 // transfer holds the arguments and results of one direction's system call, so that a call allocates nothing.
 type transfer struct {
-	call uintptr
-	try  func(fd uintptr) (done bool) // attempt, bound once
+	// call is recvfrom or sendto. Read and write would pass through the file layer, whose
+	// memory is cold when there are thousands of connections.
+	call, flags uintptr
+	try         func(fd uintptr) (done bool) // attempt, bound once
 
 	mu    sync.Mutex
 	data  []byte
@@ -44,7 +46,7 @@ type transfer struct {
 
 func (t *transfer) attempt(fd uintptr) bool {
 	for {
-		n, _, errno := syscall.RawSyscall(t.call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
+		n, _, errno := syscall.RawSyscall6(t.call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)), t.flags, 0, 0)
 		if errno != syscall.EINTR {
 			t.n, t.errno = max(int(n), 0), errno
 			return errno != syscall.EAGAIN || !t.wait
