@@ -213,6 +213,7 @@ func (c *Core) drain() {
 	term, vote, role, leader := c.state.Term, c.state.Vote, c.role, c.leader
 	for c.raft.HasReady() {
 		rd := c.raft.Ready()
+		committed := c.state.Commit
 		if hard := rd.HardState; hard != nil {
 			c.state.Term, c.state.Vote, c.state.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 		}
@@ -225,8 +226,13 @@ func (c *Core) drain() {
 		if len(rd.Entries) > 0 {
 			c.appendLog(rd.Entries)
 		}
+		// While later entries are under way, a commit is not worth a message to each follower and a reply
+		// from each. The next append carries it, or the commit of those entries, or else a heartbeat.
+		quiet := c.state.Commit > committed && c.state.Commit < c.log.last().index
 		for _, m := range rd.Messages {
-			c.route(m)
+			if !quiet || m.GetType() != raftpb.MsgApp || len(m.Entries) > 0 {
+				c.route(m)
+			}
 		}
 		for _, r := range rd.ReadStates {
 			c.finishRead(r)
