@@ -35,6 +35,9 @@ type File interface {
 	Truncate(size int64) error
 	// Sync makes earlier writes durable. After a failure their fate is unknown for good.
 	Sync() error
+	// WriteBack sends written bytes to the device and waits for that. It costs less than Sync, and
+	// makes nothing durable. A failure counts as a failed sync.
+	WriteBack(offset, length int64) error
 }
 
 // Replace writes a file under a temporary name and renames it, so that a crash leaves the old
@@ -72,20 +75,20 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 	return data, errors.Join(err, f.Close())
 }
 
-// syncEvery bounds a background writer's dirty pages. Flushing many at once would hold up the log's syncs.
-const syncEvery = 256 << 10
+// writeBackEvery bounds a background writer's dirty pages. Flushing many at once would hold up the log's syncs.
+const writeBackEvery = 256 << 10
 
-// Writer writes a file from its start, syncing as it goes.
+// Writer writes a file from its start, and sends it to the device as it goes. It must still be synced.
 type Writer struct {
-	File           File
-	Offset, synced int64
+	File         File
+	Offset, sent int64
 }
 
 func (w *Writer) Write(p []byte) (int, error) {
 	n, err := w.File.WriteAt(p, w.Offset)
 	w.Offset += int64(n)
-	if err == nil && w.Offset-w.synced >= syncEvery {
-		w.synced, err = w.Offset, w.File.Sync()
+	if whole := w.Offset / writeBackEvery * writeBackEvery; err == nil && whole > w.sent {
+		w.sent, err = whole, w.File.WriteBack(w.sent, whole-w.sent)
 	}
 	return n, err
 }

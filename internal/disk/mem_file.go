@@ -130,6 +130,9 @@ func (h *memFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+// WriteBack changes nothing that a crash could tell.
+func (*memFile) WriteBack(_, _ int64) error { return nil }
+
 func (h *memFile) Truncate(size int64) error {
 	return h.use(true, func(f *inode) error {
 		f.touch(int(size), len(f.data))

@@ -3,3 +3,6 @@ package disk
 import "golang.org/x/sys/unix"
 
 func freeBytes(st *unix.Statfs_t) uint64 { return st.Bavail * uint64(st.Bsize) }
+
+// WriteBack leaves it to the system, which has no such call.
+func (osFile) WriteBack(_, _ int64) error { return nil }

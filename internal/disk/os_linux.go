@@ -8,7 +8,20 @@ import (
 )
 
 // Sync uses fdatasync, which skips the file system's journal when only the data changed.
-func (f osFile) Sync() error {
+func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
+
+// WriteBack leaves out what a sync adds: the file's metadata, and a flush of the device's cache.
+func (f osFile) WriteBack(offset, length int64) error {
+	return f.call("sync_file_range", func(fd int) error {
+		err := unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		if errors.Is(err, unix.ENOSYS) { // some sandboxes
+			return nil
+		}
+		return err
+	})
+}
+
+func (f osFile) call(name string, call func(fd int) error) error {
 	raw, err := f.SyscallConn()
 	if err != nil {
 		return err
@@ -16,12 +29,12 @@ func (f osFile) Sync() error {
 	// Unlike Fd, Control keeps a concurrent Close from handing the number to another file.
 	if closed := raw.Control(func(fd uintptr) {
 		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-			err = unix.Fdatasync(int(fd))
+			err = call(int(fd))
 		}
 	}); closed != nil {
-		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: os.ErrClosed}
+		return &os.PathError{Op: name, Path: f.Name(), Err: os.ErrClosed}
 	}
-	return os.NewSyscallError("fdatasync "+f.Name(), err)
+	return os.NewSyscallError(name+" "+f.Name(), err)
 }
 
 // freeBytes counts in fragments. Bsize is only the best size for a transfer, which on FUSE and NFS may be far more.

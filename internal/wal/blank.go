@@ -50,8 +50,11 @@ func (l *Log) extendBlank(size int64) (whole bool, err error) {
 	for written < due && err == nil {
 		step := zeros[:min(due-written, blankStep)]
 		if _, err = file.WriteAt(step, written); err == nil {
-			written, err = written+int64(len(step)), file.Sync()
+			written, err = written+int64(len(step)), file.WriteBack(written, int64(len(step)))
 		}
+	}
+	if err == nil && written >= size {
+		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil && written >= size {
 		free := freeSegment{fmt.Sprintf(freeFormat, 0), size}

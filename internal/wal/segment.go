@@ -15,7 +15,7 @@ const (
 	freeFormat    = logDir + "/%08x.free"
 	// maxFree is how many dropped segments wait to be used again. A snapshot drops many at once, and
 	// writing new ones in their place would double the disk's work.
-	maxFree = 16
+	maxFree = 32
 )
 
 // segment is one file of the log. Ids start at 1 and rise.
