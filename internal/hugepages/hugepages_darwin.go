@@ -1,0 +1,6 @@
+package hugepages
+
+// Advise does nothing, since macOS takes no such advice.
+func Advise([]byte) {}
+
+func machineMemory() uint64 { return 0 }

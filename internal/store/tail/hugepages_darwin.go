@@ -1,3 +1,0 @@
-package tail
-
-func preferHugePages([]byte) {}
