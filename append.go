@@ -56,6 +56,7 @@ func (l *Lease) send(ctx context.Context, cursor []byte, events [][]byte, f *flu
 	}
 	for ctx.Err() == nil {
 		l.session.client.lockToAppend()
+		l.session.client.link.callerWaits = f != nil
 		err := l.core.Append(0, cursor, events)
 		if !errors.Is(err, holder.ErrSuspended) && !errors.Is(err, holder.ErrWindowFull) {
 			if err == nil && f != nil {

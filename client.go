@@ -39,8 +39,8 @@ type Client struct {
 	mu   sync.Mutex
 	core *holder.Core
 	link link
-	// timer calls Advance at wakeAt, if armed.
-	timer  clock.Timer
+	// alarm calls Advance at wakeAt, if armed. It is zero once the client has stopped.
+	alarm  clock.Alarm
 	wakeAt clock.Instant
 	armed  bool
 	// burstAt is the monotonic time at which an append last read the boot clock.
@@ -76,6 +76,7 @@ func dialWithClock(ctx context.Context, config Config, clk clock.Clock) (*Client
 	}
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.core = holder.New(host{c}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	c.alarm = clock.NewAlarm(clk, c.wake)
 	c.lock()
 	defer c.unlock()
 	c.adopt(conn)

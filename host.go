@@ -9,8 +9,16 @@ import (
 // host takes the core's effects, under the client's lock. It wakes those who wait, and queues hooks.
 type host struct{ *Client }
 
+// SendAppend leaves the write to a goroutine, so that a burst shares one. But a caller who is about
+// to wait writes a lone append itself, which is quicker than waking a thread.
 func (h host) SendAppend(item []byte) {
-	h.link.conn.Out.Extend(wire.TypeAppends, func(b []byte) []byte { return append(b, item...) })
+	out, add := h.link.conn.Out, func(b []byte) []byte { return append(b, item...) }
+	if !h.link.callerWaits || h.core.InFlight() > len(item) {
+		out.Extend(wire.TypeAppends, add)
+		return
+	}
+	out.StageMore(wire.TypeAppends, add)
+	h.link.staged = out
 }
 
 func (h host) SendRequest(id uint64, r *pb.Request) {

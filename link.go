@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/dial"
 	"github.com/driftproof/driftproof/internal/holder"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -20,6 +21,10 @@ type link struct {
 	conn  *dial.Conn  // nil while there is none
 	addr  string      // of the latest connection
 	leave dial.Reason // what the door's latest Welcome amounts to
+
+	// These last until the lock is given up.
+	callerWaits bool         // for the outcome of the append that it makes
+	staged      *wire.Outbox // to be flushed then, or nil
 
 	search     dial.Reason // of the search that is under way, or ""
 	stopSearch context.CancelFunc
@@ -61,21 +66,23 @@ func (c *Client) release() bool {
 	if why := c.reasonToMove(); why != c.link.search {
 		c.search(why)
 	}
-	run := c.hooks.claim()
+	run, staged := c.hooks.claim(), c.link.staged
+	c.link.callerWaits, c.link.staged = false, nil
 	c.mu.Unlock()
+	if staged != nil {
+		staged.Flush()
+	}
 	return run
 }
 
 func (c *Client) setTimer() {
 	at, due := c.core.Wake()
 	switch {
+	case c.alarm == clock.Alarm{}:
 	case !due && c.armed:
-		c.timer.Stop()
-	case !due || c.armed && at == c.wakeAt:
-	case c.timer == nil:
-		c.timer = c.clock.AfterFunc(c.core.Until(at), c.wake)
-	default:
-		c.timer.Reset(c.core.Until(at))
+		c.alarm.Stop()
+	case due && (!c.armed || at != c.wakeAt):
+		c.alarm.Set(c.core.Until(at))
 	}
 	c.wakeAt, c.armed = at, due
 }
@@ -150,6 +157,10 @@ func (c *Client) disconnect() {
 func (c *Client) abort(cause error) {
 	c.beginClosing()
 	c.core.Abort(cause)
+	if c.alarm != (clock.Alarm{}) {
+		c.alarm.Close()
+		c.alarm = clock.Alarm{}
+	}
 	if conn := c.link.conn; conn != nil {
 		c.link.conn = nil
 		conn.Out.Close() // a session's close may still be queued

@@ -63,6 +63,9 @@ type window struct {
 	refusedAt clock.Instant
 }
 
+// InFlight returns the bytes of the appends that were sent and await an answer.
+func (c *Core) InFlight() int { return c.window.inFlight }
+
 func (c *Core) admit(s *Session) bool {
 	w := &c.window
 	if w.arena.used < windowBytes {
