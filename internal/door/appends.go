@@ -17,7 +17,7 @@ import (
 // event, or the last one left bundleSpacing ago, so that a long round trip is not waited out twice.
 // That last reason holds for a few bundles only: more would cost the servers more than they save.
 const (
-	bundleSpacing = 500 * time.Microsecond
+	bundleSpacing = 750 * time.Microsecond
 	spacedBundles = 3
 	largeBundle   = 128 << 10
 	// No bundle goes while this much is on its way, since renewals queue behind it on the same link.
