@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // With no dropped segment at hand, the next one is made of zeros. Written all at once, they would
@@ -58,6 +59,7 @@ func (l *Log) extendBlank(size int64) (whole bool, err error) {
 	}
 	if err = errors.Join(err, file.Close()); err == nil && written >= size {
 		free := freeSegment{fmt.Sprintf(freeFormat, 0), size}
+		l.free = slices.DeleteFunc(l.free, func(old freeSegment) bool { return old.name == free.name })
 		if err = l.fs.Rename(blankName, free.name); err == nil {
 			l.free = append(l.free, free)
 			return true, nil

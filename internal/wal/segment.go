@@ -80,7 +80,7 @@ func (l *Log) NeedsMaintenance() bool {
 			return l.err == nil
 		}
 	}
-	return next == nil && l.err == nil && (l.reusable || l.blank < l.blankDue(size))
+	return next == nil && l.err == nil && (l.largestFree >= size || l.blank < l.blankDue(size))
 }
 
 // Maintain drops the segments that hold no entry any more, and works on the next one: syncing
@@ -95,7 +95,10 @@ func (l *Log) Maintain() error {
 	defer func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.reusable = len(l.free) > 0
+		l.largestFree = 0
+		for _, f := range l.free {
+			l.largestFree = max(l.largestFree, f.size)
+		}
 	}()
 	if err := l.dropObsolete(); err != nil {
 		return err
@@ -104,13 +107,7 @@ func (l *Log) Maintain() error {
 	if next != nil {
 		return nil
 	}
-	for len(l.free) > 0 && l.free[0].size < size {
-		if err := l.fs.Remove(l.free[0].name); err != nil {
-			return err
-		}
-		l.free = l.free[1:]
-	}
-	if len(l.free) == 0 {
+	if l.reusableAt(size) < 0 {
 		if whole, err := l.extendBlank(size); !whole {
 			return err
 		}
@@ -118,16 +115,23 @@ func (l *Log) Maintain() error {
 	return l.recycle()
 }
 
-// recycle makes the first free segment the next one, unless a write has just had to make its own.
+// reusableAt returns the place in free of a segment of at least this size, or -1. The few small ones
+// from a log's start just stay: freeing their blocks would stall the disk.
+func (l *Log) reusableAt(size int64) int {
+	return slices.IndexFunc(l.free, func(f freeSegment) bool { return f.size >= size })
+}
+
+// recycle makes a free segment the next one, unless a write has just had to make its own.
 func (l *Log) recycle() error {
 	l.naming.Lock()
 	defer l.naming.Unlock()
-	id, _, next := l.following()
-	if next != nil {
+	id, size, next := l.following()
+	i := l.reusableAt(size)
+	if next != nil || i < 0 {
 		return nil
 	}
-	free := l.free[0]
-	l.free = l.free[1:]
+	free := l.free[i]
+	l.free = slices.Delete(l.free, i, i+1)
 	if err := l.fs.Rename(free.name, segmentName(id)); err != nil {
 		return err
 	}

@@ -115,7 +115,7 @@ type Log struct {
 	active         *segment // nil before the first write; changing it takes writing and naming too
 	used           int64    // bytes of active
 	blank          int64    // bytes of zeros in the unfinished blank
-	reusable       bool     // free is not empty
+	largestFree    int64    // the size of the largest in free
 	snapshot       Snapshot
 	snapshotDamage *Damage
 	temporaries    int
