@@ -18,6 +18,8 @@ const (
 	maxSpareBytes      = 1 << 30
 	// With less room than this on the disk, spares are given up.
 	roomForSpares = 4 << 30
+	// Blocks are freed this many bytes at a time. A disk that is told of freed blocks does nothing else meanwhile.
+	freeStep = 2 << 20
 )
 
 // Recycler is an FS that writes new files over the blocks of removed ones, in the folders given.
@@ -45,11 +47,12 @@ type spare struct {
 	size int64
 }
 
-// usage counts the open handles of a file. A removed one becomes ready when the last is closed.
+// usage counts the open handles of a file. When the last is closed, a removed one becomes a spare or is freed.
 type usage struct {
 	name    string
 	handles int
-	removed *pool
+	removed bool
+	keptIn  *pool // or nil
 	size    int64
 }
 
@@ -113,21 +116,45 @@ func (r *Recycler) track(name string, open func(string) (File, error)) (File, er
 		r.opened[name] = u
 	}
 	u.handles++
-	return &tracked{File: f, release: sync.OnceFunc(func() { r.release(u) })}, nil
+	return &tracked{File: f, release: sync.OnceFunc(func() {
+		if r.release(u) {
+			r.free(u.name)
+		}
+	})}, nil
 }
 
-func (r *Recycler) release(u *usage) {
+// release reports whether the file is now to be freed.
+func (r *Recycler) release(u *usage) (free bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if u.handles--; u.handles > 0 {
-		return
+		return false
 	}
 	if r.opened[u.name] == u {
 		delete(r.opened, u.name)
 	}
-	if p := u.removed; p != nil {
+	if p := u.keptIn; p != nil {
 		p.ready = append(p.ready, spare{u.name, u.size})
 	}
+	return u.removed && u.keptIn == nil
+}
+
+// free removes a file that was set aside. If that fails, the next start does it.
+func (r *Recycler) free(name string) {
+	if f, err := r.FS.Open(name); err == nil {
+		_ = errors.Join(shrink(f, 0), f.Close())
+	}
+	_ = r.FS.Remove(name)
+}
+
+// shrink cuts a file down to a size, in steps.
+func shrink(f File, size int64) error {
+	at, err := f.Size()
+	for err == nil && at > size {
+		at = max(at-freeStep, size)
+		err = f.Truncate(at)
+	}
+	return err
 }
 
 // Rename implements FS.
@@ -155,7 +182,7 @@ func (r *Recycler) rename(from, to string) error {
 // Remove implements FS.
 func (r *Recycler) Remove(name string) error {
 	if p := r.pools[path.Dir(name)]; p != nil {
-		if kept, err := r.keep(name, p); kept {
+		if moved, err := r.setAside(name, p); moved {
 			return err
 		}
 	}
@@ -163,23 +190,23 @@ func (r *Recycler) Remove(name string) error {
 	return r.FS.Remove(name)
 }
 
-// keep moves a file among the spares, if it is worth keeping.
-func (r *Recycler) keep(name string, p *pool) (kept bool, _ error) {
+// setAside moves a file to the spares' folder, unless it is small or room is short.
+func (r *Recycler) setAside(name string, p *pool) (moved bool, _ error) {
 	f, err := r.Open(name)
 	if err != nil {
 		return false, nil
 	}
 	defer f.Close()
 	size, err := f.Size()
-	if free, _ := r.Free(); err != nil || size < minSpare || size > maxSpare || free < roomForSpares {
+	if free, _ := r.Free(); err != nil || size < minSpare || free < roomForSpares {
 		return false, nil
 	}
 	r.mu.Lock()
 	r.count++
 	u := r.opened[name]
-	kept = u != nil && p.bytes+size <= maxSpareBytes && r.rename(name, path.Join(SpareDir, fmt.Sprint(r.count))) == nil
+	moved = u != nil && r.rename(name, path.Join(SpareDir, fmt.Sprint(r.count))) == nil
 	r.mu.Unlock()
-	if !kept {
+	if !moved {
 		return false, nil
 	}
 	// The old name must be gone for good before other bytes can appear under it.
@@ -188,8 +215,10 @@ func (r *Recycler) keep(name string, p *pool) (kept bool, _ error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	u.removed, u.size = p, size
-	p.bytes += size
+	u.removed, u.size = true, size
+	if size <= maxSpare && p.bytes+size <= maxSpareBytes {
+		u.keptIn, p.bytes = p, p.bytes+size
+	}
 	return true, nil
 }
 
@@ -266,5 +295,5 @@ func (f *reused) Truncate(size int64) error {
 
 func (f *reused) Close() error {
 	size, _ := f.Size()
-	return errors.Join(f.File.Truncate(size), f.Sync(), f.File.Close())
+	return errors.Join(shrink(f.File, size), f.Sync(), f.File.Close())
 }
