@@ -100,3 +100,57 @@ func TestRecyclerReusesOnlyWhatNobodyReads(t *testing.T) {
 		t.Fatal("a recycled file came back under its old name")
 	}
 }
+
+// stepping notes the most that one call has cut from a file.
+type stepping struct {
+	*roomy
+	most int64
+}
+
+func (s *stepping) Open(name string) (File, error) {
+	f, err := s.roomy.Open(name)
+	return steppingFile{f, s}, err
+}
+
+func (s *stepping) Remove(name string) error {
+	data, _ := ReadFile(s.roomy, name)
+	s.most = max(s.most, int64(len(data)))
+	return s.roomy.Remove(name)
+}
+
+type steppingFile struct {
+	File
+	fs *stepping
+}
+
+func (f steppingFile) Truncate(size int64) error {
+	old, _ := f.Size()
+	f.fs.most = max(f.fs.most, old-size)
+	return f.File.Truncate(size)
+}
+
+func TestAFileThatIsNotKeptIsFreedInStepsAfterItsLastReader(t *testing.T) {
+	mem := &stepping{roomy: &roomy{NewMem(rand.New(rand.NewPCG(1, 1))), roomForSpares}}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fs, err := Recycle(mem, "runs")
+	check(err)
+	check(fs.MkdirAll("runs"))
+	fs.pools["runs"].bytes = maxSpareBytes
+	old := bytes.Repeat([]byte("old"), freeStep)
+	check(Replace(fs, "runs/a", func(w io.Writer) error { _, err := w.Write(old); return err }))
+	reader, err := fs.Open("runs/a")
+	check(err)
+	check(fs.Remove("runs/a"))
+	if got, _ := io.ReadAll(io.NewSectionReader(reader, 0, int64(len(old)))); !bytes.Equal(got, old) {
+		t.Fatal("a removed file changed under its reader")
+	}
+	check(reader.Close())
+	if left, _ := mem.List(SpareDir); len(left) > 0 || mem.most != freeStep {
+		t.Fatalf("%q are left, and %d bytes were freed at once", left, mem.most)
+	}
+}
