@@ -23,4 +23,25 @@ Three ran for two more minutes after their parsers or inputs changed: `FuzzFrame
 The first try of `FuzzSegment` made 434 executions in three and a half minutes, since Go spends up to a minute shrinking each
 new input. `-fuzzminimizetime 20x` cured that.
 
-Not fuzzed: the witness, which is one checksummed record of a fixed size, and `driftlab`'s own records and undo logs.
+## The smaller parsers
+
+These ran for ten minutes each too, with one worker at low priority on a shared VM. Where a target failed, the count is of the ten minutes after the fix.
+
+| Package | Target | Reads | Executions | Found |
+| --- | --- | --- | --- | --- |
+| `consensus` | `FuzzWitness` | The witness | 3,648,626 | |
+| `transport` | `FuzzStripes` | A striped connection's greetings and chunks | 3,261,327 | |
+| `security` | `FuzzIdentity` | A node's name in a certificate | 4,361,596 | |
+| `state` | `FuzzSplitName` | Names of pools' shards | 6,266,909 | |
+| `cli` | `FuzzConfig` | A node's config file | 923,581 | |
+| `fault` | `FuzzUndoLog` | Undo logs | 4,499,978 | A step's sizes were not checked, and a bad one crashed the reader |
+| `lab/record` | `FuzzRecord` | Records | 4,334,419 | A note with an unknown metric panicked. Its buckets were unchecked too |
+| `lab/record` | `FuzzPackedRecord` | A packed record's columns | 7,209,802 | An unknown outcome panicked, and a huge count of events hung |
+| `lab` | `FuzzJournalAndOutside` | Hosts' journals, and `--outside` | 1,121,360 | |
+| `lab/source` | `FuzzCursor` | The load's cursors | 7,251,640 | |
+
+All four failures were in the test tools, which had trusted their own files. `FuzzIdentity` also failed once by its own mistake: it took two escapings of
+one path for different names. It now compares the decoded parts.
+
+`FuzzUndoLog` reads steps and does not undo them, since that would act on any path that an input names. Formats that a library parses (protobuf, JSON, gob) have
+no target, nor have the readers in `audit/` and `bench/`.
