@@ -41,11 +41,12 @@ type appendLane struct {
 	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
 	waits      metrics.Durations
 	busy, full atomic.Uint64 // appends pushed back
+	// free holds answered bundles. The collector empties it of those that only a backlog needed.
+	free sync.Pool
 
 	mu          sync.Mutex
 	filling     []*appendBundle // oldest first; only the last takes more
-	free        []*appendBundle
-	flying      int // bundles sent and not answered
+	flying      int             // bundles sent and not answered
 	flyingBytes int
 	packing     bool          // a goroutine is compressing and sending, which keeps bundles in order
 	bytes       int           // unanswered
@@ -122,10 +123,8 @@ func (l *appendLane) open() *appendBundle {
 	if n := len(l.filling); n > 0 && l.filling[n-1].builder.Size() < largeBundle {
 		return l.filling[n-1]
 	}
-	var b *appendBundle
-	if n := len(l.free); n > 0 {
-		b, l.free = l.free[n-1], l.free[:n-1]
-	} else {
+	b, reused := l.free.Get().(*appendBundle)
+	if !reused {
 		b = &appendBundle{lane: l}
 	}
 	b.opened = l.clock.Now()
@@ -244,15 +243,8 @@ func (s *sender) acknowledge(acks []wire.Ack, statuses []byte) {
 	})
 }
 
-const keepBundles = 64
-
 func (b *appendBundle) recycle() {
 	clear(b.spans)
 	b.acks, b.spans = b.acks[:0], b.spans[:0]
-	l := b.lane
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.free) < keepBundles {
-		l.free = append(l.free, b)
-	}
+	b.lane.free.Put(b)
 }
