@@ -26,6 +26,7 @@ type sorted struct {
 	// The current span is events[from:end], and the gathered events end at gathered.
 	from, end, gathered int
 	span                run.Span
+	touched             byte // keeps the compiler from dropping the reads
 }
 
 var sorters = sync.Pool{New: func() any { return new(sorted) }}
@@ -79,6 +80,7 @@ func (c *sorted) Next() bool {
 		for i, k := range c.left[:c.gathered] {
 			c.shards[i], c.events[i] = wire.ShardID(k>>32), c.w.event(&c.w.records[uint32(k)])
 		}
+		c.touch()
 		if c.left = c.left[c.gathered:]; c.gathered == 0 {
 			return false
 		}
@@ -93,6 +95,19 @@ func (c *sorted) Next() bool {
 	}
 	c.span = s
 	return true
+}
+
+// touch brings the gathered payloads into the cache together. Copying them would wait for each in turn.
+func (c *sorted) touch() {
+	const line, most = 64, 256
+	var sum byte
+	for i := range c.gathered {
+		data := c.events[i].Data
+		for at := 0; at < min(len(data), most); at += line {
+			sum += data[at]
+		}
+	}
+	c.touched = sum
 }
 
 func (c *sorted) Span() run.Span               { return c.span }
