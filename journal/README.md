@@ -35,6 +35,7 @@ describe the product.
 | [front-doors](front-doors.md) | Front doors: bundles, resending and push-back |
 | [hundred-times](hundred-times.md) | What breaks first at 100 times Harborline |
 | [speed](speed.md) | Where the wait went, on one machine |
+| [tail-latency](tail-latency.md) | Each cause of the slowest 1%, and what a full machine does |
 | [separate-machines](separate-machines.md) | What real networks and power cuts found, and the soak |
 | [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes |

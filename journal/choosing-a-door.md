@@ -71,5 +71,27 @@ The lab gave each machine a third of a node thread's weight, so 1,000 runnable m
 needed 12. With machines at the lowest priority (ed3746c) the scenario passed once: takeover within 12.7 s, no healthy lease lost.
 An independent review found that this loosens the test, since it hides a real fault, so it was undone.
 
-**Open:** if doors are starved of CPU for seconds, 40,000 clients keep dialling, at about one attempt a second each, and that
-keeps the doors starved. `thousand-nodes` fails on one host until that is mended.
+### What the storm was made of
+
+Until then we had only guessed at why clients dialled. Counting each search and each dial by its reason took one run. All was calm
+until the gateway was killed. Then, each second for 12 s, there were 29,000 dials for about 4,500 moves:
+
+1. The dead gateway's 10,000 clients reconnected, on a host with two or three cores to spare. Answers slowed from 55 ms to seconds, too
+   suddenly for any client to have seen strain, and 36,000 of them began a search.
+2. Each search started another attempt every 250 ms, and one that was told "no leader" started the next at once.
+3. Servers' doors answered sooner than the gateways, so clients ended there, found themselves at an unlisted door, and searched again.
+4. A search that was cancelled because the old door answered left no trace, so the next began afresh.
+
+| Change | Dials a second in the worst 4 s | Below full rate for | Longest takeover |
+| --- | --- | --- | --- |
+| None | 29,900 | over 20 s | 19.5 s |
+| Wait while the door answers other clients of the process; double the gap with each unanswered attempt; count false alarms; leave an unlisted door slowly; retry renewals less often under strain (c93b6b0) | 22,700 | 8 s | 14.3 s |
+| One handshake at a time with each door in a process, doubling with each welcome (00dd709) | 4,200, of which 2,500 must be | 1 s | 12.4 s |
+
+The last run also had two trial savings in the nodes, which we then dropped. Without them, and with the savings in
+[tail-latency](tail-latency.md), the gateway's death cost one second at 96% of the rate, and the longest takeover was 12.0 s.
+
+We expected the shared pulse to do most. It did little, because for the first second no door answered anybody. What worked is
+what works in TCP: let the answers set the pace. Back-off by time cannot, since 40,000 clients that each wait 4 s still dial 10,000 times a second.
+
+A process with one client gains only from the doubling gaps and the counted false alarms. We have not run 40,000 such processes.
