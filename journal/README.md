@@ -36,7 +36,8 @@ describe the product.
 | [hundred-times](hundred-times.md) | What breaks first at 100 times Harborline |
 | [speed](speed.md) | Where the wait went, on one machine |
 | [tail-latency](tail-latency.md) | Each cause of the slowest 1%, and what a full machine does |
-| [separate-machines](separate-machines.md) | What real networks and power cuts found, and the soak |
+| [separate-machines](separate-machines.md) | What real networks and power cuts found |
+| [soak](soak.md) | Thirty minutes of faults, and what grew in them |
 | [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes |
 | [baseline](baseline.md) | The commit that later ones are timed against |

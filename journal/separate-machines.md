@@ -51,19 +51,6 @@ that was cut off ended well after the partition, from whose start the figure cou
 Five servers with TLS, and the clients on a sixth machine. Two servers lost power, and later all five, twice, with partitions between. All 23 checks passed:
 over 1.55 million events before the change to repeats, and over 0.99 million at `9e9fbc5`.
 
-## The soak
-
-`soak.toml`, with every process on one 8-core VM, from before the four connections and the change to repeats. **It has not been run to its end at its own
-200,000 events/s.** At that rate the VM was overloaded (a load of 46), trimming and merging fell behind, and 24 GB of disk were full after four minutes. So it
-was run at two lower rates, for the whole 30 minutes and 380 faults. Neither broke a promise, lost a healthy lease or left an event unconfirmed.
-
-| Events/s | Events checked | Most on disk | Largest growth of a node: memory | Goroutines | Open files |
-| --- | --- | --- | --- | --- | --- |
-| 30,000 | 55 million | 5,040 MiB | 57 MiB | 2 | 10 |
-| 80,000 | 148 million | 8,017 MiB | 220 MiB, which misses the bound of 200 | 9 | 7 |
-
-At 80,000/s every server grew by 145 to 220 MiB. No heap profile was taken, so it is not known whether that levels off.
-
 ## Open
 
 - A server that was down for 8 s at full load needs about 10 s to catch up. Another failure within that time can stall appends until it has.
