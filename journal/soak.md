@@ -62,6 +62,9 @@ driftlab merge scenarios/soak.toml records/*
 Growth compares two moments, so we also read the memory every 10 s. In the last three stretches of five minutes, with no more restarts, the servers' medians were
 554 to 626, 558 to 592 and 553 to 636 MiB. One gateway's were 165, 138 and 136 MiB, and its peak was 164 MiB above its start.
 
+A run of six minutes at `54707ac`, which has the gateway's fix, also passed, with 81 million events checked. One gateway still grew by 96 MiB. That run had faults
+up to its end, so it does not show whether the fix helps.
+
 ## Open
 
 - Faults end nodes in the first half, so the oldest process had run for 19 minutes. A leak of a few MiB a minute could hide under the bound.
