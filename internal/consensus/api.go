@@ -33,9 +33,6 @@ type View struct {
 	// Lagging says that the server has lately taken long to apply what was committed. It decides
 	// nothing but where doors prefer to send reads.
 	Lagging bool
-	// Behind lists, on the leader, the members that are too far behind to use doors' copies of
-	// entries. It must not be changed.
-	Behind []uint64
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member
 }

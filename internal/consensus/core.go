@@ -42,7 +42,6 @@ type Core struct {
 	conf    *raftpb.ConfState // members, as Raft has them
 	// matched is the last index that every member has, by the word of the latest leader.
 	matched uint64
-	behind  []uint64 // see View.Behind
 	peers   map[uint64]*peer
 
 	time     timekeeper

@@ -32,15 +32,11 @@ type follower struct {
 	probed   uint64
 	probedAt time.Duration
 	snapshot uint64 // the index of its snapshot
-	// Entry chased had been committed at chasedAt, and the member was not yet known to have it.
-	chased   uint64
-	chasedAt time.Duration
-	behind   bool
 }
 
 func (c *Core) beginLeading() {
 	for _, p := range c.peers {
-		p.follower = follower{countedAt: c.time.age, probedAt: never, chasedAt: c.time.age}
+		p.follower = follower{countedAt: c.time.age, probedAt: never}
 	}
 	c.election.beatAt, c.commitBefore, c.woken = never, c.log.last().index, true
 }
@@ -48,7 +44,6 @@ func (c *Core) beginLeading() {
 // endLeading tells the others, unless this was a handover. That saves them their wait for silence,
 // or shows them that they gave up on a live leader.
 func (c *Core) endLeading(term uint64) {
-	c.behind = nil
 	if c.handover.to == 0 {
 		for _, m := range c.members.GetMembers() {
 			if m.Id != c.id {
@@ -84,30 +79,9 @@ func (c *Core) tickLeader() {
 		for _, m := range c.members.GetMembers() {
 			c.matched = min(c.matched, c.match(m.Id))
 		}
-		c.findBehind()
 		c.local(raftpb.MsgBeat)
 	}
 	c.tickHandover()
-}
-
-// findBehind times one committed entry at a time on its way to each member. A member that takes
-// longer than copies are kept (spread.go) gets every entry whole. Copies would then only take the
-// share of its network that it needs to catch up.
-func (c *Core) findBehind() {
-	c.behind = nil
-	for _, m := range c.members.GetMembers() {
-		if m.Id == c.id {
-			continue
-		}
-		p := c.peer(m.Id)
-		late := c.since(p.chasedAt) >= stashLasts
-		if c.match(m.Id) >= p.chased {
-			p.chased, p.chasedAt, p.behind = c.state.Commit, c.time.age, late
-		}
-		if p.behind = p.behind || late; p.behind {
-			c.behind = append(c.behind, m.Id)
-		}
-	}
 }
 
 func (c *Core) stepDown(because string) {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -158,34 +157,4 @@ func TestDamagedSnapshotIsReplaced(t *testing.T) {
 			w.settle()
 		})
 	}
-}
-
-func TestLeaderNamesAFollowerThatIsTooFarBehindForCopies(t *testing.T) {
-	w := newWorld(t, 3, 1)
-	leader, s := w.leader(), w.followers()[0]
-	expect := func(when string, want ...uint64) {
-		t.Helper()
-		if got := leader.core.view.Behind; !slices.Equal(got, want) {
-			t.Fatalf("%s, the leader says that %v are behind, want %v", when, got, want)
-		}
-	}
-	s.kill()
-	w.run(stashLasts - 200*ms)
-	expect("while the copies are still kept")
-	w.run(400 * ms)
-	expect("after that", s.id)
-	s.start()
-	w.until("it is no longer behind", func() bool { return len(leader.core.view.Behind) == 0 })
-	w.run(2 * stashLasts)
-	expect("once it keeps up")
-
-	s.kill()
-	w.run(stashLasts + 200*ms)
-	for _, f := range w.all() {
-		if f != leader && f.core != nil {
-			f.kill()
-		}
-	}
-	w.until("it steps down", func() bool { return !leader.core.leading() })
-	expect("as a follower")
 }

@@ -32,7 +32,6 @@ const (
 	// many. That must cover the backlog after a hiccup: a forgotten entry reaches the follower twice,
 	// as a copy and whole, and then the follower may never catch up.
 	stashTicks, stashBytes = 200, 256 << 20
-	stashLasts             = stashTicks * TickEvery
 	stashOverhead          = 128
 	// These count both the follower's ticks and the leader's beats, since either clock may stand still.
 	askAfter, giveUpAfter = 6, 400

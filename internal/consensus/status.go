@@ -13,8 +13,7 @@ import (
 func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
-		Stalled: c.diskStuck() && c.state.Commit > c.writer.synced, Lagging: c.time.age < c.lag.until,
-		Behind: c.behind, Members: c.knownMembers(),
+		Stalled: c.diskStuck() && c.state.Commit > c.writer.synced, Lagging: c.time.age < c.lag.until, Members: c.knownMembers(),
 	}
 }
 
@@ -22,7 +21,7 @@ func (c *Core) publishView() {
 	c.measureLag()
 	v, old := c.View(), c.view
 	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure ||
-		v.Stalled != old.Stalled || v.Lagging != old.Lagging || !slices.Equal(v.Behind, old.Behind) || !slices.Equal(v.Members, old.Members) {
+		v.Stalled != old.Stalled || v.Lagging != old.Lagging || !slices.Equal(v.Members, old.Members) {
 		c.view = v
 		c.proposer.Changed(v)
 	}

@@ -193,29 +193,6 @@ func TestQueriesLeaveAServerThatLags(t *testing.T) {
 	}
 }
 
-func TestAFollowerThatIsBehindGetsNoCopies(t *testing.T) {
-	r := newRig(t)
-	c, leader, follower, u := r.greet(), r.servers[0], r.servers[1], r.door.upstream
-	<-follower.linked
-	follower.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: follower.member.Id, Term: 1, Serving: true})
-	for _, behind := range [][]uint64{nil, {follower.member.Id}, nil} {
-		leader.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: leader.member.Id, Term: 1, Leading: true, Behind: behind, Members: r.members()})
-		r.until("the door has heard both", func() bool {
-			u.mu.Lock()
-			defer u.mu.Unlock()
-			return u.links[1].alive() && len(u.leader.topology.GetBehind()) == len(behind)
-		})
-		for range copyAnyway {
-			c.append(1, 10)
-			leader.store(<-leader.bundles)
-			c.expect(wire.TypeAcks)
-		}
-		if got := leader.spread.Swap(0); (got == 0) != (behind != nil) {
-			t.Errorf("with %v behind, the door sent %d copies", behind, got)
-		}
-	}
-}
-
 func TestRenewalsDoNotWaitForEachOthersRoundTrips(t *testing.T) {
 	r := newRig(t)
 	c := r.greet()

@@ -33,8 +33,7 @@ type fakeServer struct {
 	linked  chan struct{} // closed once out is set
 	out     *wire.Outbox
 	bundles chan wire.Entry
-	deaf    atomic.Bool  // it drops queries
-	spread  atomic.Int64 // bundles of which the door says that it sent a copy
+	deaf    atomic.Bool // it drops queries
 }
 
 func must[T any](v T, err error) T {
@@ -132,8 +131,7 @@ func (s *fakeServer) serveLink(conn net.Conn, _ uint64) {
 		case t == wire.TypeProbe:
 			s.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
 		case t == wire.TypeBundle:
-			_, copied, entry, _ := wire.SplitBundleHead(body)
-			s.spread.Add(int64(len(copied)))
+			_, _, entry, _ := wire.SplitBundleHead(body)
 			s.bundles <- must(wire.ParseEntry(bytes.Clone(entry)))
 		}
 	}

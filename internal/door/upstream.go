@@ -57,7 +57,7 @@ func (u *upstream) submit(number uint64, entry []byte, b bundle) {
 	u.inFlight = append(u.inFlight, sent{number, entry, b})
 	if u.leader != nil {
 		for _, l := range u.links {
-			if l != u.leader && l.wantsCopy(number, len(entry)) && !slices.Contains(u.leader.topology.GetBehind(), l.id) {
+			if l != u.leader && l.wantsCopy(number, len(entry)) {
 				l.bundles.Stage(wire.TypeCopy, func(b []byte) []byte { return append(b, entry...) })
 				outs, copied = append(outs, l.bundles), append(copied, l.id)
 			}

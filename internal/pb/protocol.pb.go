@@ -1633,9 +1633,7 @@ type Topology struct {
 	// The sender's disk has only its reserve left.
 	DiskFull bool `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The sender has lately been slow to apply the log, so another server would answer sooner.
-	Lagging bool `protobuf:"varint,8,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	// From the leader: the members that are too far behind to use copies of bundles.
-	Behind        []uint64 `protobuf:"varint,9,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	Lagging       bool `protobuf:"varint,8,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1724,13 +1722,6 @@ func (x *Topology) GetLagging() bool {
 		return x.Lagging
 	}
 	return false
-}
-
-func (x *Topology) GetBehind() []uint64 {
-	if x != nil {
-		return x.Behind
-	}
-	return nil
 }
 
 // Membership is the whole list of members, as one log entry set it.
@@ -1955,7 +1946,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\x86\x02\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xee\x01\n" +
 	"\bTopology\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1964,8 +1955,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bgateways\x18\x05 \x03(\tR\bgateways\x12\x18\n" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1b\n" +
 	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12\x18\n" +
-	"\alagging\x18\b \x01(\bR\alagging\x12\x16\n" +
-	"\x06behind\x18\t \x03(\x04R\x06behind\"g\n" +
+	"\alagging\x18\b \x01(\bR\alagging\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
