@@ -23,6 +23,10 @@ import (
 // nothing has moved for a while. Asking at once would have a follower whose network is nearly full
 // receive everything twice, and so keep it full. If asking does not help either, it drops what it
 // holds, which to Raft is a loss of messages like any other. What Raft sends again goes whole.
+//
+// A follower that has been away needs from the leader only what it missed, provided that the copies
+// which come meanwhile are still there when it reaches them. So while it catches up, neither side
+// forgets by age. Otherwise it would gain only what the leader can send beyond the rate of appends.
 
 const (
 	// entryAbridged is the type, on a connection only, of an entry whose body is replaced by its digest.
@@ -31,7 +35,7 @@ const (
 	// A stash keeps an entry until this many ticks or bytes have followed it, and at most twice as
 	// many. That must cover the backlog after a hiccup: a forgotten entry reaches the follower twice,
 	// as a copy and whole, and then the follower may never catch up.
-	stashTicks, stashBytes = 200, 256 << 20
+	stashTicks, stashBytes = 200, 512 << 20
 	stashOverhead          = 128
 	// These count both the follower's ticks and the leader's beats, since either clock may stand still.
 	askAfter, giveUpAfter = 6, 400
@@ -46,7 +50,8 @@ type (
 type stash[K comparable, V any] struct {
 	mu           sync.Mutex
 	fresh, old   map[K]V
-	bytes, ticks int // since fresh was new
+	bytes, ticks int          // since fresh was new
+	total        atomic.Int64 // bytes ever put
 }
 
 func (s *stash[K, V]) turn() { s.fresh, s.old, s.bytes, s.ticks = map[K]V{}, s.fresh, 0, 0 }
@@ -59,6 +64,13 @@ func (s *stash[K, V]) tick() {
 	}
 }
 
+// linger puts off the next forgetting by age.
+func (s *stash[K, V]) linger() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ticks = 0
+}
+
 func (s *stash[K, V]) put(key K, value V, size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -67,6 +79,7 @@ func (s *stash[K, V]) put(key K, value V, size int) {
 	}
 	s.fresh[key] = value
 	s.bytes += size + stashOverhead
+	s.total.Add(int64(size + stashOverhead))
 }
 
 func (s *stash[K, V]) get(key K) (value V, ok bool) {
@@ -112,10 +125,22 @@ type proposal struct {
 	data   []byte // shared with the log
 	sum    digest
 	copied []uint64 // the servers that the door sent it to
+	after  int64    // the stash's total before it
+}
+
+// copyKept reports whether a server should still have a proposal's copy. Its stash turns at other
+// moments than the leader's, so only the least that a stash keeps can be relied on.
+func (s *spread) copyKept(p proposal, server uint64) bool {
+	return slices.Contains(p.copied, server) && s.proposals.total.Load()-p.after < stashBytes
+}
+
+// catchesUp reports whether an append holds only entries that were committed without its receiver.
+func catchesUp(m *Message) bool {
+	return len(m.Entries) > 0 && m.Commit >= m.Index+uint64(len(m.Entries))
 }
 
 func (s *spread) propose(entry []byte, copied []uint64) {
-	s.proposals.put(header(entry), proposal{entry, sha256.Sum256(entry[wire.EntryHeader:]), copied}, len(entry))
+	s.proposals.put(header(entry), proposal{entry, sha256.Sum256(entry[wire.EntryHeader:]), copied, s.proposals.total.Load()}, len(entry))
 }
 
 func (s *spread) noteLogged(e *raftpb.Entry) {
@@ -204,6 +229,9 @@ func (s *spread) abridge(m *Message, sent *position) {
 	if m.Kind != KindAppend {
 		return
 	}
+	if catchesUp(m) {
+		s.proposals.linger()
+	}
 	shared := true
 	for i, e := range m.Entries {
 		if e.GetTerm() < sent.term || e.GetTerm() == sent.term && e.GetIndex() <= sent.index {
@@ -214,7 +242,7 @@ func (s *spread) abridge(m *Message, sent *position) {
 			continue
 		}
 		// Headers may repeat. The bytes mostly lie in the same place, and then comparing them is free.
-		if p, ok := s.proposals.get(header(e.Data)); ok && slices.Contains(p.copied, m.To) && bytes.Equal(p.data, e.Data) {
+		if p, ok := s.proposals.get(header(e.Data)); ok && s.copyKept(p, m.To) && bytes.Equal(p.data, e.Data) {
 			if s.noteLogged(e); shared {
 				m.Entries, shared = slices.Clone(m.Entries), false
 			}
@@ -242,6 +270,9 @@ type hold struct {
 }
 
 func (h *hold) add(s *spread, m *Message) {
+	if catchesUp(m) {
+		s.copies.linger()
+	}
 	if len(h.messages) < maxInflight {
 		s.held.Add(1)
 		h.messages = append(h.messages, *m)

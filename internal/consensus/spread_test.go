@@ -17,7 +17,8 @@ type spreadPair struct {
 	hold             hold
 	sent             position
 	whole            []Message
-	crossed          int // bytes from the leader
+	crossed          int    // bytes from the leader
+	commit           uint64 // the leader's
 }
 
 func (p *spreadPair) cross(m *Message) Message {
@@ -34,7 +35,7 @@ func (p *spreadPair) cross(m *Message) Message {
 
 // append returns the entries as they are in the leader's log.
 func (p *spreadPair) append(index uint64, data ...[]byte) []*raftpb.Entry {
-	m := &Message{Kind: KindAppend, To: 2, Index: index}
+	m := &Message{Kind: KindAppend, To: 2, Index: index, Commit: p.commit}
 	for i, d := range data {
 		m.Entries = append(m.Entries, newEntry(index+1+uint64(i), 1, raftpb.EntryNormal, d))
 	}
@@ -115,6 +116,40 @@ func TestALeaderKeepsAProposalUntilEveryMemberHasIt(t *testing.T) {
 	}
 	if len(p.leader.logged) > 0 {
 		t.Errorf("with a member down, the leader still lists %v", p.leader.logged)
+	}
+}
+
+func TestCopiesLastWhileAFollowerCatchesUp(t *testing.T) {
+	const missed = 3 * stashTicks
+	for _, behind := range []bool{true, false} {
+		p := &spreadPair{t: t}
+		sent, stamped := bundle(1, missed, 'a')
+		p.leader.propose(stamped, []uint64{2})
+		p.follower.keep(sent)
+		for index := range uint64(missed) {
+			if p.commit = index; behind {
+				p.commit = missed + 1
+			}
+			_, old := bundle(2, index, 'b')
+			p.append(index, old)
+			p.leader.tick(0)
+			p.follower.tick(0)
+		}
+		p.crossed = 0
+		p.append(missed, stamped)
+		if len(p.whole) != missed+1 || !bytes.Equal(p.whole[missed].Entries[0].Data, stamped) || (p.crossed < testBody) != behind {
+			t.Errorf("behind %v: %d messages came out, and the last took %d bytes", behind, len(p.whole), p.crossed)
+		}
+	}
+}
+
+func TestAnEntryGoesWholeIfItsCopyMayHaveBeenPushedOut(t *testing.T) {
+	p := &spreadPair{t: t}
+	_, stamped := bundle(1, 1, 'a')
+	p.leader.propose(stamped, []uint64{2})
+	p.leader.proposals.put(header{}, proposal{}, stashBytes)
+	if p.append(0, stamped); len(p.whole) != 1 {
+		t.Error("the follower waits for a copy that it need not have kept")
 	}
 }
 
