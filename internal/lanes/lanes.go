@@ -14,6 +14,9 @@ const (
 	TickEvery = 50 * time.Millisecond
 	// appendWindow bounds the bytes of appends between proposal and apply. A renewal waits behind no more.
 	appendWindow = 16 << 20
+	// One step of dealing follows another at once when that is applied. If commits are slow, a few go
+	// side by side, this far apart, or a million grants would wait for 500 round trips.
+	dealSpacing, maxDeals = 3 * time.Millisecond, 3
 	// maxQueued bounds all waiting entries. Doors push back long before this.
 	maxQueued = 1 << 30
 )
@@ -26,8 +29,10 @@ type Lanes struct {
 	queued                      int // bytes in the three lanes
 
 	// What was proposed in this term and is not yet applied.
-	appendBytes         int
-	command, tick, deal bool
+	appendBytes, deals int
+	command, tick      bool
+
+	dealt clock.Instant // when the last step of dealing entered the log
 
 	// ticked is when the last tick entered the log, or else when Next was first called in this term.
 	ticked  clock.Instant
@@ -93,8 +98,8 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 		l.command = true
 		out = append(out, l.pop(&l.commands))
 	}
-	if dealing && !l.deal {
-		l.deal = true
+	if dealing && (l.deals == 0 || l.deals < maxDeals && now.Sub(l.dealt) >= dealSpacing) {
+		l.deals, l.dealt = l.deals+1, now
 		out = append(out, wire.BeginEntry(nil, wire.KindDeal, 0))
 	}
 	return out
@@ -125,6 +130,6 @@ func (l *Lanes) Applied(term uint64, kind wire.Kind, size int) {
 	case wire.KindTick:
 		l.tick = false
 	case wire.KindDeal:
-		l.deal = false
+		l.deals--
 	}
 }

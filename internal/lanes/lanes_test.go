@@ -35,12 +35,41 @@ func TestABacklogOfAppendsStarvesNoLane(t *testing.T) {
 		t.Fatalf("got %v, want %v", got, want)
 	}
 
+	for i := 1; i < maxDeals; i++ {
+		l.Next(clock.Instant(TickEvery+time.Duration(i)*dealSpacing), true)
+	}
 	add(&l, wire.KindRenewals, 100)
 	l.Applied(1, wire.KindCommands, 100)
 	l.Applied(7, wire.KindAppends, appendWindow) // another term's entry opens nothing
 	want = []wire.Kind{wire.KindRenewals, wire.KindCommands}
 	if got := kinds(l.Next(clock.Instant(time.Second), true)); !slices.Equal(got, want) {
 		t.Fatalf("with full windows: got %v, want %v", got, want)
+	}
+}
+
+func TestStepsOfDealingOverlapOnlyWhenCommitsAreSlow(t *testing.T) {
+	var l Lanes
+	l.Lead(1)
+	for i, step := range []struct {
+		now     time.Duration
+		applied bool
+		want    int
+	}{
+		{0, false, 1},
+		{0, true, 1}, // at once after the last
+		{dealSpacing - 1, false, 0},
+		{dealSpacing, false, 1},
+		{dealSpacing, false, 0},
+		{2 * dealSpacing, false, 1},
+		{9 * dealSpacing, false, 0}, // the window is full
+		{9 * dealSpacing, true, 1},
+	} {
+		if step.applied {
+			l.Applied(1, wire.KindDeal, wire.EntryHeader)
+		}
+		if got := len(l.Next(clock.Instant(step.now), true)); got != step.want {
+			t.Errorf("step %d: %d entries, want %d", i, got, step.want)
+		}
 	}
 }
 
