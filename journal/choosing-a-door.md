@@ -77,7 +77,7 @@ Until then we had only guessed at why clients dialled. Counting each search and 
 until the gateway was killed. Then, each second for 12 s, there were 29,000 dials for about 4,500 moves:
 
 1. The dead gateway's 10,000 clients reconnected, on a host with two or three cores to spare. Answers slowed from 55 ms to seconds, too
-   suddenly for any client to have seen strain, and 36,000 of them began a search.
+   suddenly for any client to have seen strain, and 36,000 searches began in 4 s.
 2. Each search started another attempt every 250 ms, and one that was told "no leader" started the next at once.
 3. Servers' doors answered sooner than the gateways, so clients ended there, found themselves at an unlisted door, and searched again.
 4. A search that was cancelled because the old door answered left no trace, so the next began afresh.

@@ -16,7 +16,7 @@ A trace of the block device (`perf record -e block:block_rq_issue,block:block_rq
 
 | Cause | How we knew | Change |
 | --- | --- | --- |
-| **Snapshots** took the state's lock for 100 µs at a time, and took it back at once. Each *entry* of a batch waited for a piece | The four largest episodes at 500,000/s, and nine of twelve at 1.5 million/s, overlapped one. Apply batches took up to 25 ms | A piece waits until the batch is done, for 1 ms at most (25a69c4). The longest batch fell to 9 ms |
+| **Snapshots** took the state's lock for 100 µs at a time, and took it back at once. Each *entry* of a batch waited for a piece | The four largest episodes at 500,000/s, and eleven of twelve at 1.5 million/s, overlapped one. Apply batches took up to 25 ms | A piece waits until the batch is done, for 1 ms at most (25a69c4). The longest batch fell to 9 ms |
 | **Fresh log segments** were zeroed 64 MiB at once, by three servers in step | Log writes took 2 ms for as long as that lasted | Zeros are written a little ahead of the log (233a2e9) |
 | **The disk's cost is for each request**, about 37 µs, and each background sync was four: data, inode, bitmap, flush | The device was 78% busy at 490 MB/s. With 1 KB events, metadata and flushes were 32% | `sync_file_range` between the steps, one sync at the end (ef18c52) |
 | **Freed blocks** are discarded at once on this mount: 32 MiB stop the device for 3 to 6 ms | A stall of 11 ms at the first compaction, which removed the small first segments | Those stay (25ee580). Other files are freed 2 MiB at a time (a761e17) |
@@ -43,11 +43,11 @@ kernel's socket calls had 9.5, sealing and merging 3.3, and the rest was spread 
 | Change | p99 of `harborline`, ms |
 | --- | --- |
 | None | 179 |
-| `recvfrom` and `sendto` for `read` and `write`, which skips a cold inode (4658a13), with the first five changes above | 72 |
+| `recvfrom` and `sendto` for `read` and `write`, which skips a cold inode (4658a13), with the changes above but that to freeing | 72 |
 | Huge pages for the nodes' heaps (7da1487); clients share a timer, which they used to move twice for each append (39f8199) | 60 |
 | Bundles 750 µs apart, not 500; sealing fetches 128 payloads together, which saves a tenth of it | 48 and 53 |
 
-The shared timer did more for `thousand-nodes`, whose fleet went from 13.6 to 10.7 cores.
+The fleet of `thousand-nodes` went from 13.6 to 10.7 cores, probably through the shared timer.
 
 Go has no switch for huge pages. `internal/hugepages` advises 2 GiB of untouched heap at the start and frees it, and the advice stays.
 
