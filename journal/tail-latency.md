@@ -35,6 +35,22 @@ That is what sent us to the block trace.
 Three servers on one disk do the same background work at the same log index, so a majority cannot hide it. We thought of staggering
 the snapshots, and did not: a server keeps its log until the others have theirs.
 
+## Readers and the collector
+
+With 10,000 followers the append p99 was 7.6 and 8.4 ms, against 3.4 with none, and the slow episodes overlapped nothing that we logged. `gctrace` showed
+the lab's own readers' process collecting twice a second, for 13 ms on 25 cores: Go lends the collector every idle thread. That process now has four threads,
+as it would on a machine of its own. **This is a change to the lab, not a gain of the product.**
+
+| p99, ms | `readers` | `harborline-shared` | `triple` |
+| --- | --- | --- | --- |
+| As it was | 8.4 | 3.9 | 5.6 |
+| Readers on four threads (kept) | 5.6 | 3.5 | |
+| And servers on 12 threads | 3.8 and 4.2 | 3.5 | 7.3 |
+| And servers on 16 | 4.5 | | 7.6 |
+| And servers with `GOGC=250` | 7.2 | 6.9 | |
+
+Fewer threads in a server help with many followers and hurt at high rates, so a server keeps them all. A larger heap only had more fresh memory to touch.
+
 ## 40,000 connections
 
 Here the machine is full, and the profile is cache and address misses: 80,000 sockets do not fit any cache. Of 27 busy cores at a p99 of 72 ms, the

@@ -97,6 +97,7 @@ func (h *host) prepare(p *process) (err error) {
 		p.child.Profile = filepath.Join(h.Profiles, p.name)
 	}
 	if p.role == readersRole {
+		p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), readerThreads)))
 		return nil
 	}
 	if p.role == machineRole {
@@ -124,6 +125,9 @@ func (h *host) prepare(p *process) (err error) {
 	h.closers, p.env = append(h.closers, p.injector), append(p.env, fault.Env+"="+path)
 	return nil
 }
+
+// readerThreads keeps the readers' garbage collector, which takes every idle thread, from filling the host.
+const readerThreads = 4
 
 // machineThreads keeps many machines on one host from spending its cores on waking threads. A
 // machine with one connection has work for only one.
