@@ -195,6 +195,29 @@ func TestSegmentsAreRecycled(t *testing.T) {
 	}
 }
 
+// While Maintain is behind, segments grow by writes and end too short to be used again.
+func TestShortSegmentsDoNotEndRecycling(t *testing.T) {
+	fs := &countingFS{FS: newDisk(1)}
+	l := open(t, fs, tiny)
+	var last uint64
+	write := func(segments uint32, maintained bool) {
+		for first, _, _ := l.following(); l.active == nil || l.active.id < first+segments; {
+			last++
+			check(t, l.Save(State{}, []Entry{{Index: last, Term: 1, Data: make([]byte, 3000)}}))
+			l.Compact(last - 1)
+			if maintained && l.NeedsMaintenance() {
+				check(t, l.Maintain())
+			}
+		}
+	}
+	write(4*maxFree, false)
+	write(10, true)
+	fs.creates = 0
+	if write(50, true); fs.creates > 0 || len(l.free) > maxFree {
+		t.Errorf("50 segments took %d new files, while %d were free", fs.creates, len(l.free))
+	}
+}
+
 func TestAFailedSyncIsFinal(t *testing.T) {
 	for seed := range uint64(50) {
 		mem := newDisk(seed)

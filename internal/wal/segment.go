@@ -164,11 +164,19 @@ func (l *Log) drop(s *segment) error {
 	if err = errors.Join(err, s.file.Close()); err != nil {
 		return err
 	}
-	if s.tainted || len(l.free) >= maxFree {
-		return l.fs.Remove(segmentName(s.id))
-	}
 	// A segment that was never prepared is shorter than planned, and one huge write makes it longer.
 	free := freeSegment{fmt.Sprintf(freeFormat, s.id), min(size, l.opts.MaxSegment)}
+	shorter := slices.IndexFunc(l.free, func(f freeSegment) bool { return f.size < free.size })
+	if s.tainted || len(l.free) >= maxFree && shorter < 0 {
+		return l.fs.Remove(segmentName(s.id))
+	}
+	if len(l.free) >= maxFree { // short ones are never used, and would otherwise come to fill the list
+		name := l.free[shorter].name
+		l.free = slices.Delete(l.free, shorter, shorter+1)
+		if err := l.fs.Remove(name); err != nil {
+			return err
+		}
+	}
 	if err := l.fs.Rename(segmentName(s.id), free.name); err != nil {
 		return err
 	}
