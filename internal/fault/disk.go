@@ -74,14 +74,28 @@ func (f *sickFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-// Sync fails as it does on Linux: the pages that could not be written count as clean, so a later
-// sync succeeds without them.
 func (f *sickFile) Sync() error {
 	sleep(time.Duration(f.syncDelay.Load()))
-	if !f.failSyncs.Load() {
-		return f.File.Sync()
+	if f.failSyncs.Load() {
+		return f.fail()
 	}
-	var err error
+	return f.File.Sync()
+}
+
+// delayedBytes take as long to write back as one sync takes.
+const delayedBytes = 1 << 20
+
+func (f *sickFile) WriteBack(offset, length int64) error {
+	sleep(time.Duration(float64(f.syncDelay.Load()) * float64(length) / delayedBytes))
+	if f.failSyncs.Load() {
+		return f.fail()
+	}
+	return f.File.WriteBack(offset, length)
+}
+
+// fail does as Linux does: the pages that could not be written count as clean, so a later sync
+// succeeds without them.
+func (f *sickFile) fail() (err error) {
 	if logged, ok := f.File.(*loggedFile); ok {
 		err = logged.dropUnsynced()
 	}

@@ -141,6 +141,25 @@ func TestFullAndSlowDisk(t *testing.T) {
 	r.want(map[string]string{"log": "1111"})
 }
 
+func TestWriteBackMeetsASickDiskToo(t *testing.T) {
+	r := newRig(t)
+	r.store("run", "safe")
+	f := must(r.Open("run"))
+	r.SetSyncDelay(60 * time.Millisecond)
+	start := time.Now()
+	if r.ok(f.WriteBack(0, delayedBytes/2)); time.Since(start) < 30*time.Millisecond {
+		t.Error("it was not delayed")
+	}
+	must(f.WriteAt([]byte(" doomed"), 4))
+	r.SetFailSyncs(true)
+	if err := f.WriteBack(4, 7); !errors.Is(err, syscall.EIO) {
+		t.Fatal(err)
+	}
+	r.SetFailSyncs(false)
+	r.ok(f.Sync())
+	r.want(map[string]string{"run": "safe"})
+}
+
 func TestCorruptHitsLiveData(t *testing.T) {
 	r := newRig(t)
 	live, unused := strings.Repeat("x", 100), strings.Repeat("\x00", 1<<16)
