@@ -85,6 +85,21 @@ Nothing moves it much because the load finds its own level. Any CPU that is save
 There this kernel leaves the rest idle while threads queue: `vmstat` showed 70 to 80 runnable and 15% idle, and a woken thread waited 4 to 7 ms at p99, at each of a
 dozen steps. At half the rate the machine was still 74% busy, with a p99 of 16 ms.
 
+## A second machine
+
+On another 32-vCPU VM, with Linux 6.18 and not 7.3, the same code had a p99 of 9 to 10 ms in `harborline-shared`. Everything was slower there: a seal by 40%, and a log write
+by twice. But apply batches also took 5 to 15 ms with nothing to explain it, which looked like threads waiting behind one that compresses.
+
+| p99, ms, 10 to 12 s runs | Second machine, `harborline-shared` | First: the same | `large-events` | `triple` | `harborline` |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 9.6, 8.9, 9.7; 24.6 on a busy host | 4.1 | 7.4 | 5.9 | 41 |
+| No huge pages | 9.2, 9.1 | | | | |
+| Reno; bundles 400 µs apart; 300 µs turns | 10.7; 10.5; 10.3 | | | | |
+| Sealing and merging at idle priority | 8.5 | | | | |
+| **`sched_yield` after each block** | 9.0, 7.5 | 3.6 | 6.3 | 5.8 | 39 |
+
+Each difference is small, but the yield was never worse, and it cannot starve the collector as a low priority can. It stops when sealing or merging is behind.
+
 ## Left undone
 
 - **Merging once.** A merge takes 0.7 of the leader's 3.5 cores, and it could copy a follower's result. That would not meet the bound of 3 whenever the readers

@@ -212,7 +212,8 @@ func (s *Store) writeWindow(w *tail.Window) error {
 	spans := w.Sorted(w.After(), w.Through(), 0, 0)
 	defer spans.Close()
 	draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
-		info, err := run.Write(s.ctx, dst, run.Contents{Header: w.Header(), Spans: spans, Ended: w.Ended})
+		info, err := run.Write(s.ctx, dst, run.Contents{Header: w.Header(), Spans: spans, Ended: w.Ended,
+			CanWait: func() bool { return len(s.unsealed) <= maxUnsealed/2 }})
 		return catalog.Run{Info: info}, err
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -27,9 +28,10 @@ const (
 
 // merges are the merges under way.
 type merges struct {
-	wake bell
-	mu   sync.Mutex
-	busy [topLevel][]uint64 // where each one starts, by the level of its parts
+	wake   bell
+	behind atomic.Bool // backlogGroups or more wait
+	mu     sync.Mutex
+	busy   [topLevel][]uint64 // where each one starts, by the level of its parts
 }
 
 // planMerges starts merges whenever there are new groups. Each level has one core's worth, which
@@ -42,6 +44,7 @@ func (s *Store) planMerges() {
 				waiting[level] = append(waiting[level], group)
 			}
 		}
+		s.merges.behind.Store(slices.ContainsFunc(waiting[:], func(groups []catalog.Runs) bool { return len(groups) >= backlogGroups }))
 		for level, groups := range waiting {
 			limit := min(1+len(groups)/backlogGroups, max(runtime.GOMAXPROCS(0)/8, 1))
 			for _, group := range groups {
@@ -117,7 +120,7 @@ func (s *Store) rewrite(ctx context.Context, parts catalog.Runs, level uint8) er
 		h.Through, h.EndMilli, h.Level = last.Through, last.EndMilli, level
 		draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
 			info, err := run.Write(ctx, yielding{s, dst}, run.Contents{Header: h, Spans: run.Merge(cursors...), Ended: run.MergeEnded(readers...),
-				First: s.firstToKeep, Scratch: s.catalog.Scratch})
+				First: s.firstToKeep, Scratch: s.catalog.Scratch, CanWait: func() bool { return !s.merges.behind.Load() }})
 			return catalog.Run{Info: info}, err
 		})
 		if err != nil {

@@ -24,6 +24,8 @@ type Contents struct {
 	// Scratch, if set, makes a file in which a large index waits until the blocks have been written.
 	// Without it the index waits in memory, and a merge of millions of streams has tens of MB.
 	Scratch func() (Scratch, error)
+	// CanWait, if set, is asked after each block whether other threads may have the core first.
+	CanWait func() bool
 }
 
 // Scratch is a file that lasts until it is closed.
@@ -38,7 +40,7 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	w := writers.Get().(*writer)
 	defer w.recycle()
 	w.out.Reset(dst)
-	w.ctx, w.footer, w.makeScratch = ctx, footer{Header: c.Header}, c.Scratch
+	w.ctx, w.footer, w.makeScratch, w.canWait = ctx, footer{Header: c.Header}, c.Scratch, c.CanWait
 	if err := w.addSpans(c.Spans, c.First); err != nil {
 		return Info{}, err
 	}
@@ -65,12 +67,13 @@ const (
 
 // writer builds a run. Its buffers outlive the run, so that sealing makes no garbage.
 type writer struct {
-	ctx    context.Context
-	out    *bufio.Writer
-	err    error // the first failure; nothing is written after it
-	offset int64
-	groups int
-	footer footer
+	ctx     context.Context
+	canWait func() bool // or nil
+	out     *bufio.Writer
+	err     error // the first failure; nothing is written after it
+	offset  int64
+	groups  int
+	footer  footer
 
 	// The open group.
 	spans           []Span
@@ -223,7 +226,10 @@ func (w *writer) endGroup() {
 	if w.err == nil {
 		w.err = w.ctx.Err()
 	}
-	// The scheduler would let this goroutine keep its core for 10 ms, while appends wait for one.
+	if w.canWait != nil && w.canWait() {
+		yieldCore()
+	}
+	// Go's scheduler would let this goroutine keep its core for 10 ms, while appends wait for one.
 	// Yielding wakes an idle thread, though, which costs too much to do for every block.
 	if w.groups++; w.groups%yieldEvery == 0 {
 		runtime.Gosched()
