@@ -53,3 +53,7 @@ kernel close its connections, and peers start an election at once when they see 
 
 `corrupt` aims at the start of the newest log segment, because a recycled segment's end is dead space in which a flip
 would test nothing.
+
+**A faster product weakened two faults.** When background files went from a sync for each MiB to `WriteBack`, the wrapper passed the new
+call straight through, so `slow_disk` and `fail_sync` no longer struck there. No test failed; a review found it. A MiB costs one delay again
+(7f0325a), and with that `ci/leader-slows`, `ci/half-broken` and `mayhem` pass. Runs of these faults since ef18c52 had the weaker form.

@@ -35,6 +35,9 @@ That is what sent us to the block trace.
 Three servers on one disk do the same background work at the same log index, so a majority cannot hide it. We thought of staggering
 the snapshots, and did not: a server keeps its log until the others have theirs.
 
+Keeping small segments had a bug, found in review. A segment that was never prepared also ends short, so those stayed too, and 32 of them filled
+the free list for good: in a test, 50 segments then took 51 new files. A longer segment now displaces a shorter one from a full list.
+
 ## Readers and the collector
 
 With 10,000 followers the append p99 was 7.6 and 8.4 ms, against 3.4 with none, and the slow episodes overlapped nothing that we logged. `gctrace` showed
