@@ -57,3 +57,18 @@ The median p99 fell 2.5 times, from 38.9 to 15.8 ms, and the worst 1.7 times. No
 - **The load generator became cheaper.** The fleet, which is the generator and the client library, fell from 10.9 cores to 6.1,
   and the generator's lag counts in every wait. These runs cannot tell the lab's share from the product's.
 - **The servers use no less CPU:** 12.3 cores against 10.9 at the median.
+
+## Beside commit aa71759
+
+The same method and kind of VM, with seeds 8501 to 8503. Every run confirmed every event, with no violation or election, and missed the bounds on p99 and the leader's cores.
+
+| Commit | Host wait, s | p50 | p99 | p99.9 | Tail p99 | History p99 | Generator lag p99 | Leader, cores | All servers | Fleet |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 51 | 6.5 | 26.9 | 40.4 | 1,356 | 18.7 | 3.8 | 4.8 | 12.1 | 10.8 |
+| aa71759 | 10 | 3.3 | 7.3 | 10.0 | 11.1 | 5.0 | 1.4 | 4.4 | 11.5 | 5.5 |
+| baseline | 44 | 5.7 | 15.7 | 20.8 | 60 | 16.4 | 3.1 | 3.7 | 11.7 | 11.1 |
+| aa71759 | 4 | 3.1 | 6.1 | 9.3 | 9.1 | 4.8 | 1.4 | 4.7 | 11.5 | 5.5 |
+| baseline | 16 | 4.8 | 18.2 | 27.3 | 20 | 13.2 | 2.8 | 4.1 | 12.1 | 11.0 |
+| aa71759 | 23 | 3.3 | 9.2 | 13.0 | 11.2 | 6.5 | 1.5 | 4.4 | 11.6 | 5.5 |
+
+Three earlier pairs, with 767a59a, had p99s of 19.3, 20.1 and 34.8 ms against 9.6, 13.3 and 8.6.

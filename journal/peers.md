@@ -77,7 +77,7 @@ On a separate 32-vCPU VM that ran nothing else, though its host had other guests
 [docs/performance-peers.md](../docs/performance-peers.md) has the command. These are all the runs that were made. Each took
 about 180 s, and in each all three systems stored what they acknowledged and refused a stale token.
 
-The vCPUs waited 94 s in all for the host. This is the worst run, and the one in the chart:
+The vCPUs waited 94 s in all for the host. This is the worst run:
 
 ```
 p99 in ms @connections. 2000000 shards, 3 s a run, seed 7201, 32 cores (AMD EPYC), sync 0.39 ms
@@ -160,3 +160,83 @@ peak/s         2395294@16  294631@12  48489@8
 - The first run's peak is below the 1.5 million/s that its ladder carried. The peak comes last, straight after an overload.
   Whether that or the host held it down is not known.
 - The peers ran with their smaller connection count only, which was NATS's best in the trials above.
+
+## Three runs of commit aa71759
+
+The same method, after the work in [tail-latency](tail-latency.md). The host was much busier than before: the vCPUs waited 123 s for it in the first run.
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 8401, 32 cores (AMD EPYC), sync 0.23 ms
+offered/s      driftproof  nats        etcd
+3000           2.97@16     4.58@12     5.84@8
+10000          2.98@16     9.98@12     14.98@8
+30000          3.35@16     19.78@12    157.18@8
+100000         3.98@16     62.46@12    behind
+250000         6.05@16     1114.11@12  -
+500000         4.82@16     behind      -
+750000         4.56@16     -           -
+1000000        5.33@16     -           -
+1500000        7.50@16     -           -
+2000000        20.74@16    -           -
+2500000        behind      -           -
+p99<=10 up to  1500000     10000       3000
+peak/s         2620789@16  232986@12   39638@8
+ its p99       45          821         318
+ server cores  17.8        14.4        3.8
+ server GiB    3.4         9.9         7.3
+ driver cores  8.2         1.4         0.7
+```
+
+They waited 570 s. This is the worst run, and the one in the chart:
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 8402, 32 cores (AMD EPYC), sync 0.25 ms
+offered/s      driftproof  nats       etcd
+3000           5.68@16     52.99@12   13.73@8
+10000          3.56@16     31.87@12   33.41@8
+30000          6.66@16     488.45@12  1204.22@8
+100000         4.46@16     573.44@12  behind
+250000         7.10@16     behind     -
+500000         7.76@16     -          -
+750000         10.56@16    -          -
+1000000        20.80@16    -          -
+1500000        68.10@16    -          -
+2000000        283.65@16   -          -
+2500000        behind      -          -
+p99<=10 up to  500000      0          0
+peak/s         1096925@16  149375@12  26388@8
+ its p99       108         1364       447
+ server cores  7.9         9.8        3.7
+ server GiB    3.5         8.1        6.7
+ driver cores  4.7         1.2        0.6
+```
+
+They waited 217 s:
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 8403, 32 cores (AMD EPYC), sync 0.42 ms
+offered/s      driftproof  nats       etcd
+3000           8.45@16     5.39@12    35.20@8
+10000          6.72@16     6.69@12    66.05@8
+30000          9.41@16     21.82@12   1155.07@8
+100000         11.10@16    32.38@12   behind
+250000         7.74@16     103.17@12  -
+500000         7.18@16     behind     -
+750000         9.44@16     -          -
+1000000        9.50@16     -          -
+1500000        30.34@16    -          -
+2000000        130.05@16   -          -
+2500000        2392.06@16  -          -
+3000000        behind      -          -
+p99<=10 up to  1000000     10000      0
+peak/s         1160580@16  270774@12  24820@8
+ its p99       105         756        498
+ server cores  8.9         16.7       3.2
+ server GiB    3.6         11.0       6.4
+ driver cores  4.7         1.4        0.6
+```
+
+**The target is still missed:** 6.4, 3.3 and 3.7 times. Between these runs, a547760 ran alone, with host waits of 93 to 413 s in 40 s, which is worse still.
+It had a p99 of 13, 18 and 288 ms at 500,000/s.
+
+On the quieter machine of tail-latency, Driftproof alone at 8a0b7ff had a p99 of 6.7 ms at 1.5 million/s, 8.4 at 2 million, 11.7 at 2.5 million and 46 at 3 million. It kept up with 3.4 million.
