@@ -80,7 +80,7 @@ What did not help, against 48 to 53 ms:
 | Merges at idle priority; sealing too; both at nice 10 | 51; 45; 42 |
 | 300 µs turns for the nodes' threads | 70 |
 | 8 threads in a server, not 32 | 52 |
-| The sender writes a lone append itself (against 60) | 125. It stays for the blocking `Append`, whose caller waits anyway |
+| The sender writes a lone append itself (against 60) | 125. It stays for the blocking `Append`, whose caller waits anyway, though an idle append measured no faster |
 
 Low priority looks a little better, but a starved thread would hold up the collector's pauses, and so the whole server.
 
