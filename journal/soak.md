@@ -40,7 +40,7 @@ The last was found during the run below, which therefore lacks its fix. These ar
 ## The full run
 
 At `118eb90`, with the file unchanged. Each server had a 4-core VM, both gateways one of 8 cores, and the whole fleet another. The VMs' traffic goes through tunnels,
-and their processors vary by up to a factor of 2. It was the only run taken to its end, and it passed.
+and their processors vary by up to a factor of 2. It was the first run taken to its end, and it passed.
 
 ```sh
 driftlab host scenarios/soak.toml --self "$(hostname)" --start "$START" --servers s1,s2,s3,s4,s5 --gateways g,g --fleet w --dir data --record record
@@ -64,6 +64,15 @@ Growth compares two moments, so we also read the memory every 10 s. In the last 
 
 A run of six minutes at `54707ac`, which has the gateway's fix, also passed, with 81 million events checked. One gateway still grew by 96 MiB. That run had faults
 up to its end, so it does not show whether the fix helps.
+
+## Again, with the faults whole
+
+A review found that the run above had weaker faults than intended: background files had begun to use `sync_file_range`, which `slow_disk` and `fail_sync` did not strike.
+That was mended in 7f0325a. A run at 767a59a was stopped after 19 minutes for that reason, unjudged.
+
+At aa71759, on the same VMs, the soak passed: 200,014 events a second, 369,020,369 checked, 86 elections, no violation and no healthy lease lost. The longest gap was 3.2 s,
+and the longest takeover 19.0 s. Servers grew by 28 to 144 MiB and gateways by 86 and 140, which is more than before. So the gateway's fix did not help this figure. We did not find out
+whether huge pages, which round memory up, or a late backlog account for the rest.
 
 ## Open
 
