@@ -180,6 +180,9 @@ func (c *Core) takeCopy(m *Message) {
 	}
 	c.adoptTerm(m.Term) // or an older leader could be told of a commit that it does not have
 	switch {
+	case m.Reject && m.Matched > s.copied && c.log.holds(position{m.Matched, m.LogTerm}):
+		s.copied = m.Matched // the logs are the same up to there, so this needs no snapshot, and the source's may be damaged
+		c.copyNext()
 	case m.Reject:
 		c.fetchSnapshot(m.From, m.Index+1)
 		s.askedAt = never

@@ -57,6 +57,7 @@ func (d *Disk) Write(w *Write) error {
 			return d.check(err)
 		}
 	}
+	w.read, _ = d.load(w.read) // a failure shows as damage
 	if w.inspect {
 		w.damage = d.log.Damage()
 	}

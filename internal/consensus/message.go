@@ -46,7 +46,8 @@ const (
 	// KindWant asks for the entries after Index, up to Hint.
 	KindWant
 	// KindSupply answers with the same Echo, Round and Index, and is otherwise like KindAppend.
-	// Hint is the term of the sender's entry after Index, if it has one, readable or not.
+	// Hint is the term of the sender's entry after Index, if it has one, readable or not. With Reject,
+	// Matched and LogTerm name the entry that the sender's log begins after.
 	KindSupply
 	// KindLack asks for the bodies of the abridged Entries, and KindBody has one, or Reject if it is
 	// forgotten. The Core sees neither.

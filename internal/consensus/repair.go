@@ -30,6 +30,8 @@ type repair struct {
 	// lacking holds the servers that have said, since there was last a leader, that they do not have
 	// the first damaged entry. The value is true for one that has lost writes, and so may have had it.
 	lacking map[uint64]bool
+	// kept is the entry before those to be dropped, or nil. It is read first, since it may be damaged too.
+	kept *raftpb.Entry
 }
 
 // Damaged tells the Core what Disk.Damage returns. Call it when Load or SendSnapshot has failed.
@@ -109,7 +111,7 @@ func (c *Core) dropOrphans() {
 	c.writer.unsync(keep)
 	c.log.truncate(keep)
 	if keep > c.snapshot.index { // an entry that is written again becomes the last
-		c.writer.next.entries = c.log.entries(keep, keep+1, 0)
+		c.writer.next.entries, c.repair.kept = []*raftpb.Entry{c.repair.kept}, nil
 	} else {
 		c.log.compact(keep)
 		c.writer.next.reset = c.log.base
@@ -133,7 +135,11 @@ func (c *Core) tickRepair() {
 		return
 	}
 	if c.orphaned() && c.writer.current == nil && c.writer.synced == c.log.last().index {
-		c.dropOrphans()
+		if keep := d.First - 1; keep <= c.snapshot.index || r.kept.GetIndex() == keep && c.log.holds(position{keep, r.kept.GetTerm()}) {
+			c.dropOrphans()
+		} else {
+			c.writer.next.read = c.log.entries(keep, keep+1, 0)
+		}
 		return
 	}
 	if r.asked = c.supplierAfter(r.asked); r.asked == 0 {
@@ -168,7 +174,9 @@ func (c *Core) supply(want *Message) {
 		Kind: KindSupply, To: want.From, Echo: want.Echo, Round: want.Round, Term: c.state.Term, Commit: c.state.Commit,
 		Index: want.Index, LogTerm: c.log.term(want.Index), Hint: c.log.term(want.Index + 1), Reject: want.Index < c.log.base.index,
 	}
-	if !m.Reject && m.Hint != 0 {
+	if m.Reject {
+		m.Matched, m.LogTerm = c.log.base.index, c.log.base.term
+	} else if m.Hint != 0 {
 		m.Entries = c.log.entries(m.Index+1, min(want.Hint, c.readableAfter(m.Index))+1, appendBytes)
 	}
 	c.send(m)

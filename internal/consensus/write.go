@@ -30,6 +30,8 @@ type Write struct {
 	save, witnessed bool
 	state           wal.State
 	entries         []*raftpb.Entry
+	// read holds one entry to read from the log, or none. The Disk empties it if that cannot be done.
+	read []*raftpb.Entry
 	// The Disk fills in damage if inspect asks for it, and after install the snapshot's index.
 	inspect   bool
 	damage    []wal.Damage
@@ -112,7 +114,7 @@ func (c *Core) startWrite() {
 		next := &w.next
 		// A new commit index alone is not worth a write. It rides with the next.
 		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || c.voteUnsynced() || c.state.Lost != w.saved.Lost
-		if next.save || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 {
+		if next.save || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
 			break
 		}
 		if len(next.responses) == 0 {
@@ -166,6 +168,9 @@ func (c *Core) Written(job *Write, err error) {
 	}
 	if job.installed != 0 {
 		c.installed(job.installed)
+	}
+	if len(job.read) > 0 {
+		c.repair.kept = job.read[0]
 	}
 	if job.inspect {
 		c.Damaged(job.damage)
