@@ -87,7 +87,8 @@ Yes: see [planted bugs](planted-bugs.md), which also says where the simulation i
 | After them | 1 to 400, and 25,001 to 35,000 | all passed |
 | `0b03ee8` | 1 to 100,000 | 9139 failed |
 | `9e9fbc5` | 1 to 100,000 | all passed |
-| `aa71759` | 1 to 100,000 | **72326 and 80223 failed, and are open** |
+| `aa71759` | 1 to 100,000 | 72326 and 80223 failed |
+| `93a0ee8` | 1 to 100,000 | all passed |
 
 In seed 9139 one server had lost writes, and another's copy of the last entry was damaged. That entry might have been committed, so waiting
 was right, and the check was wrong to demand progress. It now demands that the status names whom to vouch for (`impasse.go`).
@@ -95,11 +96,13 @@ was right, and the check was wrong to demand progress. It now demands that the s
 The seeds take about 5,500 seconds of one core, and were split over several machines with `-sim.seed` and `-sim.count`. The last two bugs each
 showed in one seed of about 40,000. Their fixes changed the course of the seeds, so each has a story of its own, which fails without the fix.
 
-## Open
+## Two gaps in repair
 
-Any change to the messages gives every seed a new course, so these two may be older than the changes before `aa71759`. Neither gave a wrong answer.
+Any change to the messages gives every seed a new course, so these two may be older than the changes before `aa71759`. Neither gave a wrong answer. `93a0ee8` mends both.
 
-- **72326: a server stops where it should repair.** It drops a damaged, uncommitted tail by writing the entry before it again (`dropOrphans`). That entry is damaged too, which
-  nobody has yet read, so the write fails and the server exits. It should find that out before it shortens its log in memory.
-- **80223: the cluster waits for good.** Several servers have been wiped or rolled back. The one with the freshest log has a damaged snapshot through entry 40, and no other server has a
-  snapshot that reaches it. Server 1 has a log through 42, and yet asks for that snapshot. We have not yet found whether the simulation harmed more servers than it should, or repair misses a way out.
+- **72326: a server stopped where it should have repaired.** It drops a damaged, uncommitted tail by writing the entry before it again. That entry was damaged too, which
+  nobody had yet read, so the write failed. It now reads that entry before it shortens its log.
+- **80223: the cluster waited for good.** The freshest log began after entry 40, and its snapshot was damaged. Another server had entries through 42, but knew only 39 to be committed.
+  It asked for entry 40, was told that this was compacted, and waited for the snapshot. The refusal now names the entry that the log begins after, and a server that holds it copies on from there.
+
+A story for the first passed without the fix too, so we dropped it. `TestTwoRareRepairs` replays the two seeds instead, and will stop meeting these faults once the code takes another course.
