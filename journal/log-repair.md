@@ -38,6 +38,16 @@ reasons. All five are now fixed seeds of that test.
 2. The limit on the log's size let it be compacted past the only other snapshot. That bound is now absolute.
 3. The only other copy was on a member that had just been removed. Former members are now asked too.
 
+A review of the fixes for seeds 72326 and 80223 found two more ways to wait for ever. Each has a story that fails without its fix.
+
+4. Dropping a tail that began just after the server's own snapshot emptied the log, past the bound of point 2. If that
+   snapshot was later damaged, no other fitted. The log is now emptied only if it holds nothing before the tail.
+5. The census copied only from the freshest log, and of equal ones from the lowest id. If that log began at a damaged
+   snapshot, a server that was further behind waited for it, though a third had every entry. While a snapshot cannot be
+   had, it now copies from any well server whose log is fresher than its own. It still trusts its disk only once it is as
+   fresh as the freshest. Preferring well servers at all times was rejected: a log that is not the freshest may replace
+   entries whose only other copy is damaged.
+
 ## Limits
 
 If no reachable server has the entry or a fitting snapshot, the server waits and says so. A vouch does not help, since it

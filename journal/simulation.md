@@ -105,4 +105,5 @@ Any change to the messages gives every seed a new course, so these two may be ol
 - **80223: the cluster waited for good.** The freshest log began after entry 40, and its snapshot was damaged. Another server had entries through 42, but knew only 39 to be committed.
   It asked for entry 40, was told that this was compacted, and waited for the snapshot. The refusal now names the entry that the log begins after, and a server that holds it copies on from there.
 
-A story for the first passed without the fix too, so we dropped it. `TestTwoRareRepairs` replays the two seeds instead, and will stop meeting these faults once the code takes another course.
+Each has a story in `consensus/repair_test.go` that fails without its fix. The first attempt at one for 72326 passed without the fix too. So did a later one, in which the other server was unsure: it
+copied the log, and that read found the damage in time. A review of the two fixes found two more gaps of their kind, which no seed had met ([log repair](log-repair.md)).

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -121,6 +122,21 @@ func (c *Core) freshest() Message {
 	return best
 }
 
+// detour returns whom to copy from while a snapshot cannot be had, or zero. The freshest log may begin
+// at a damaged one, and a log that is only fresher than this server's can bring it that far.
+func (c *Core) detour() (id uint64) {
+	if !c.lacksSnapshot() {
+		return 0
+	}
+	best := c.log.last()
+	for _, from := range slices.Sorted(maps.Keys(c.census.reports)) {
+		if r := c.census.reports[from]; !r.Sick && r.position().fresherThan(best) {
+			id, best = from, r.position()
+		}
+	}
+	return id
+}
+
 // unheard returns the voters whom the census still waits for.
 func (c *Core) unheard() (ids []uint64) {
 	for _, m := range orElse(c.freshest().Members, c.seeds) {
@@ -136,7 +152,7 @@ func (c *Core) judge() {
 	if len(c.unheard()) > 0 {
 		return
 	}
-	s, best := &c.census, c.freshest()
+	s, best, detour := &c.census, c.freshest(), c.detour()
 	deciding, allLost := true, c.state.Lost
 	for _, m := range best.Members {
 		if r := s.reports[m.Id]; m.Id != c.id {
@@ -158,7 +174,7 @@ func (c *Core) judge() {
 	case best.Index < c.state.FloorIndex:
 		s.obstacle = fmt.Sprintf("entry %d was committed, and the freshest log ends at %d", c.state.FloorIndex, best.Index) + remedy
 	case best.From != c.id:
-		s.source, s.copied = best.From, c.state.Commit
+		s.source, s.copied = cmp.Or(detour, best.From), c.state.Commit
 		c.copyNext()
 	default:
 		c.trustDisk("nobody leads, every voter has answered, and none has a fresher log")

@@ -49,11 +49,7 @@ func (d *Disk) Write(w *Write) error {
 		return d.check(err)
 	}
 	if w.save {
-		entries, err := d.load(w.entries)
-		if err == nil {
-			err = d.log.Save(w.state, d.convert(entries))
-		}
-		if err != nil {
+		if err := d.log.Save(w.state, d.convert(w.entries)); err != nil {
 			return d.check(err)
 		}
 	}

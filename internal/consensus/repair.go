@@ -110,10 +110,9 @@ func (c *Core) dropOrphans() {
 	c.logger.Warn("dropping damaged entries that were never committed", "first", keep+1, "last", c.log.last().index)
 	c.writer.unsync(keep)
 	c.log.truncate(keep)
-	if keep > c.snapshot.index { // an entry that is written again becomes the last
+	if keep > c.log.base.index { // an entry that is written again becomes the last
 		c.writer.next.entries, c.repair.kept = []*raftpb.Entry{c.repair.kept}, nil
 	} else {
-		c.log.compact(keep)
 		c.writer.next.reset = c.log.base
 	}
 	c.role = raft.StateFollower
@@ -135,7 +134,7 @@ func (c *Core) tickRepair() {
 		return
 	}
 	if c.orphaned() && c.writer.current == nil && c.writer.synced == c.log.last().index {
-		if keep := d.First - 1; keep <= c.snapshot.index || r.kept.GetIndex() == keep && c.log.holds(position{keep, r.kept.GetTerm()}) {
+		if keep := d.First - 1; keep == c.log.base.index || r.kept.GetIndex() == keep && c.log.holds(position{keep, r.kept.GetTerm()}) {
 			c.dropOrphans()
 		} else {
 			c.writer.next.read = c.log.entries(keep, keep+1, 0)

@@ -158,3 +158,117 @@ func TestDamagedSnapshotIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// A tail is dropped by writing the entry before it again. Here that entry goes bad after the start,
+// so that nothing has shown it.
+func TestEntryBeforeADroppedTailIsDamagedToo(t *testing.T) {
+	for name, lone := range map[string]uint64{"another server has it": 0, "nobody else had it": 10} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 2, 10)
+			a, b := w.leader(), w.followers()[0]
+			before := w.quiesce() + lone
+			w.logAlone(a)
+			b.kill() // it stays sure: one that copied A's log would have that entry read
+			a.damageEntry(before + 1)
+			a.start()
+			w.run(100 * ms)
+			a.damageEntry(before)
+			b.start()
+			w.settle()
+			a.expectWhole()
+		})
+	}
+}
+
+// The other's snapshot is older, and can stand in for a damaged one only while the log goes back to it.
+func TestDroppingATailKeepsTheLogBeforeIt(t *testing.T) {
+	w := newWorld(t, 2, 11)
+	a := w.leader()
+	last := w.quiesce()
+	a.takeSnapshot()
+	w.logAlone(a)
+	a.kill()
+	a.damageEntry(last + 1)
+	a.start()
+	w.settle()
+	a.kill()
+	a.damageSnapshot()
+	a.start()
+	w.settle()
+	a.expectWhole()
+}
+
+// A has the freshest log. It begins at a damaged snapshot, which no other server can replace. B holds
+// the entry that it begins after, and does not know that to be committed.
+func TestFreshestLogIsCopiedWithoutItsDamagedSnapshot(t *testing.T) {
+	for name, story := range map[string]struct{ cLags, bKeepsPower bool }{
+		"both others reach its start":                    {},
+		"one does, and passes it on":                     {cLags: true},
+		"one does, but is sure and so copies no further": {cLags: true, bKeepsPower: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 12)
+			a, b, c := w.servers[1], w.servers[2], w.servers[3] // of two equal logs, A's is the first
+			w.must(w.leader().core.Transfer(a.id))
+			w.settle()
+			c.cut = story.cLags
+			start := w.quiesce()
+			b.kill()
+			c.losePower()
+			if c.cut = false; !story.bKeepsPower {
+				b.losePower()
+			}
+
+			a.takeSnapshot()
+			w.run(presentFor) // or it would try to hand over, and log nothing more
+			a.damageEntry(start) // once that is found, it compacts past the others' snapshots
+			_, _ = a.disk.log.Entries(start, start+1, 0)
+			a.core.Damaged(a.disk.Damage())
+			w.run(150 * ms)
+			a.damageSnapshot()
+			a.losePower()
+			w.run(10 * ms)
+			for _, s := range w.all() {
+				s.start()
+			}
+			a.expectProblem(".snap is damaged")
+			if a.core.log.base.index != start || b.core.log.last().index != start || b.core.state.Commit >= start {
+				t.Fatalf("the story has gone another way: A's log should begin, and B's end, at entry %d", start)
+			}
+			end := a.core.log.last().index
+			w.until("the others commit", func() bool { return w.committed > end })
+			w.snapshotEvery = 100
+			w.settle()
+			a.expectWhole()
+		})
+	}
+}
+
+// quiesce runs the load for a while, lets all of it commit, and returns the last entry.
+func (w *world) quiesce() uint64 {
+	w.run(100 * ms)
+	w.load = 0
+	w.run(100 * ms)
+	w.load = 1
+	return w.committed
+}
+
+// logAlone has the leader sync entries that reach nobody else.
+func (w *world) logAlone(leader *server) {
+	leader.cut = true
+	w.run(50 * ms)
+	leader.kill()
+	leader.cut = false
+}
+
+// expectWhole restarts the server, which makes it read all of its disk.
+func (s *server) expectWhole() {
+	s.w.t.Helper()
+	if s.err != nil {
+		s.w.t.Fatalf("server %d stopped: %v", s.id, s.err)
+	}
+	s.kill()
+	if s.start(); len(s.disk.Damage()) > 0 {
+		s.w.t.Errorf("server %d is still damaged: %v", s.id, s.disk.Damage())
+	}
+}

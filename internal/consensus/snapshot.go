@@ -72,6 +72,11 @@ func (c *Core) fetchSnapshot(from, atLeast uint64) {
 	}
 }
 
+// lacksSnapshot reports whether the last fetch failed, and nothing else has brought what it was for.
+func (c *Core) lacksSnapshot() bool {
+	return c.snapshot.failure != nil && c.state.Commit < c.snapshot.fetch.AtLeast
+}
+
 // Fetched ends a Fetch with the first error of its steps.
 func (c *Core) Fetched(job *Fetch, err error) {
 	s := &c.snapshot

@@ -59,7 +59,7 @@ func (c *Core) problem() string {
 		return c.damageProblem()
 	case s.busy && s.failure == nil:
 		return fmt.Sprintf("it is copying a snapshot and history from server %d", s.fetch.From.Id)
-	case s.failure != nil && c.state.Commit < s.fetch.AtLeast:
+	case c.lacksSnapshot():
 		return fmt.Sprintf("it needs a snapshot from server %d, and tries again: %v", s.fetch.From.Id, s.failure)
 	case !c.sure():
 		return "it is unsure of its disk (" + c.trust.doubt + "), " + c.trustProblem()

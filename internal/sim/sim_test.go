@@ -53,18 +53,6 @@ func runWatched(seed uint64) Result {
 	}
 }
 
-// These two have no story. They meet their faults only for as long as the code takes the same course.
-func TestTwoRareRepairs(t *testing.T) {
-	for seed, what := range map[uint64]string{
-		72326: "the entry before a dropped one is damaged too",
-		80223: "the freshest log's snapshot is damaged, and another log reaches past it",
-	} {
-		if err := runWatched(seed).Err; err != nil {
-			t.Errorf("%s: seed %d %v", what, seed, err)
-		}
-	}
-}
-
 func TestSeeds(t *testing.T) {
 	var (
 		taken  atomic.Uint64
