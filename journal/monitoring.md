@@ -9,13 +9,26 @@ With six true clocks and a server paused for 2 s, three read 13%, 14% and 18% fa
 Now no window starts within a second of a gap. A window can also *end* in a stall, when the leader's disk is stuck and
 renewals enter the log before the tick that reports it; that reading is dropped at the next renewal. The same
 experiment then read no clock as odd, with a mean of 0.998. `TestAStallMakesNoTrueClockLookOdd` tries both kinds of stall at every moment.
-A renewal that is delayed on the worker's side still skews one window, so the alerts wait two minutes.
 
 This was found by a wrong guess. A test saw a true clock as odd, and a stall was suspected and shown. That test's real
 fault was to pass the shim a rate where it takes a rate error.
 
 The leader looked for odd clocks every 30 s, and could miss a reading, which lasts ten. It now looks each second, and
 is quiet for a minute after a warning.
+
+## Delay made true clocks look odd
+
+A renewal that waited 0.8 s on its way, in an overload, skewed a 10 s window by 8%. With made-up delays of up to 7 s, true clocks
+read from 0.49 to 1.69. The service cannot see a delay, but it can bound it: a renewal that has heard the one before was sent after
+that was applied. Only such renewals are now read, and a window that looks odd stays open until the clock has gained or lost more
+than that bound. `TestDelayMakesNoTrueClockLookOdd` has seven shapes of delay, and all failed before.
+
+The price is time. A clock that is 9% off shows after four to six leases, where it took 10 s. With leases of an hour, that is hours.
+
+| Rejected | Why |
+| --- | --- |
+| Two odd windows in a row | A backlog that grows steadily makes several |
+| The worker reports each renewal's round trip | Exact and quick, but the session's record would need another field |
 
 ## Replicated counters
 

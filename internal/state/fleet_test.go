@@ -272,7 +272,7 @@ func TestClockRates(t *testing.T) {
 		w.rate = want[i]
 	}
 	for range 2 {
-		f.run(16 * time.Second)
+		f.run(50 * time.Second) // for a loss of 9% to outgrow the time between renewals
 		rates := f.m.ClockRates()
 		if len(rates) != 3 || f.m.Stats().OddClocks != 1 || !rates[1].Odd {
 			t.Fatalf("%+v", rates)

@@ -181,8 +181,10 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest) (*pb.Response, error) {
 		if !s.hears(min(r.GetHeard(), r.GetNumber()-1), m.clock.now) {
 			return m.update(s, r.GetHave(), 0), nil
 		}
+		if r.GetHeard() >= s.number { // so it was sent after the last one was applied
+			s.rate.observe(reading{r.GetClockMs(), m.clock.now - s.renewed}, s.lease, &m.clock, m.drift)
+		}
 		s.number, s.renewed = r.GetNumber(), m.clock.now
-		s.rate.observe(r.GetClockMs(), &m.clock)
 		m.setOverdue(s, false)
 	}
 	return m.update(s, r.GetHave(), m.holdMillis(s)), nil

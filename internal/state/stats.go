@@ -37,7 +37,7 @@ func (m *Machine) Stats() Stats {
 		Shards: m.shardCount, Held: m.leases, Waiters: m.waiters, Pools: len(m.pools), Totals: m.totals}
 }
 
-// ClockRate is a worker's clock as measured against service time, over about the last ten seconds.
+// ClockRate is a worker's clock as measured against service time, over ten seconds or more.
 type ClockRate struct {
 	Worker string
 	Rate   float64 // 1 is in step
