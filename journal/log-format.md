@@ -44,8 +44,12 @@ for the entries that it names. A missing segment, a flipped bit and a repair all
 - **A sector also carries the checksum of its write's header.** The number alone was thought enough until the
   simulation had a disk forget a write and later mix it with the next one of that number (see `simulation.md`).
 - **Segments double from 1 MiB to 64 MiB** and are written before use, which halved the sync time in the early
-  experiments (`fallocate` alone did not). Up to 16 dropped ones are kept for reuse. If the next one is not ready, the
+  experiments (`fallocate` alone did not). Up to 32 dropped ones are kept for reuse. If the next one is not ready, the
   write grows a new file instead of waiting. A segment with a broken sector is never reused.
+- **Dropped segments are kept on a full disk.** Giving them up would put off the refusal of appends by 2 GiB, once, and
+  history would then own that space. Kept, they are the one reserve that neither sealing nor another program can take. The
+  log needs it: it grows by 256 MiB or more between snapshots, which is all of the server's own reserve. The price is that
+  a trim's rewrite cannot borrow them.
 - The index takes 16 bytes an entry, without pointers.
 
 ## Measured

@@ -255,6 +255,25 @@ func TestAFullDiskCanBeRetried(t *testing.T) {
 	wantLog(t, open(t, mem, tiny), append(want, more...))
 }
 
+func TestTheLogGoesOnInDroppedSegmentsWhenTheDiskIsFull(t *testing.T) {
+	mem := newDisk(1)
+	l := open(t, mem, tiny)
+	fill(t, l, 300)
+	check(t, saveSnapshot(l, 300, 10))
+	l.Compact(300)
+	check(t, errors.Join(l.Save(State{Term: 10}, nil), l.Maintain()))
+	mem.SetFull(true)
+	first, more := l.active.id, entries(301, 400, 10)
+	for i := range more {
+		check(t, errors.Join(l.Save(State{Term: 10}, more[i:i+1]), l.Maintain()))
+	}
+	if l.active.id < first+5 {
+		t.Errorf("it went only from segment %d to %d", first, l.active.id)
+	}
+	mem.Crash()
+	wantLog(t, open(t, mem, tiny), more)
+}
+
 func TestReadersRunBesideWriters(t *testing.T) {
 	l := open(t, newDisk(1), tiny)
 	var wg sync.WaitGroup

@@ -14,7 +14,8 @@ const (
 	segmentFormat = logDir + "/%08x.seg"
 	freeFormat    = logDir + "/%08x.free"
 	// maxFree is how many dropped segments wait to be used again. A snapshot drops many at once, and
-	// writing new ones in their place would double the disk's work.
+	// writing new ones in their place would double the disk's work. They stay when the disk is full, and
+	// are then what the log goes on in.
 	maxFree = 32
 )
 
