@@ -28,7 +28,12 @@ To repeat it: 40,000 connections, 500,000 events/s, and `slow_disk` on the follo
 | Only those from HTTP and gRPC | up to 1.4 million/s | 0 |
 
 The Go client binds a batch to its numbers for good, so its repeats cannot differ. Comparing only when the leader has time would have let a real conflict
-pass. What remains: a bundle with one HTTP append has all its repeats compared, so a fleet that is mostly HTTP could still meet this.
+pass.
+
+A bundle with one HTTP append still has all its repeats compared. That had no bound of its own, in cores or in time, and a door that has three bundles unanswered
+sends no more small ones. So a few repeats whose events could not be read stopped the other appends at that door. Now a quarter of the cores compare, and a bundle
+is answered within 100 ms: what is not compared by then is pushed back, never passed. A deadline alone would for ever refuse a repeat whose events are in slow object storage, so
+the read goes on and leaves its verdict for the next try. The stall above has not been run again with a fleet that is mostly HTTP.
 
 ## The checker raced a backlog
 

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -66,11 +68,20 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, a wire.Append, events []
 		t.events = wire.AppendEvent(t.events, e)
 	}
 	from := &sender{status: make(chan wire.Status, 1)}
-	if refused := d.appends.add(from, []tagged{t}, len(t.events)+commandOverhead); refused != 0 {
-		return refused, nil
+	for pause := firstRepeatPause; ; pause *= 2 {
+		if refused := d.appends.add(from, []tagged{t}, len(t.events)+commandOverhead); refused != 0 {
+			return refused, nil
+		}
+		status, err := receive(ctx, d, from.status)
+		if status != wire.Busy || pause > lastRepeatPause || clock.Sleep(ctx, d.cfg.Clock, pause) != nil {
+			return status, err
+		}
 	}
-	return receive(ctx, d, from.status)
 }
+
+// The leader answers Busy to a repeat that it had no time to compare. The door then asks again, ever
+// more slowly, since the caller might not wait at all.
+const firstRepeatPause, lastRepeatPause = 200 * time.Millisecond, 2 * time.Second
 
 // mayAppend keeps a reader's appends out of the log. The state machine would fence them in any case.
 func mayAppend(key *pb.Key) error {

@@ -47,6 +47,7 @@ type Replica struct {
 	started chan struct{} // closed once node is set
 	node    *consensus.Node
 	store   *store.Store
+	repeats *repeats
 
 	// mu guards the state machine. Only the apply goroutine and snapshots take it to write, and
 	// readers hold it briefly, since every append waits for them.
@@ -87,6 +88,7 @@ func Start(cfg Config) (*Replica, error) {
 		r.fail(err)
 		return nil, err
 	}
+	r.repeats = newRepeats(r.store)
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
 		Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}})
 	if err != nil {

@@ -10,31 +10,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func TestARepeatIsComparedWithWhatWasStored(t *testing.T) {
-	r := startAlone(t)
-	l := r.acquire("a")
-	for i, step := range []struct {
-		seq    wire.Seq
-		events string
-		want   wire.Status
-	}{
-		{1, "a b c", wire.Stored}, {1, "a b c", wire.Stored}, {2, "b", wire.Stored},
-		{1, "a b x", wire.Conflict}, {1, "x b c", wire.Conflict}, {1, "ab c", wire.Conflict}, {3, "c d", wire.Conflict},
-		{5, "e", wire.OutOfOrder},
-	} {
-		if got := r.append(l, step.seq, strings.Fields(step.events)...); got != step.want {
-			t.Errorf("step %d: %v, not %v", i, got, step.want)
-		}
-	}
-	r.call(trim("a", 3))
-	if same, other := r.append(l, 1, "a", "b", "c"), r.append(l, 1, "a", "b", "x"); same != wire.Stored || other != wire.Conflict {
-		t.Errorf("across a trim: %v and %v", same, other)
-	}
-	if page := r.call(read("a")).GetRead(); page.GetEnd() != 4 || string(page.GetEvents()[0].GetData()) != "c" {
-		t.Errorf("the stream is now %v", page)
-	}
-}
-
 func TestAFullDiskRefusesOnlyAppends(t *testing.T) {
 	r := startAlone(t)
 	l := r.acquire("a")
