@@ -47,3 +47,9 @@ kongplete would have added five modules to everyone who imports the client, to r
 - After stopping its command for want of a renewal, `run` waited another 5 s to release a lease that nobody could hear of.
 - The line splitter copied an unfinished line onto itself after every read. Under the race detector, a 1 MiB line that came byte
   by byte never finished.
+
+## Ports for a local cluster
+
+A lab test once failed with "address already in use", and its log was not kept. A block of ports counted as free if nobody answered a dial, and lay
+below Linux's usual range for outgoing connections. With that range moved over the blocks and 2,000 idle connections, the same test failed so in 3 runs of 8. Each node's
+ports are now bound, without listening, for as long as the cluster is open, and 8 of 8 passed. That is the only cause we could find. Whether it was the first failure's is not known.

@@ -31,7 +31,7 @@ The Go client binds a batch to its numbers for good, so its repeats cannot diffe
 pass.
 
 A bundle with one HTTP append still has all its repeats compared. That had no bound of its own, in cores or in time, and a door that has three bundles unanswered
-sends no more small ones. So a few repeats whose events could not be read stopped the other appends at that door. Now a quarter of the cores compare, and a bundle
+sends no more small ones. Its renewals, too, gather until bundles are answered. So a few repeats whose events could not be read stopped everyone at that door. Now a quarter of the cores compare, and a bundle
 is answered within 100 ms: what is not compared by then is pushed back, never passed. A deadline alone would for ever refuse a repeat whose events are in slow object storage, so
 the read goes on and leaves its verdict for the next try. The stall above has not been run again with a fleet that is mostly HTTP.
 

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -69,8 +68,8 @@ type Cluster struct {
 
 	config Config
 	port   int
-	held   []io.Closer
-	mu     sync.Mutex // guards Servers against AddServer while a node starts
+	held   claims
+	mu     sync.Mutex // guards Servers and held against AddServer while a node starts
 }
 
 // Open founds a cluster in the folder, or resumes the one that is there. It starts nothing.
@@ -85,7 +84,7 @@ func Open(config Config) (_ *Cluster, err error) {
 	}
 	c := &Cluster{config: config}
 	if err := c.open(); err != nil {
-		return nil, errors.Join(err, c.release())
+		return nil, errors.Join(err, c.held.Close())
 	}
 	return c, nil
 }
@@ -163,21 +162,21 @@ func (c *Cluster) recall() (r record, resumed bool, err error) {
 	return r, true, err
 }
 
-func (c *Cluster) takePorts(r *record, nodes int) (err error) {
-	var reservation io.Closer
+func (c *Cluster) takePorts(r *record, nodes int) error {
 	switch {
 	case r.Port == 0:
-		r.Port, reservation, err = ReservePorts(nodes)
+		port, reservation, err := ReservePorts(nodes)
+		if err == nil {
+			r.Port, c.held = port, append(c.held, reservation)
+		}
+		return err
 	case r.Port < 0 || r.Port+blockSize-1 > math.MaxUint16:
-		err = fmt.Errorf("the port must be from 1 to %d, since a cluster takes %d, not %d", math.MaxUint16-blockSize+1, blockSize, r.Port)
-	default:
-		reservation, _ = reserve(r.Port) // only a courtesy, since there is no choice
-		err = checkBlock(r.Port, nodes)
+		return fmt.Errorf("the port must be from 1 to %d, since a cluster takes %d, not %d", math.MaxUint16-blockSize+1, blockSize, r.Port)
 	}
-	if reservation != nil {
+	if reservation, err := reserve(r.Port); err == nil { // only a courtesy, since there is no choice
 		c.held = append(c.held, reservation)
 	}
-	return err
+	return c.held.holdNodes(r.Port, 0, nodes)
 }
 
 // found writes the record last, so that a cluster whose founding was cut short never runs.
@@ -196,15 +195,21 @@ func (c *Cluster) found(r record, genesis *pb.Genesis) error {
 
 // AddServer makes a server that is not yet a member, with an empty folder. It is not started, and
 // the cluster's folder does not remember it.
-func (c *Cluster) AddServer() (*Node, error) { return c.add(true) }
-
-func (c *Cluster) add(isServer bool) (*Node, error) {
+func (c *Cluster) AddServer() (*Node, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	slot := len(c.Servers) + len(c.Gateways)
 	if slot == maxNodes {
 		return nil, fmt.Errorf("a local cluster has at most %d nodes", maxNodes)
 	}
+	if err := c.held.holdNodes(c.port, slot, slot+1); err != nil {
+		return nil, err
+	}
+	return c.add(true)
+}
+
+func (c *Cluster) add(isServer bool) (*Node, error) {
+	slot := len(c.Servers) + len(c.Gateways)
 	n := &Node{cluster: c, Door: addr(c.port + slot)}
 	if isServer {
 		c.Servers = append(c.Servers, n)
@@ -274,7 +279,7 @@ func (c *Cluster) Close() error {
 		}
 		return nil
 	})
-	return errors.Join(err, os.RemoveAll(c.witnesses()), c.release())
+	return errors.Join(err, os.RemoveAll(c.witnesses()), c.held.Close())
 }
 
 func (c *Cluster) each(f func(*Node) error) error {
@@ -286,12 +291,4 @@ func (c *Cluster) each(f func(*Node) error) error {
 	}
 	all.Wait()
 	return errors.Join(errs...)
-}
-
-func (c *Cluster) release() (err error) {
-	for _, h := range c.held {
-		err = errors.Join(err, h.Close())
-	}
-	c.held = nil
-	return err
 }

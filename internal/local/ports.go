@@ -14,8 +14,7 @@ import (
 const (
 	blockSize = 100
 	maxNodes  = blockSize / 2
-	// Free blocks lie below the ports that the kernel gives to outgoing connections, which could
-	// otherwise take a node's port while it is down.
+	// Free blocks lie below the ports that most kernels give to outgoing connections.
 	firstBlock, blocks = 10_000, 220
 
 	loopback = "127.0.0.1"
@@ -27,6 +26,35 @@ func addr(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port
 // the UDP port of the same number.
 func reserve(port int) (io.Closer, error) { return net.ListenPacket("udp", addr(port)) }
 
+// claims are given up together.
+type claims []io.Closer
+
+func (c *claims) Close() (err error) {
+	for _, claim := range *c {
+		err = errors.Join(err, claim.Close())
+	}
+	*c = nil
+	return err
+}
+
+// holdNodes claims the ports of a block's nodes from one slot up to another. That nobody listens on
+// a port does not make it free: an outgoing connection may have it, or get it before the node starts.
+func (c *claims) holdNodes(block, from, to int) error {
+	for slot := from; slot < to; slot++ {
+		for _, port := range []int{block + slot, block + maxNodes + slot} {
+			if err := checkFree(addr(port)); err != nil {
+				return err
+			}
+			held, err := hold(port)
+			if err != nil {
+				return fmt.Errorf("cannot have %s: %w; use another port", addr(port), err)
+			}
+			*c = append(*c, held)
+		}
+	}
+	return nil
+}
+
 // ReservePorts finds a block with room for so many nodes, and returns its first port.
 func ReservePorts(nodes int) (int, io.Closer, error) {
 	for _, block := range rand.Perm(blocks) {
@@ -35,21 +63,13 @@ func ReservePorts(nodes int) (int, io.Closer, error) {
 		if err != nil {
 			continue
 		}
-		if checkBlock(port, nodes) == nil {
-			return port, reservation, nil
+		held := &claims{reservation}
+		if held.holdNodes(port, 0, nodes) == nil {
+			return port, held, nil
 		}
-		_ = reservation.Close()
+		_ = held.Close()
 	}
 	return 0, nil, errors.New("no block of ports is free on " + loopback)
-}
-
-func checkBlock(port, nodes int) error {
-	for i := range nodes {
-		if err := checkFree(addr(port+i), addr(port+maxNodes+i)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // checkFree dials instead of listening. A listener might be held for a moment by a child that

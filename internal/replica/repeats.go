@@ -15,7 +15,7 @@ import (
 
 const (
 	// comparePatience is the longest that a bundle's results wait for its repeats to be compared. Its
-	// other appends wait with them, and so, behind a few such bundles, do all of that door's.
+	// other appends wait with them, and so may that door's later appends and renewals.
 	comparePatience = 100 * time.Millisecond
 	maxLingering    = 16
 	maxVerdicts     = 1024
