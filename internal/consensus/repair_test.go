@@ -220,7 +220,7 @@ func TestFreshestLogIsCopiedWithoutItsDamagedSnapshot(t *testing.T) {
 			}
 
 			a.takeSnapshot()
-			w.run(presentFor) // or it would try to hand over, and log nothing more
+			w.run(presentFor)    // or it would try to hand over, and log nothing more
 			a.damageEntry(start) // once that is found, it compacts past the others' snapshots
 			_, _ = a.disk.log.Entries(start, start+1, 0)
 			a.core.Damaged(a.disk.Damage())
