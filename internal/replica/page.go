@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"runtime"
 	"sync"
 
@@ -77,19 +78,19 @@ func (a asked) send(id uint64, n protowire.Number, p *page, rest proto.Message) 
 }
 
 // occupy waits for one of the slots. Call the result to give it back.
-func (a asked) occupy(slots chan struct{}) (func(), error) {
+func occupy(ctx context.Context, slots chan struct{}) (func(), error) {
 	select {
 	case slots <- struct{}{}:
 		return func() { <-slots }, nil
-	case <-a.ctx.Done():
-		return nil, a.ctx.Err()
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 
 // awaitRoom waits until the door can take a page. Call the result once that is sent. Without turns,
 // all who waited would go at once, and overflow the connection.
 func (a asked) awaitRoom() (func(), error) {
-	done, err := a.occupy(a.turns)
+	done, err := occupy(a.ctx, a.turns)
 	if err == nil {
 		a.door.WaitBelow(doorBacklog)
 	}

@@ -131,7 +131,7 @@ func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) erro
 			return err
 		}
 		defer sent()
-		done, err := a.occupy(a.reading)
+		done, err := occupy(a.ctx, a.reading)
 		if err != nil {
 			return err
 		}

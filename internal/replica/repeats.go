@@ -77,12 +77,11 @@ func (r *Replica) compareRepeats(index uint64, body []byte, statuses []wire.Stat
 	if r.store.WaitVisible(patience, index) != nil {
 		return
 	}
-	select {
-	case r.repeats.working <- struct{}{}:
-		defer func() { <-r.repeats.working }()
-	case <-patience.Done():
+	done, err := occupy(patience, r.repeats.working)
+	if err != nil {
 		return
 	}
+	defer done()
 
 	reading, stopReading := context.WithCancel(r.ctx)
 	verdicts := make(chan wire.Status, len(repeated))

@@ -1,10 +1,8 @@
 package state
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
-	"io"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -173,11 +171,4 @@ func (s *Snapshot) saveSession(at slot) {
 	if _, ok := s.savedSessions[at]; !ok {
 		s.savedSessions[at] = appendSession(nil, s.m.sessions[at])
 	}
-}
-
-// Digest returns a digest of the state in a snapshot. It is equal on all servers at one log index.
-func Digest(snapshot io.Reader) ([sha256.Size]byte, error) {
-	h := sha256.New()
-	_, err := io.Copy(h, snapshot)
-	return [sha256.Size]byte(h.Sum(nil)), err
 }

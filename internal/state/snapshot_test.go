@@ -51,10 +51,8 @@ func TestSnapshotIgnoresLaterEntries(t *testing.T) {
 	if finished < 40 || len(f.m.snapshots) != 0 {
 		t.Errorf("%d snapshots finished, and %d are still open", finished, len(f.m.snapshots))
 	}
-	a, _ := Digest(bytes.NewReader(snapshotOf(f.m)))
-	b, _ := Digest(bytes.NewReader(snapshotOf(f.twin)))
-	if c, _ := Digest(bytes.NewReader(snapshotOf(New(nil)))); a != b || a == c {
-		t.Error("digests do not tell equal states from others")
+	if own := snapshotOf(f.m); !bytes.Equal(own, snapshotOf(f.twin)) || bytes.Equal(own, snapshotOf(New(nil))) {
+		t.Error("snapshots do not tell equal states from others")
 	}
 }
 

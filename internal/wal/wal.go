@@ -42,8 +42,8 @@ type Entry struct {
 // State is what a server must remember besides its entries. It is saved whole with every write.
 type State struct {
 	Term, Vote, Commit uint64
-	// TermFloor, FloorIndex and FloorTerm limit the votes of a server that was once unsure of its
-	// disk: the terms that it votes in, and the least fresh log that it votes for.
+	// A server that was once unsure of its disk votes only in terms above TermFloor. One that still is
+	// knows that entry FloorIndex was committed. FloorTerm only keeps its place in the format.
 	TermFloor, FloorIndex, FloorTerm uint64
 	// Run identifies the process that wrote the state to its witness.
 	Run uint64
