@@ -27,6 +27,12 @@ func (h host) SendRequest(id uint64, r *pb.Request) {
 
 func (h host) SendProbe() { h.link.conn.Probe() }
 
+func (h host) NewLease(s *holder.Session) *holder.Lease {
+	l := &Lease{session: s.Owner.(*Session)}
+	l.core.Owner = l
+	return &l.core
+}
+
 func (h host) Answered(a holder.Answer) {
 	l := a.Lease.Owner.(*Lease)
 	err := l.answered(a)
@@ -57,8 +63,7 @@ func (h host) Happened(e holder.Event) {
 			close(s.done)
 		})
 	case holder.Granted:
-		l := &Lease{session: s, core: e.Lease}
-		e.Lease.Owner = l
+		l := e.Lease.Owner.(*Lease)
 		if e.Want != nil && e.Want.Owner != nil {
 			e.Want.Owner.(wanted).answer(l, nil)
 		}

@@ -36,8 +36,8 @@ func (s State) String() string {
 // Lease is one grant of a shard, and the right to append to its stream.
 type Lease struct {
 	session *Session
-	core    *holder.Lease
 	waits   *leaseWaits // nil until it is needed, which for most leases run by hooks is never
+	core    holder.Lease
 }
 
 type leaseWaits struct {
@@ -73,7 +73,7 @@ func (l *Lease) Token() Token { return Token(l.core.Token) }
 
 // Cursor returns the cursor of the last append that was stored before this grant, or nil.
 // The caller must not change it.
-func (l *Lease) Cursor() []byte { return l.core.Cursor }
+func (l *Lease) Cursor() []byte { return l.core.Cursor() }
 
 // Next returns the number that the next event appended under this lease is given.
 func (l *Lease) Next() Seq {

@@ -233,5 +233,7 @@ func (c *client) reply() *pb.Response {
 
 func (c *client) append(seq wire.Seq, size int) {
 	a := wire.Append{Secret: 1, Token: 1, Seq: seq, Count: 1}
-	c.send(wire.TypeAppends, wire.AppendTagged(nil, 0, &a, wire.AppendEvent(nil, make([]byte, size))))
+	event := make([]byte, size)
+	a.Size = wire.CodedSize([][]byte{event})
+	c.send(wire.TypeAppends, wire.AppendEvent(wire.AppendTagged(nil, 0, &a), event))
 }

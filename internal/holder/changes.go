@@ -89,9 +89,11 @@ func (s *Session) apply(change *pb.Change) {
 }
 
 func (s *Session) grant(change *pb.Change) {
-	l := &Lease{
-		Shard: change.Shard, ID: wire.ShardID(change.ShardId), Token: wire.Token(change.Token), Index: -1, Cursor: change.Cursor,
-		session: s, next: wire.Seq(change.Next), stored: wire.Seq(change.Next), hasCursor: len(change.Cursor) > 0,
+	l := s.core.host.NewLease(s)
+	l.Shard, l.ID, l.Token, l.Index = change.Shard, wire.ShardID(change.ShardId), wire.Token(change.Token), -1
+	l.session, l.next, l.stored = s, wire.Seq(change.Next), wire.Seq(change.Next)
+	if len(change.Cursor) > 0 {
+		l.cursor, l.hasCursor = new(change.Cursor), true
 	}
 	var want *Want
 	if change.Pool != "" {

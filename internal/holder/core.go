@@ -36,6 +36,8 @@ type Host interface {
 	// SendRequest sends a request, which is not changed afterward.
 	SendRequest(id uint64, r *pb.Request)
 	SendProbe()
+	// NewLease returns a Lease that is zero but for its Owner. It can thus lie inside its owner.
+	NewLease(*Session) *Lease
 	// Answered gives the outcome of each append, once, and in the order of its lease.
 	Answered(Answer)
 	Happened(Event)
@@ -173,6 +175,7 @@ func (c *Core) Frame(t wire.Type, body []byte) (err error) {
 	c.heard()
 	switch t {
 	case wire.TypeAcks:
+		c.window.fetchLeases(body)
 		for len(body) > 0 {
 			var ack wire.Ack
 			if ack, body, err = wire.ParseAck(body); err != nil {

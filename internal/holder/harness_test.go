@@ -39,9 +39,10 @@ type sentRequest struct {
 func (h *harness) SendRequest(id uint64, r *pb.Request) {
 	h.requests = append(h.requests, sentRequest{id, r})
 }
-func (h *harness) SendProbe()        { h.probes++ }
-func (h *harness) Answered(a Answer) { h.answers = append(h.answers, a) }
-func (h *harness) Happened(e Event)  { h.events = append(h.events, e) }
+func (*harness) NewLease(*Session) *Lease { return new(Lease) }
+func (h *harness) SendProbe()             { h.probes++ }
+func (h *harness) Answered(a Answer)      { h.answers = append(h.answers, a) }
+func (h *harness) Happened(e Event)       { h.events = append(h.events, e) }
 
 func (h *harness) SendAppend(item []byte) {
 	var a wire.Append

@@ -18,17 +18,20 @@ const (
 )
 
 // Lease is one grant. Its exported fields never change, apart from Owner.
+//
+// A client may have a million, so each append finds its lease outside the cache. With the Go
+// client's two fields a lease fills the two lines that a processor fetches together.
 type Lease struct {
 	// Owner is the host's to use.
-	Owner  any
-	Shard  string
-	Cursor []byte // the stream's, at the grant
-	Token  wire.Token
-	ID     wire.ShardID
-	Index  int32 // in its pool, or -1
+	Owner any
+	Shard string
+	Token wire.Token
+	ID    wire.ShardID
+	Index int32 // in its pool, or -1
 
 	session *Session
-	err     error // why it was lost
+	cursor  *[]byte // nil if the stream had none
+	err     *error  // why it was lost
 
 	// The numbers from the grant's first up to stored are known to be stored. Those from there up
 	// to next are each bound to a batch, for good.
@@ -46,6 +49,14 @@ type Lease struct {
 
 	hasCursor bool
 	phase     Phase
+}
+
+// Cursor returns the stream's cursor at the grant, which never changes.
+func (l *Lease) Cursor() []byte {
+	if l.cursor == nil {
+		return nil
+	}
+	return *l.cursor
 }
 
 // Session returns the lease's session.
@@ -72,7 +83,7 @@ func (l *Lease) Err() error {
 	case PhaseLive:
 		return nil
 	case PhaseLost:
-		return l.err
+		return *l.err
 	default:
 		return ErrReleased
 	}
@@ -134,7 +145,7 @@ func (l *Lease) lose(cause error) {
 		return
 	}
 	s := l.session
-	l.phase, l.err = PhaseLost, cause
+	l.phase, l.err = PhaseLost, new(cause)
 	s.forget(l)
 	s.tell(Event{Kind: Lost, Lease: l})
 	if l.Pending() {

@@ -37,6 +37,18 @@ type Answer struct {
 	Err     error // the cause, unless it was stored
 }
 
+// fetchLeases brings the leases of a frame of acks into the cache together. Ack would wait for each in turn.
+func (w *window) fetchLeases(acks []byte) {
+	var sum int
+	for ; len(acks) >= wire.AckSize; acks = acks[wire.AckSize:] {
+		if tag := wire.AckTag(acks); uint64(tag) < uint64(len(w.slots)) && w.slots[tag].lease != nil {
+			l := w.slots[tag].lease
+			sum += len(l.Shard) + int(l.head) // one from each line
+		}
+	}
+	w.fetched = sum
+}
+
 // Ack takes the answer to one copy of an append.
 func (c *Core) Ack(ack wire.Ack) {
 	w := &c.window

@@ -75,9 +75,9 @@ func (c *Core) settled(settlements []*pb.Settlement) {
 			conflict = conflict || b.rejected
 			switch {
 			case b.rejected || !b.everSent || b.end() > wire.Seq(settlements[i].End):
-				c.answer(l, NotStored, l.err)
+				c.answer(l, NotStored, l.Err())
 			case conflict:
-				c.answer(l, Unknown, l.err)
+				c.answer(l, Unknown, l.Err())
 			default:
 				c.answer(l, Stored, nil)
 			}

@@ -46,7 +46,7 @@ type window struct {
 	// Free slots are used again in the order in which they were freed, which is mostly that of memory.
 	firstFree, lastFree slot
 	arena               arena
-	events              []byte // scratch
+	fetched             int // keeps the compiler from dropping the reads of fetchLeases
 
 	blocked []*Session // those owed a Writable
 	waiting []*Lease   // those that wait for a connection, a resumption or the end of a pause
@@ -86,17 +86,14 @@ func (c *Core) bind(l *Lease, tag uint64, cursor []byte, events [][]byte) {
 	}
 	w.firstFree = w.slots[at].next
 
-	coded := w.events[:0]
-	for _, e := range events {
-		coded = wire.AppendEvent(coded, e)
-	}
-	if cap(coded) <= wire.MaxEventBytes {
-		w.events = coded
-	}
-	a := wire.Append{Secret: l.session.secret, Token: l.Token, Seq: l.next, Shard: l.ID, Count: uint32(len(events)), Cursor: cursor}
-	ch := w.arena.reserve(headRoom + len(cursor) + len(coded))
+	a := wire.Append{Secret: l.session.secret, Token: l.Token, Seq: l.next, Shard: l.ID, Count: uint32(len(events)),
+		Size: wire.CodedSize(events), Cursor: cursor}
+	ch := w.arena.reserve(headRoom + len(cursor) + int(a.Size))
 	start := len(ch.bytes)
-	ch.bytes = wire.AppendTagged(ch.bytes, uint32(at), &a, coded)
+	ch.bytes = wire.AppendTagged(ch.bytes, uint32(at), &a)
+	for _, e := range events {
+		ch.bytes = wire.AppendEvent(ch.bytes, e)
+	}
 	w.slots[at] = batch{lease: l, chunk: ch, item: ch.bytes[start:], seq: l.next, tag: tag, count: a.Count}
 
 	l.next += wire.Seq(a.Count)

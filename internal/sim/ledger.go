@@ -260,8 +260,8 @@ func (l *ledger) granted(k *worker, lease *holder.Lease) {
 	if g == nil || g.lease != nil || g.worker != "" && g.worker != k.label {
 		l.w.failf("promise 3: %v is granted %s with token %d, which is not its own: %+v", k, s.name, lease.Token, g)
 	}
-	if lease.Next() != g.first || !bytes.Equal(lease.Cursor, g.cursor) {
-		l.w.failf("promise 2: the grant of %s says number %d and cursor %x, not %d and %x", s.name, lease.Next(), lease.Cursor, g.first, g.cursor)
+	if lease.Next() != g.first || !bytes.Equal(lease.Cursor(), g.cursor) {
+		l.w.failf("promise 2: the grant of %s says number %d and cursor %x, not %d and %x", s.name, lease.Next(), lease.Cursor(), g.first, g.cursor)
 	}
 	g.lease = lease
 }

@@ -134,6 +134,9 @@ func (k *worker) SendProbe() { k.fromDoor(func() { k.core.Probed(k.door.leader !
 
 func (k *worker) fromDoor(f func()) { k.after(k.w.setup.latency, func() { k.step(f) }) }
 
+// NewLease implements holder.Host.
+func (*worker) NewLease(*holder.Session) *holder.Lease { return new(holder.Lease) }
+
 // Answered implements holder.Host.
 func (k *worker) Answered(a holder.Answer) {
 	k.w.ledger.answered(a)
@@ -159,7 +162,7 @@ func (k *worker) Happened(e holder.Event) {
 		k.w.ledger.granted(k, e.Lease)
 		l := &lease{Lease: e.Lease, position: uint64(e.Lease.Next()) - 1}
 		if l.usesCursor() { // then the cursor alone says where the source goes on
-			l.position = binary.BigEndian.Uint64(append(bytes.Clone(l.Cursor), positionBytes(0)...))
+			l.position = binary.BigEndian.Uint64(append(bytes.Clone(l.Cursor()), positionBytes(0)...))
 		}
 		e.Lease.Owner, k.leases = l, append(k.leases, l)
 	case holder.Recalled:

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Append is an atomic batch of events for one shard. Its head is coded as
@@ -24,6 +26,14 @@ type Append struct {
 // AppendEvent appends one coded event.
 func AppendEvent(b, event []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(event))), event...)
+}
+
+// CodedSize returns the size of the events once they are coded.
+func CodedSize(events [][]byte) (size uint32) {
+	for _, e := range events {
+		size += uint32(protowire.SizeBytes(len(e)))
+	}
+	return size
 }
 
 // NextEvent splits the first event off coded events.
@@ -84,11 +94,10 @@ func (a *Append) parseHead(b []byte) (rest []byte, err error) {
 	return b[v[5]:], nil
 }
 
-// AppendTagged appends one item of an Appends frame: a tag u32 that the ack echoes, the head and
-// the coded events. It sets a.Size.
-func AppendTagged(b []byte, tag uint32, a *Append, events []byte) []byte {
-	a.Size = uint32(len(events))
-	return append(a.appendHead(le.AppendUint32(b, tag)), events...)
+// AppendTagged begins one item of an Appends frame, with a tag u32 that the ack echoes and the head.
+// The coded events must follow.
+func AppendTagged(b []byte, tag uint32, a *Append) []byte {
+	return a.appendHead(le.AppendUint32(b, tag))
 }
 
 // ParseTagged reads one item of an Appends frame into a. The results point into b.
@@ -156,12 +165,15 @@ func (a Ack) AppendTo(b []byte) []byte {
 	return append(le.AppendUint64(le.AppendUint64(b, uint64(a.Token)), uint64(a.Seq)), byte(a.Status))
 }
 
+// AckTag returns the tag of the coded ack that b starts with.
+func AckTag(b []byte) uint32 { return le.Uint32(b) }
+
 // ParseAck reads one item of an Acks frame.
 func ParseAck(b []byte) (a Ack, rest []byte, err error) {
 	if len(b) < AckSize {
 		return a, nil, garbled("an ack is cut short")
 	}
-	return Ack{Tag: le.Uint32(b), Shard: ShardID(le.Uint32(b[4:])), Token: Token(le.Uint64(b[8:])),
+	return Ack{Tag: AckTag(b), Shard: ShardID(le.Uint32(b[4:])), Token: Token(le.Uint64(b[8:])),
 		Seq: Seq(le.Uint64(b[16:])), Status: Status(b[24])}, b[AckSize:], nil
 }
 

@@ -155,7 +155,7 @@ func TestOutboxWritesEverythingInOrderBeforeClosing(t *testing.T) {
 // FuzzFrame feeds one input to every parser: as a stream of frames, and as the body of each kind.
 func FuzzFrame(f *testing.F) {
 	entry, _, _ := sampleBundle(bytes.Repeat([]byte("scan "), 20))
-	item := AppendTagged(nil, 9, &Append{Token: 1, Seq: 1, Count: 1, Cursor: []byte("c")}, AppendEvent(nil, []byte("scan")))
+	item := AppendEvent(AppendTagged(nil, 9, &Append{Token: 1, Seq: 1, Count: 1, Size: 5, Cursor: []byte("c")}), []byte("scan"))
 	for _, seed := range [][]byte{entry, item, AppendFrame(nil, TypeAppends, item), TickEntry(1)} {
 		f.Add(seed)
 	}
@@ -165,7 +165,7 @@ func FuzzFrame(f *testing.F) {
 		}
 		var a, again Append
 		if tag, events, _, err := ParseTagged(data, &a); err == nil && a.CheckEvents(events) == nil {
-			if _, _, rest, err := ParseTagged(AppendTagged(nil, tag, &a, events), &again); err != nil || len(rest) > 0 || !reflect.DeepEqual(a, again) {
+			if _, _, rest, err := ParseTagged(append(AppendTagged(nil, tag, &a), events...), &again); err != nil || len(rest) > 0 || !reflect.DeepEqual(a, again) {
 				t.Fatalf("%+v came back as %+v, %v", a, again, err)
 			}
 		}
