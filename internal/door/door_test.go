@@ -193,6 +193,26 @@ func TestQueriesLeaveAServerThatLags(t *testing.T) {
 	}
 }
 
+func TestQueriesSpareALeaderThatHasBundlesToAnswer(t *testing.T) {
+	r := newRig(t)
+	c, leader, follower := r.greet(), r.servers[0], r.servers[1]
+	<-follower.linked
+	follower.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: follower.member.Id, Term: 1, Serving: true})
+	picks := func() map[uint64]bool {
+		picked := map[uint64]bool{}
+		for range r.servers {
+			l, _ := r.door.upstream.pick(route{}, nil)
+			picked[l.id] = true
+		}
+		return picked
+	}
+	r.until("an idle door asks both", func() bool { return len(picks()) == 2 })
+	c.append(1, 10)
+	if <-leader.bundles; picks()[leader.member.Id] {
+		t.Error("a query went to the leader")
+	}
+}
+
 func TestRenewalsDoNotWaitForEachOthersRoundTrips(t *testing.T) {
 	r := newRig(t)
 	c := r.greet()

@@ -198,7 +198,8 @@ func (d *Door) routeFor(req *pb.Request) route {
 }
 
 // pick returns a live link on the route, other than those tried, and its outbox for queries.
-// It prefers a server that is serving, among those one that does not lag, and then the door's own.
+// It prefers a server that is serving, among those one that does not lag, then one that is not
+// leading while bundles wait for it, and then the door's own.
 func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -212,9 +213,12 @@ func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		}
 		rank := 1
 		if l.topology.GetServing() {
-			rank += 4
+			rank += 8
 		}
 		if !l.topology.GetLagging() {
+			rank += 4
+		}
+		if l != u.leader || len(u.inFlight) == 0 {
 			rank += 2
 		}
 		if l.id == u.door.cfg.Server {
