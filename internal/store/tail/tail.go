@@ -13,9 +13,10 @@ import (
 const (
 	// Sealed windows stay while the tail has no more than this many in all.
 	keepWindows = 4
-	spareArenas = 2
+	// A burst has several windows sealed at once, and memory that is new costs more to touch than to fill.
+	spareArenas = 4
 	// A steady load needs one spare arena. Another is freed once this many windows have begun without it.
-	idleWindows = 16
+	idleWindows = 8
 )
 
 // Tail is a row of windows. One goroutine calls Reset and Begin; the rest is safe for concurrent use.

@@ -15,7 +15,7 @@ func TestTheArenaOfABurstIsFreed(t *testing.T) {
 			}
 		}
 	}
-	begin(2*keepWindows, false)
+	begin(keepWindows+2*spareArenas, false)
 	if begin(idleWindows/2, true); len(tail.spare) != spareArenas {
 		t.Errorf("%d arenas are spare soon after a burst", len(tail.spare))
 	}
