@@ -62,7 +62,7 @@ func (n *bench) open(options Options) {
 	var err error
 	options.ScrubPause = time.Hour
 	n.Store, err = Open(Config{FS: n.fs, Clock: clock.System{}, Logger: slog.Default(), Net: transport.New(transport.Config{}),
-		LastAppend: func(id wire.ShardID) uint64 { return n.lasts[id] }, LastTrim: func() uint64 { return 0 }, Options: options})
+		Leading: func() bool { return false }, LastAppend: func(id wire.ShardID) uint64 { return n.lasts[id] }, LastTrim: func() uint64 { return 0 }, Options: options})
 	must(n.b, err)
 	n.Resume(n.index)
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,6 +178,7 @@ type node struct {
 	member  *pb.Member
 	net     *transport.Network
 	peers   []*pb.Member
+	leading atomic.Bool
 
 	added, cut, snapshot uint64
 }
@@ -208,7 +210,8 @@ func (n *node) open() {
 	var err error
 	peers := n.peers
 	n.Store, err = Open(Config{Cluster: "test", FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net,
-		Peers: func() []*pb.Member { return peers }, Bounds: n.history.bounds, LastAppend: n.history.lastAppend, LastTrim: n.history.lastTrim, Options: n.options})
+		Peers: func() []*pb.Member { return peers }, Leading: n.leading.Load,
+		Bounds: n.history.bounds, LastAppend: n.history.lastAppend, LastTrim: n.history.lastTrim, Options: n.options})
 	must(n.t, err)
 	n.resume(n.snapshot)
 }

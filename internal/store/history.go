@@ -75,8 +75,15 @@ func (s *Store) serveHistory(conn net.Conn, _ uint64) {
 	}
 }
 
-// download copies from a peer the run that goes on after a log index, and checks all of it.
-func (s *Store) download(ctx context.Context, peer *pb.Member, after uint64) (*catalog.Draft, error) {
+// order asks for the run that goes on after a log index.
+type order struct {
+	after uint64
+	pause time.Duration           // after each chunk
+	check func(catalog.Run) error // if set, it may turn down the run before it is copied
+}
+
+// download copies a run from a peer, and checks all of it.
+func (s *Store) download(ctx context.Context, peer *pb.Member, o order) (*catalog.Draft, error) {
 	dialing, cancel := clock.WithTimeout(ctx, s.cfg.Clock, 2*time.Second)
 	defer cancel()
 	conn, err := s.cfg.Net.Dial(dialing, peer.GetPeerAddr(), transport.History)
@@ -85,7 +92,7 @@ func (s *Store) download(ctx context.Context, peer *pb.Member, after uint64) (*c
 	}
 	progress, done := s.guard(ctx, conn)
 	defer done()
-	if _, err := conn.Write(wire.AppendFrame(nil, typeWant, wire.AppendID(nil, after))); err != nil {
+	if _, err := conn.Write(wire.AppendFrame(nil, typeWant, wire.AppendID(nil, o.after))); err != nil {
 		return nil, err
 	}
 	frames := wire.NewReader(conn)
@@ -94,8 +101,13 @@ func (s *Store) download(ctx context.Context, peer *pb.Member, after uint64) (*c
 		return nil, err
 	}
 	r, ok := catalog.ParseFile(string(body))
-	if t != typeFile || !ok || r.After > after || r.Through <= after {
+	if t != typeFile || !ok || r.After > o.after || r.Through <= o.after {
 		return nil, errors.New(string(body))
+	}
+	if o.check != nil {
+		if err := o.check(r); err != nil {
+			return nil, err
+		}
 	}
 	draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
 		for size := int64(0); ; progress() {
@@ -105,6 +117,9 @@ func (s *Store) download(ctx context.Context, peer *pb.Member, after uint64) (*c
 			}
 			if err == nil {
 				_, err = dst.Write(chunk)
+			}
+			if err == nil && o.pause > 0 {
+				err = clock.Sleep(ctx, s.cfg.Clock, o.pause)
 			}
 			if err != nil || len(chunk) == 0 {
 				return r, err
@@ -125,7 +140,7 @@ func (s *Store) download(ctx context.Context, peer *pb.Member, after uint64) (*c
 func (s *Store) downloadAny(ctx context.Context, peers []*pb.Member, after uint64) (*catalog.Draft, error) {
 	why := "it has no peers"
 	for i, peer := range peers {
-		draft, err := s.download(ctx, peer, after)
+		draft, err := s.download(ctx, peer, order{after: after})
 		if err == nil {
 			return draft, nil
 		}

@@ -28,14 +28,14 @@ const (
 
 // merges are the merges under way.
 type merges struct {
-	wake   bell
-	behind atomic.Bool // backlogGroups or more wait
-	mu     sync.Mutex
-	busy   [topLevel][]uint64 // where each one starts, by the level of its parts
+	wake    bell
+	waiting [topLevel]atomic.Int32 // groups, by the level of their parts
+	mu      sync.Mutex
+	busy    [topLevel][]uint64 // where each one starts, by the level of its parts
 }
 
-// planMerges starts merges whenever there are new groups. Each level has one core's worth, which
-// keeps up with about a million events a second. A burst above that is merged afterward.
+// planMerges starts merges whenever there are new groups. Each level has one core's worth, so that
+// a burst is merged afterward. A lasting backlog gets up to a quarter of the cores.
 func (s *Store) planMerges() {
 	for s.merges.wake.wait(s.ctx) {
 		var waiting [topLevel][]catalog.Runs
@@ -44,9 +44,9 @@ func (s *Store) planMerges() {
 				waiting[level] = append(waiting[level], group)
 			}
 		}
-		s.merges.behind.Store(slices.ContainsFunc(waiting[:], func(groups []catalog.Runs) bool { return len(groups) >= backlogGroups }))
 		for level, groups := range waiting {
-			limit := min(1+len(groups)/backlogGroups, max(runtime.GOMAXPROCS(0)/8, 1))
+			s.merges.waiting[level].Store(int32(len(groups)))
+			limit := min(1+len(groups)/backlogGroups, max(runtime.GOMAXPROCS(0)/4, 1))
 			for _, group := range groups {
 				if s.merges.claim(level, group[0].After, limit) {
 					s.tasks.Go(func() {
@@ -58,6 +58,8 @@ func (s *Store) planMerges() {
 		}
 	}
 }
+
+func (m *merges) behind() bool { return max(m.waiting[0].Load(), m.waiting[1].Load()) >= backlogGroups }
 
 func (m *merges) claim(level int, after uint64, limit int) bool {
 	m.mu.Lock()
@@ -79,7 +81,11 @@ func (m *merges) finish(level int, after uint64) {
 func (s *Store) merge(group catalog.Runs) {
 	// With too little room the runs just stay as they are. The server warns of its disk by itself.
 	if s.hasRoom(group.Bytes(), mergeReserve) && !s.anySuspect(group) {
-		if s.problems.report(merging, s.rewrite(s.ctx, group, group[0].Level+1)) == nil {
+		var err error
+		if !s.borrow(group) {
+			err = s.rewrite(s.ctx, group, group[0].Level+1)
+		}
+		if s.problems.report(merging, err) == nil {
 			return
 		}
 	}
@@ -120,7 +126,7 @@ func (s *Store) rewrite(ctx context.Context, parts catalog.Runs, level uint8) er
 		h.Through, h.EndMilli, h.Level = last.Through, last.EndMilli, level
 		draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
 			info, err := run.Write(ctx, yielding{s, dst}, run.Contents{Header: h, Spans: run.Merge(cursors...), Ended: run.MergeEnded(readers...),
-				First: s.firstToKeep, Scratch: s.catalog.Scratch, CanWait: func() bool { return !s.merges.behind.Load() }})
+				First: s.firstToKeep, Scratch: s.catalog.Scratch, CanWait: func() bool { return !s.merges.behind() }})
 			return catalog.Run{Info: info}, err
 		})
 		if err != nil {

@@ -41,6 +41,8 @@ type Config struct {
 	// Net carries the History service, by which servers copy runs from their Peers.
 	Net   *transport.Network
 	Peers func() []*pb.Member
+	// Leading reports whether this server is the leader.
+	Leading func() bool
 	// Bounds returns the state machine's first kept and next number of a stream. The store holds
 	// no lock when it calls this, and Add never waits for a call of it.
 	Bounds func(wire.ShardID) (first, next wire.Seq)
