@@ -90,6 +90,26 @@ func TestClientsSpreadOverGatewaysAndLeaveOneThatStops(t *testing.T) {
 	must(clients[0].Acquire(ctx, "s"))(t)
 }
 
+func TestNewClientsSpareTheLeaderUnlessAFollowerIsDown(t *testing.T) {
+	_, cluster := start(t, driftprooftest.Options{})
+	var doors map[string]bool
+	dial := func() int {
+		doors = map[string]bool{}
+		for range 30 {
+			c := cluster.Client()
+			doors[c.Door()] = true
+			_ = c.Close()
+		}
+		return len(doors)
+	}
+	eventually(t, "clients go to the two followers", func() bool { return dial() == 2 && !doors[cluster.Leader()] })
+	for follower := range doors {
+		cluster.Stop(follower)
+		break
+	}
+	eventually(t, "clients go to both servers that are left", func() bool { return dial() == 2 && doors[cluster.Leader()] })
+}
+
 // Writers pipeline and readers follow, while doors fall silent and every node is restarted in turn.
 func TestAppendsAreStoredOnceThroughFaults(t *testing.T) {
 	ctx, cluster := start(t, driftprooftest.Options{})

@@ -65,6 +65,7 @@ type Finder struct {
 	mu             sync.Mutex
 	cluster        string
 	doors, servers []string                 // from the latest Welcome that had any
+	spared         string                   // the leader's door, as of the latest connection
 	listedAt       map[string]clock.Instant // when each recent door was last among them
 	drawn          string                   // the new door that this client is to move to, or ""
 	fled           bool
@@ -128,7 +129,7 @@ func (f *Finder) Adopt(c *Conn) Reason {
 	why := f.Learn(c.welcome)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.drawn = ""; why == Uneven {
+	if f.drawn, f.spared = "", c.welcome.Spared; why == Uneven {
 		return ""
 	}
 	return why
@@ -176,8 +177,8 @@ func (f *Finder) listed(w *pb.Welcome) bool {
 	return len(doors) == 0 || slices.Contains(doors, w.Self)
 }
 
-// First connects to a door picked at random from all that the cluster has. It tries each address
-// once, and its error says what went wrong with each.
+// First connects to a door picked at random from all that the cluster has, but for the leader's. It tries
+// each address once, and its error says what went wrong with each.
 func (f *Finder) First(ctx context.Context) (*Conn, error) {
 	once := search{finder: f, once: true, patience: 10 * time.Second, longestGap: firstGap}
 	once.addrs = func() []string { return shuffled(f.config.Addrs) }
@@ -185,10 +186,10 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	listed := f.Adopt(c) != Unlisted
+	suits := f.Adopt(c) != Unlisted && (c.welcome.Spared == "" || c.welcome.Spared != c.welcome.Self)
 	addrs, doors := f.candidates(), f.preferred(c.welcome)
 	given := !slices.ContainsFunc(doors, func(door string) bool { return !slices.Contains(f.config.Addrs, door) })
-	if f.config.NoDiscovery || listed && (given || addrs[0] == c.welcome.Self) {
+	if f.config.NoDiscovery || suits && (given || addrs[0] == c.welcome.Self) {
 		return c, nil
 	}
 	// Closing first keeps a fleet that starts together from piling up at the one address it knows.
@@ -270,12 +271,17 @@ func (f *Finder) alternatives(from string, why Reason) []string {
 }
 
 // candidates returns every known address: the preferred doors, the servers, and then the rest.
+// The leader's door is the last of its group.
 func (f *Finder) candidates() []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var addrs []string
 	for _, group := range [][]string{f.doors, f.servers, f.config.Addrs} {
-		for _, addr := range shuffled(group) {
+		group = shuffled(group)
+		if i := slices.Index(group, f.spared); i >= 0 {
+			group = append(slices.Delete(group, i, i+1), f.spared)
+		}
+		for _, addr := range group {
 			if !slices.Contains(addrs, addr) {
 				addrs = append(addrs, addr)
 			}

@@ -192,8 +192,11 @@ func (d *Door) announce(members []*pb.Member, gateways []string) {
 }
 
 func (d *Door) greet(c *conn) {
+	spared := d.upstream.doorToSpare()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c.welcomed = true
-	c.out.SendMessage(wire.TypeWelcome, d.welcome)
+	w := proto.CloneOf(d.welcome)
+	w.Spared = spared
+	c.out.SendMessage(wire.TypeWelcome, w)
 }

@@ -34,7 +34,7 @@ func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
 		if e := <-leader.bundles; e.Kind == wire.KindRenewals {
 			renewed = true
 		} else {
-			stored += wire.BundleLen(e.Body)
+			stored += appendsIn(e)
 			leader.store(e)
 		}
 	}

@@ -137,9 +137,15 @@ func (s *fakeServer) serveLink(conn net.Conn, _ uint64) {
 	}
 }
 
+func appendsIn(e wire.Entry) int {
+	var b wire.Bundle
+	err := b.Parse(e.Body)
+	return must(len(b.Appends), err)
+}
+
 // store answers a bundle of appends.
 func (s *fakeServer) store(e wire.Entry) {
-	s.out.SendBytes(wire.TypeResults, e.Number, bytes.Repeat([]byte{byte(wire.Stored)}, wire.BundleLen(e.Body)))
+	s.out.SendBytes(wire.TypeResults, e.Number, bytes.Repeat([]byte{byte(wire.Stored)}, appendsIn(e)))
 }
 
 // serveQueries knows every key, answers a read with a full page, and any other query with its key's id.

@@ -70,6 +70,8 @@ func startLink(d *Door, m *pb.Member) *link {
 
 func (l *link) alive() bool { return l.topology != nil && l.silent.Load() <= quietBeats }
 
+func (l *link) prompt() bool { return l.alive() && l.topology.GetServing() && !l.topology.GetLagging() }
+
 // wantsCopy reports whether the server, as a follower, should get an entry from the door. One that
 // is silent or slow is left to the leader. On loopback there is no network to spare.
 func (l *link) wantsCopy(number uint64, size int) bool {

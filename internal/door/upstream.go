@@ -234,9 +234,24 @@ func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	return best, best.queries
 }
 
+// doorToSpare returns the leader's door if the followers can do without it, and otherwise "".
+func (u *upstream) doorToSpare() string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.leader == nil || len(u.links) < 3 || slices.ContainsFunc(u.links, func(l *link) bool { return !l.prompt() }) {
+		return ""
+	}
+	for _, m := range u.members {
+		if m.GetId() == u.leader.id {
+			return m.GetDoorAddr()
+		}
+	}
+	return ""
+}
+
 // hasPromptServer reports whether some server answers queries and does not lag.
 func (u *upstream) hasPromptServer() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return slices.ContainsFunc(u.links, func(l *link) bool { return l.alive() && l.topology.GetServing() && !l.topology.GetLagging() })
+	return slices.ContainsFunc(u.links, (*link).prompt)
 }

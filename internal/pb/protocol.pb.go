@@ -86,7 +86,10 @@ type Welcome struct {
 	// The servers' own doors.
 	Servers []string `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
 	// This door's address, as it stands in those lists.
-	Self          string `protobuf:"bytes,4,opt,name=self,proto3" json:"self,omitempty"`
+	Self string `protobuf:"bytes,4,opt,name=self,proto3" json:"self,omitempty"`
+	// The leader's door, which a client takes last, since the leader has the most other work. It is set only in a
+	// connection's first Welcome, and only while two or more followers are well.
+	Spared        string `protobuf:"bytes,5,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +148,13 @@ func (x *Welcome) GetServers() []string {
 func (x *Welcome) GetSelf() string {
 	if x != nil {
 		return x.Self
+	}
+	return ""
+}
+
+func (x *Welcome) GetSpared() string {
+	if x != nil {
+		return x.Spared
 	}
 	return ""
 }
@@ -1849,12 +1859,13 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"g\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x7f\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
-	"\x04self\x18\x04 \x01(\tR\x04self\"\xb2\x0f\n" +
+	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xb2\x0f\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12F\n" +

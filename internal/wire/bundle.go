@@ -76,14 +76,6 @@ type Bundle struct {
 	size  int
 }
 
-// BundleLen returns the number of appends that a bundle claims to hold.
-func BundleLen(body []byte) int {
-	if len(body) < bundleHeader {
-		return 0
-	}
-	return min(int(le.Uint32(body)), len(body))
-}
-
 // Parse reads the heads of a KindAppends entry's body.
 func (b *Bundle) Parse(body []byte) error {
 	b.Appends, b.size = b.Appends[:0], 0
@@ -106,9 +98,6 @@ func (b *Bundle) Parse(body []byte) error {
 	}
 	return nil
 }
-
-// EventsSize returns the size of what Events appends.
-func (b *Bundle) EventsSize() int { return b.size }
 
 // Events appends to dst the coded events of all the appends, one append after another.
 func (b *Bundle) Events(dst []byte) ([]byte, error) {

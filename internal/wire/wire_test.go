@@ -171,8 +171,8 @@ func FuzzFrame(f *testing.F) {
 		}
 		var b Bundle
 		if e, err := ParseEntry(data); err == nil && b.Parse(e.Body) == nil {
-			if events, err := b.Events(nil); err == nil && len(events) != b.EventsSize() {
-				t.Fatalf("%d bytes of events, and the heads say %d", len(events), b.EventsSize())
+			if events, err := b.Events(nil); err == nil && len(events) != b.size {
+				t.Fatalf("%d bytes of events, and the heads say %d", len(events), b.size)
 			}
 		}
 		_, _, _ = ParseAck(data)
