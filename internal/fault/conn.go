@@ -76,6 +76,9 @@ type conn struct {
 	closed  chan struct{} // closed with both flows locked
 }
 
+// NetConn returns the connection beneath, for questions about its socket.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 // path returns the network, and whether it cuts one of this connection's flows.
 func (c *conn) path(f *flow) (n Network, cut bool) {
 	n = c.inj.net()

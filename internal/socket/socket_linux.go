@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Wrap returns a faster conn if it is a TCP socket, and otherwise conn itself.
@@ -22,6 +24,20 @@ func Wrap(conn net.Conn) net.Conn {
 	s := &socket{Conn: conn, raw: raw, in: transfer{call: syscall.SYS_RECVFROM}, out: transfer{call: syscall.SYS_SENDTO, flags: syscall.MSG_NOSIGNAL}}
 	s.in.try, s.out.try = s.in.attempt, s.out.attempt
 	return s
+}
+
+// Unacknowledged returns how many bytes the kernel has taken and the other end has not yet confirmed,
+// or 0 if it cannot tell. It looks through wrappers that have a NetConn method, as TLS has.
+func Unacknowledged(conn net.Conn) (n int) {
+	switch c := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return Unacknowledged(c.NetConn())
+	case syscall.Conn:
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+		}
+	}
+	return n
 }
 
 type socket struct {
@@ -64,6 +80,8 @@ func (t *transfer) run(poll func(func(uintptr) bool) error, p []byte, wait bool,
 	}
 	return t.n, err
 }
+
+func (s *socket) NetConn() net.Conn { return s.Conn }
 
 func (s *socket) Read(p []byte) (int, error) {
 	s.in.mu.Lock()

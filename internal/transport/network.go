@@ -272,3 +272,6 @@ func (c tracked) WriteNow(p []byte) int {
 	}
 	return 0
 }
+
+// NetConn returns the connection beneath.
+func (c tracked) NetConn() net.Conn { return c.Conn }

@@ -4,26 +4,35 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/internal/socket"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Many networks limit each connection to a fraction of what a machine can send. A striped connection
-// carries the dialler's bytes over several, in chunks that each start with their size u32. A full
-// chunk is followed by one on the next stripe, so light traffic stays on one. Bytes the other way
-// use only the first. Each stripe begins with its group's random number u64 and its own index u8.
+// Many networks limit each connection to a fraction of what a machine can send, and make some
+// connections share that limit. A striped connection carries the dialler's bytes over several, in
+// chunks that each start with their size u32 and the stripe u8 of the next chunk. After a full chunk
+// that is the one with least on its way, so each carries what it can, and light traffic stays on
+// one. Bytes the other way use only the first. Each stripe begins with its group's random number u64
+// and its own index u8.
 const (
-	stripes     = 4
+	stripes     = 8
 	stripeChunk = 64 << 10
 )
 
 type striped struct {
 	net.Conn // the first
 	all      [stripes]net.Conn
-	turn     int
+	turn     byte
 }
 
 func (s *striped) Close() error {
@@ -42,34 +51,47 @@ type stripedWriter struct {
 
 func (s *stripedWriter) Write(p []byte) (n int, err error) {
 	for part := range slices.Chunk(p, stripeChunk) {
-		s.chunk = append(binary.LittleEndian.AppendUint32(s.chunk[:0], uint32(len(part))), part...)
-		if _, err := s.all[s.turn].Write(s.chunk); err != nil {
+		c := s.all[s.turn]
+		if len(part) == stripeChunk {
+			s.turn = s.emptiest()
+		}
+		s.chunk = append(append(binary.LittleEndian.AppendUint32(s.chunk[:0], uint32(len(part))), s.turn), part...)
+		if _, err := c.Write(s.chunk); err != nil {
 			return n, err
 		}
-		if n += len(part); len(part) == stripeChunk {
-			s.turn = (s.turn + 1) % stripes
-		}
+		n += len(part)
 	}
 	return n, nil
 }
 
+// emptiest returns the other stripe that has least on its way. Among equals it takes them in turn.
+func (s *stripedWriter) emptiest() (best byte) {
+	least := math.MaxInt
+	for i := (s.turn + 1) % stripes; i != s.turn && least > 0; i = (i + 1) % stripes {
+		if n := socket.Unacknowledged(s.all[i]); n < least {
+			best, least = i, n
+		}
+	}
+	return best
+}
+
 type stripedReader struct {
 	striped
-	buffers    [stripes]*bufio.Reader
-	size, left int // of the chunk being read
+	buffers [stripes]*bufio.Reader
+	left    int // of the chunk being read
+	next    byte
 }
 
 func (s *stripedReader) Read(p []byte) (int, error) {
 	for s.left == 0 {
-		if s.size == stripeChunk {
-			s.turn = (s.turn + 1) % stripes
-		}
-		var size [4]byte
-		if _, err := io.ReadFull(s.buffers[s.turn], size[:]); err != nil {
+		var head [5]byte
+		if _, err := io.ReadFull(s.buffers[s.next], head[:]); err != nil {
 			return 0, err
 		}
-		s.size = int(binary.LittleEndian.Uint32(size[:]))
-		s.left = s.size
+		if head[4] >= stripes {
+			return 0, fmt.Errorf("%w: a chunk names stripe %d", wire.ErrGarbled, head[4])
+		}
+		s.left, s.turn, s.next = int(binary.LittleEndian.Uint32(head[:])), s.next, head[4]
 	}
 	n, err := s.buffers[s.turn].Read(p[:min(len(p), s.left)])
 	s.left -= n
@@ -78,17 +100,19 @@ func (s *stripedReader) Read(p []byte) (int, error) {
 
 // DialStriped is Dial to a service whose handler is wrapped in Striped.
 func (n *Network) DialStriped(ctx context.Context, addr string, svc Service) (net.Conn, error) {
-	s, group := new(stripedWriter), binary.LittleEndian.AppendUint64(nil, rand.Uint64())
-	for i := range s.all {
-		c, err := n.Dial(ctx, addr, svc)
-		if err == nil {
-			s.all[i] = c
-			_, err = c.Write(append(group, byte(i)))
-		}
-		if err != nil {
-			_ = s.Close()
-			return nil, err
-		}
+	s, group := new(stripedWriter), rand.Uint64()
+	var dials errgroup.Group
+	for i := range byte(stripes) {
+		dials.Go(func() (err error) {
+			if s.all[i], err = n.Dial(ctx, addr, svc); err == nil {
+				_, err = s.all[i].Write(append(binary.LittleEndian.AppendUint64(nil, group), i))
+			}
+			return err
+		})
+	}
+	if err := dials.Wait(); err != nil {
+		_ = s.Close()
+		return nil, err
 	}
 	s.Conn = s.all[0]
 	return s, nil

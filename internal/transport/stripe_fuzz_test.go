@@ -19,7 +19,11 @@ func (playback) Close() error                 { return nil }
 // The input is what each of a server's connections carries.
 func FuzzStripes(f *testing.F) {
 	between := []byte("\xff|")
-	f.Add(bytes.Join([][]byte{[]byte("group-01\x00\x02\x00\x00\x00hi"), []byte("group-01\x01"), []byte("group-01\x02"), []byte("group-01\x03")}, between))
+	group := [][]byte{[]byte("group-01\x00\x02\x00\x00\x00\x01hi"), []byte("group-01\x01\x01\x00\x00\x00\x7f!")}
+	for i := byte(2); i < stripes; i++ {
+		group = append(group, append([]byte("group-01"), i))
+	}
+	f.Add(bytes.Join(group, between))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var joined, read int64
 		accept := Striped(func(c net.Conn, _ uint64) {
