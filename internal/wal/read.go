@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -102,20 +103,25 @@ func (l *Log) Damage() []Damage {
 	return list
 }
 
+// readBuffers halve the garbage of a server that sends its log to another.
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Entries returns the entries in [lo, hi): as many as have maxBytes of data, but at least one. It
 // stops short of a damaged entry; if that is the first, the error is a *Damage. The caller owns the result.
 func (l *Log) Entries(lo, hi, maxBytes uint64) ([]Entry, error) {
+	pooled := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(pooled)
 	for {
 		t, places, err := l.locate(lo, hi, maxBytes)
 		if err != nil || len(places) == 0 {
 			return nil, err
 		}
 		entries := make([]Entry, 0, len(places))
-		var buffer []byte
 		for len(entries) < len(places) {
 			span := nearby(places[len(entries):])
 			first, _ := span[0].sectors()
-			if buffer, err = l.readSpan(buffer, span); err != nil {
+			buffer, err := l.readSpan(*pooled, span)
+			if *pooled = buffer; err != nil {
 				return nil, err
 			}
 			for _, p := range span {
