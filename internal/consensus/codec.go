@@ -150,9 +150,7 @@ func parseMessage(body []byte) (m Message, err error) {
 	for i, e := range m.Entries {
 		e.Data = c.Bytes(sizes[i])
 		if isAbridged(e) {
-			c.Bad = c.Bad || len(e.Data) != abridgedSize || m.Kind != KindAppend && m.Kind != KindLack
-		} else if m.Kind == KindLack {
-			c.Bad = true
+			c.Bad = c.Bad || len(e.Data) != abridgedSize || m.Kind != KindAppend
 		} else if e.GetType() != raftpb.EntryNormal {
 			if _, err := membershipOf(e); err != nil {
 				return Message{}, err

@@ -43,16 +43,13 @@ const (
 	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members.
 	// With Reject set it is no report: the sender leads, and the receiver is not a member.
 	KindReport
-	// KindWant asks for the entries after Index, up to Hint.
+	// KindWant asks for the entries after Index, up to Hint. With no Echo it is for the bodies of
+	// abridged entries, and the Core does not see the answer.
 	KindWant
 	// KindSupply answers with the same Echo, Round and Index, and is otherwise like KindAppend.
 	// Hint is the term of the sender's entry after Index, if it has one, readable or not. With Reject,
 	// Matched and LogTerm name the entry that the sender's log begins after.
 	KindSupply
-	// KindLack asks for the bodies of the abridged Entries, and KindBody has one, or Reject if it is
-	// forgotten. The Core sees neither.
-	KindLack
-	KindBody
 	endOfKinds
 )
 
@@ -100,7 +97,7 @@ type Message struct {
 // Bulk reports whether the message belongs on the connection for entries. The others never wait
 // behind those.
 func (m *Message) Bulk() bool {
-	return m.Kind == KindAppend || m.Kind == KindSupply || m.Kind == KindBody
+	return m.Kind == KindAppend || m.Kind == KindSupply
 }
 
 func (m *Message) position() position { return position{m.Index, m.LogTerm} }

@@ -172,7 +172,10 @@ func (n *Node) write(job *Write) {
 	began := n.config.Clock.Now()
 	err := n.disk.Write(job)
 	n.Writes.Observe(n.config.Clock.Now().Sub(began), 1)
-	n.run(func(clock.Instant) { n.core.Written(job, err) })
+	n.run(func(now clock.Instant) {
+		n.core.Written(job, err)
+		n.releaseAll(now)
+	})
 	if n.disk.NeedsMaintenance() {
 		signal(n.maintenance)
 	}

@@ -191,8 +191,9 @@ func (c *Core) startRaft() (err error) {
 	return err
 }
 
-// A follower has at most this much unacknowledged: enough for 400 MB/s over a round trip of 80 ms.
+// A follower has at most this much unacknowledged. One that gathers bodies must learn of them well
+// before it asks, also while a write of its log is slow.
 const (
 	maxInflight      = 4096
-	maxInflightBytes = 32 << 20
+	maxInflightBytes = 128 << 20
 )

@@ -42,7 +42,7 @@ func (n *Node) remote(id uint64) *remote {
 		ctx, cancel := context.WithCancel(n.ctx)
 		r = &remote{
 			control: n.startLink(ctx, id, transport.Raft), bulk: n.startLink(ctx, id, transport.RaftBulk),
-			cancel: cancel, inbound: map[transport.Service]net.Conn{},
+			cancel: cancel, inbound: map[transport.Service]net.Conn{}, hold: hold{gather: gather{leader: id}},
 		}
 		n.remotes[id] = r
 	}
@@ -96,7 +96,9 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 		var old net.Conn
 		if from == n.config.ID || !n.run(func(clock.Instant) {
 			r = n.remote(from)
-			old, r.inbound[service] = r.inbound[service], conn
+			if old, r.inbound[service] = r.inbound[service], conn; service == transport.RaftBulk {
+				r.hold.clear(&n.spread) // the bodies that it waits for went with the old connection
+			}
 		}) {
 			return
 		}
@@ -121,16 +123,14 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 
 // receive steps all messages that have arrived at once, so that they share a write.
 func (n *Node) receive(d decoder, from uint64, r *remote) error {
-	var batch []Message
+	var batch []arrival
 	for {
 		m, err := d.decode()
 		if err != nil {
 			return err
 		}
-		if m.From = from; m.Kind == KindBody && len(m.Entries) == 1 {
-			n.spread.keep(m.Entries[0].Data)
-		}
-		if batch = append(batch, m); len(batch) < maxBatch && d.ready() {
+		m.From = from
+		if batch = append(batch, arrive(m)); len(batch) < maxBatch && d.ready() {
 			continue
 		}
 		if !n.run(func(now clock.Instant) {
@@ -146,6 +146,66 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 		clear(batch)
 		batch = batch[:0]
 	}
+}
+
+// step takes a message from another server. Like release and stir, it needs n.mu.
+func (n *Node) step(r *remote, a *arrival, now clock.Instant) {
+	switch m := &a.Message; {
+	case m.Kind == KindAppend:
+		r.hold.add(&n.spread, m)
+		n.release(r, now)
+	case a.hasBodies():
+		for _, r := range n.remotes {
+			r.hold.take(&n.spread, a)
+		}
+		n.spread.keepUnused(a)
+		n.releaseAll(now)
+	default:
+		if m.Kind == KindHeartbeat && m.Beat != r.beat {
+			r.beat = m.Beat
+			n.stir(r)
+		}
+		n.core.Step(*m, now)
+	}
+}
+
+func (n *Node) releaseAll(now clock.Instant) {
+	if n.spread.held.Load() == 0 {
+		return
+	}
+	for _, r := range n.remotes {
+		n.release(r, now)
+	}
+}
+
+func (n *Node) release(r *remote, now clock.Instant) {
+	r.hold.release(&n.spread, func(m *Message) bool {
+		room := !n.core.backlogged()
+		if room {
+			n.core.Step(*m, now)
+		}
+		return room
+	})
+	n.ask(&r.hold)
+}
+
+func (n *Node) stir(r *remote) {
+	r.hold.stir(&n.spread)
+	n.ask(&r.hold)
+}
+
+// ask sends a hold's requests for bodies, unless its leader has been deposed.
+func (n *Node) ask(h *hold) {
+	if len(h.waiting) == 0 || h.term < n.core.state.Term {
+		return
+	}
+	var connected []uint64
+	for id, r := range n.remotes {
+		if r.inbound[transport.RaftBulk] != nil {
+			connected = append(connected, id)
+		}
+	}
+	h.ask(connected, n.core.send)
 }
 
 // link sends messages over one connection, which it keeps dialling.

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -22,23 +21,26 @@ import (
 // follower holds that message and the appends behind it. It asks the leader for the body only once
 // nothing has moved for a while. Asking at once would have a follower whose network is nearly full
 // receive everything twice, and so keep it full. If asking does not help either, it drops what it
-// holds, which to Raft is a loss of messages like any other. What Raft sends again goes whole.
+// holds, which to Raft is a loss of messages like any other. What Raft sends again goes whole,
+// unless it has been committed meanwhile.
 //
-// A follower that has been away needs from the leader only what it missed, provided that the copies
-// which come meanwhile are still there when it reaches them. So while it catches up, neither side
-// forgets by age. Otherwise it would gain only what the leader can send beyond the rate of appends.
+// A follower that has been away gets digests too, whoever led when the entries were made. It keeps
+// the copies that come meanwhile until it reaches them, and gathers the bodies that it missed from
+// all the other servers (gather.go).
 
 const (
-	// entryAbridged is the type, on a connection only, of an entry whose body is replaced by its digest.
-	entryAbridged raftpb.EntryType = 127
-	abridgedSize                   = wire.EntryHeader + sha256.Size
+	// These are the types, on a connection only, of an entry whose body is replaced by its digest and
+	// the entry's size u32. The first has a copy on its way. For the second, nothing comes unasked.
+	entryCopied, entryWithheld raftpb.EntryType = 127, 126
+
+	abridgedSize = wire.EntryHeader + sha256.Size + 4
+	// A smaller entry costs less to send than to ask for.
+	withholdFrom = 1 << 10
 	// A stash keeps an entry until this many ticks or bytes have followed it, and at most twice as
 	// many. That must cover the backlog after a hiccup: a forgotten entry reaches the follower twice,
 	// as a copy and whole, and then the follower may never catch up.
 	stashTicks, stashBytes = 200, 512 << 20
 	stashOverhead          = 128
-	// These count both the follower's ticks and the leader's beats, since either clock may stand still.
-	askAfter, giveUpAfter = 6, 400
 )
 
 type (
@@ -140,7 +142,7 @@ func catchesUp(m *Message) bool {
 }
 
 func (s *spread) propose(entry []byte, copied []uint64) {
-	s.proposals.put(header(entry), proposal{entry, sha256.Sum256(entry[wire.EntryHeader:]), copied, s.proposals.total.Load()}, len(entry))
+	s.proposals.put(header(entry), proposal{entry, sumOf(entry), copied, s.proposals.total.Load()}, len(entry))
 }
 
 func (s *spread) noteLogged(e *raftpb.Entry) {
@@ -168,8 +170,8 @@ func (s *spread) tick(matched uint64) {
 }
 
 func (s *spread) keep(entry []byte) {
-	if len(entry) >= wire.EntryHeader {
-		s.copies.put(sha256.Sum256(entry[wire.EntryHeader:]), entry, len(entry))
+	if len(entry) > abridgedSize {
+		s.copies.put(sumOf(entry), entry, len(entry))
 	}
 }
 
@@ -179,170 +181,81 @@ func (n *Node) Spread(entry []byte, copied []uint64) { n.spread.propose(entry, c
 // KeepCopy takes over a door's copy of an entry that the leader may be about to propose.
 func (n *Node) KeepCopy(entry []byte) {
 	if n.spread.keep(entry); n.spread.held.Load() > 0 {
-		n.run(func(now clock.Instant) {
-			for _, r := range n.remotes {
-				n.release(r, now)
-			}
-		})
+		n.run(n.releaseAll)
 	}
 }
 
-// Copies counts the entries that reached this follower abridged, and its requests for their bodies.
+// Copies counts the doors' copies that this follower has used, and those that it waited for in vain.
 func (n *Node) Copies() (restored, asked uint64) {
 	return n.spread.restored.Load(), n.spread.asked.Load()
 }
 
-// step takes a message from another server. Like release and stir, it needs n.mu.
-func (n *Node) step(r *remote, m *Message, now clock.Instant) {
-	switch m.Kind {
-	case KindAppend:
-		r.hold.add(&n.spread, m)
-		n.release(r, now)
-	case KindLack:
-		n.spread.supply(m, r.send)
-	case KindBody: // the reader has kept it as a copy
-		if n.release(r, now); m.Reject {
-			r.hold.clear(&n.spread)
-		}
-	default:
-		if m.Kind == KindHeartbeat && m.Beat != r.beat {
-			r.beat = m.Beat
-			n.stir(r)
-		}
-		n.core.Step(*m, now)
-	}
-}
-
-func (n *Node) release(r *remote, now clock.Instant) {
-	r.hold.release(&n.spread, func(m *Message) { n.core.Step(*m, now) })
-}
-
-func (n *Node) stir(r *remote) {
-	if lack := r.hold.stir(&n.spread); lack != nil {
-		r.send(lack)
-	}
-}
-
-// abridge replaces the bodies that the receiver should have already, in entries after the last one
-// sent to it, which it updates.
+// abridge replaces the bodies that the receiver has had from a door, in entries after the last one
+// sent to it, which it updates. If the receiver is catching up, it also withholds the others.
 func (s *spread) abridge(m *Message, sent *position) {
 	if m.Kind != KindAppend {
 		return
 	}
-	if catchesUp(m) {
-		s.proposals.linger()
-	}
 	shared := true
 	for i, e := range m.Entries {
-		if e.GetTerm() < sent.term || e.GetTerm() == sent.term && e.GetIndex() <= sent.index {
-			continue
+		at := position{e.GetIndex(), e.GetTerm()}
+		first := at.fresherThan(*sent)
+		if first {
+			*sent = at
 		}
-		*sent = position{e.GetIndex(), e.GetTerm()}
 		if len(e.Data) <= abridgedSize || e.GetType() != raftpb.EntryNormal {
 			continue
 		}
+		var short *raftpb.Entry
 		// Headers may repeat. The bytes mostly lie in the same place, and then comparing them is free.
-		if p, ok := s.proposals.get(header(e.Data)); ok && s.copyKept(p, m.To) && bytes.Equal(p.data, e.Data) {
-			if s.noteLogged(e); shared {
-				m.Entries, shared = slices.Clone(m.Entries), false
-			}
-			m.Entries[i] = newEntry(e.GetIndex(), e.GetTerm(), entryAbridged, slices.Concat(e.Data[:wire.EntryHeader], p.sum[:]))
-		}
-	}
-}
-
-// supply answers a KindLack.
-func (s *spread) supply(lack *Message, send func(*Message)) {
-	for _, e := range lack.Entries {
-		p, ok := s.proposals.get(header(e.Data))
-		if !ok || p.sum != digestOf(e) {
-			send(&Message{Kind: KindBody, Reject: true})
-			return
-		}
-		send(&Message{Kind: KindBody, Entries: []*raftpb.Entry{newEntry(0, 0, raftpb.EntryNormal, p.data)}})
-	}
-}
-
-// hold keeps one leader's appends, in order, until their bodies are back.
-type hold struct {
-	messages []Message // after release, the first has an abridged entry
-	stuck    int       // stirs since an entry was last restored
-}
-
-func (h *hold) add(s *spread, m *Message) {
-	if catchesUp(m) {
-		s.copies.linger()
-	}
-	if len(h.messages) < maxInflight {
-		s.held.Add(1)
-		h.messages = append(h.messages, *m)
-	}
-}
-
-// release passes on the messages that can be made whole.
-func (h *hold) release(s *spread, step func(*Message)) {
-	n := 0
-	for ; n < len(h.messages) && h.restore(s, h.messages[n].Entries); n++ {
-		step(&h.messages[n])
-	}
-	h.drop(s, n)
-}
-
-func (h *hold) clear(s *spread) { h.drop(s, len(h.messages)) }
-
-func (h *hold) drop(s *spread, n int) {
-	if n > 0 {
-		h.messages, h.stuck = slices.Delete(h.messages, 0, n), 0
-		s.held.Add(int64(-n))
-	}
-}
-
-func (h *hold) restore(s *spread, entries []*raftpb.Entry) bool {
-	for _, e := range entries {
-		if !isAbridged(e) {
+		if p, ok := s.proposals.get(header(e.Data)); ok && first && s.copyKept(p, m.To) && bytes.Equal(p.data, e.Data) {
+			s.noteLogged(e)
+			short = abridged(e, entryCopied, p.sum)
+		} else if catchesUp(m) && len(e.Data) >= withholdFrom {
+			short = abridged(e, entryWithheld, sumOf(e.Data))
+		} else {
 			continue
 		}
-		data, ok := s.copies.take(digestOf(e))
-		if !ok {
-			return false
+		if shared {
+			m.Entries, shared = slices.Clone(m.Entries), false
 		}
-		copy(data, e.Data[:wire.EntryHeader])
-		e.Data, *e.Type, h.stuck = data, raftpb.EntryNormal, 0
+		m.Entries[i] = short
+	}
+}
+
+func abridged(e *raftpb.Entry, typ raftpb.EntryType, sum digest) *raftpb.Entry {
+	data := append(append(make([]byte, 0, abridgedSize), e.Data[:wire.EntryHeader]...), sum[:]...)
+	return newEntry(e.GetIndex(), e.GetTerm(), typ, le.AppendUint32(data, uint32(len(e.Data))))
+}
+
+// restore makes an abridged entry whole. It takes over data, which must have the entry's digest.
+func restore(abridged *raftpb.Entry, data []byte) {
+	copy(data, abridged.Data[:wire.EntryHeader])
+	abridged.Data, *abridged.Type = data, raftpb.EntryNormal
+}
+
+// restoreFromCopy reports whether an entry is whole, or could be made so.
+func (s *spread) restoreFromCopy(e *raftpb.Entry) bool {
+	if !isAbridged(e) {
+		return true
+	}
+	data, ok := s.copies.take(digestOf(e))
+	if ok {
+		restore(e, data)
 		s.restored.Add(1)
 	}
-	return true
+	return ok
 }
 
-// stir notes that time has passed. It may return a request for the entry that holds up the rest,
-// and for the others that are missing from the same door, which has probably failed.
-func (h *hold) stir(s *spread) *Message {
-	if len(h.messages) == 0 {
-		return nil
-	}
-	if h.stuck++; h.stuck == giveUpAfter {
-		h.clear(s)
-	}
-	if h.stuck != askAfter {
-		return nil
-	}
-	lack := &Message{Kind: KindLack}
-	for i := range h.messages {
-		for _, e := range h.messages[i].Entries {
-			if !isAbridged(e) || len(lack.Entries) > 0 && doorOf(e) != doorOf(lack.Entries[0]) {
-				continue
-			}
-			if _, ok := s.copies.get(digestOf(e)); !ok || len(lack.Entries) == 0 {
-				lack.Entries = append(lack.Entries, newEntry(0, 0, entryAbridged, e.Data))
-			}
-		}
-	}
-	s.asked.Add(uint64(len(lack.Entries)))
-	return lack
-}
+func sumOf(entry []byte) digest { return sha256.Sum256(entry[wire.EntryHeader:]) }
 
-func isAbridged(e *raftpb.Entry) bool { return e.GetType() == entryAbridged }
+func isAbridged(e *raftpb.Entry) bool {
+	return e.GetType() == entryCopied || e.GetType() == entryWithheld
+}
 
 func digestOf(abridged *raftpb.Entry) digest { return digest(abridged.Data[wire.EntryHeader:]) }
+
+func sizeOf(abridged *raftpb.Entry) int { return int(le.Uint32(abridged.Data[abridgedSize-4:])) }
 
 func doorOf(abridged *raftpb.Entry) uint32 {
 	e, _ := wire.ParseEntry(abridged.Data) // the leader has checked it, and only the link is used

@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,15 +12,23 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// spreadPair is a leader and its follower, server 2, with time and the network in the test's hands.
+// spreadPair is a leader, server 1, and its follower, server 2, with time and the network in the test's hands.
 type spreadPair struct {
 	t                *testing.T
 	leader, follower spread
 	hold             hold
 	sent             position
 	whole            []Message
-	crossed          int    // bytes from the leader
+	crossed          int    // bytes to the follower
 	commit           uint64 // the leader's
+	// logs has what each server that the follower is connected to would answer with, and wants the
+	// requests that it has yet to answer.
+	logs  map[uint64]map[uint64][]byte
+	wants map[uint64][]Message
+}
+
+func newSpreadPair(t *testing.T) *spreadPair {
+	return &spreadPair{t: t, hold: hold{gather: gather{leader: 1}}, logs: map[uint64]map[uint64][]byte{1: {}}, wants: map[uint64][]Message{}}
 }
 
 func (p *spreadPair) cross(m *Message) Message {
@@ -27,9 +37,7 @@ func (p *spreadPair) cross(m *Message) Message {
 	if err != nil {
 		p.t.Fatal(err)
 	}
-	if m.Kind != KindLack {
-		p.crossed += len(b)
-	}
+	p.crossed += len(b)
 	return got
 }
 
@@ -38,6 +46,7 @@ func (p *spreadPair) append(index uint64, data ...[]byte) []*raftpb.Entry {
 	m := &Message{Kind: KindAppend, To: 2, Index: index, Commit: p.commit}
 	for i, d := range data {
 		m.Entries = append(m.Entries, newEntry(index+1+uint64(i), 1, raftpb.EntryNormal, d))
+		p.logs[1][index+1+uint64(i)] = d
 	}
 	logged := m.Entries
 	p.leader.abridge(m, &p.sent)
@@ -47,23 +56,48 @@ func (p *spreadPair) append(index uint64, data ...[]byte) []*raftpb.Entry {
 }
 
 func (p *spreadPair) release() {
-	p.hold.release(&p.follower, func(m *Message) { p.whole = append(p.whole, *m) })
+	p.hold.release(&p.follower, func(m *Message) bool {
+		p.whole = append(p.whole, *m)
+		return true
+	})
+	p.hold.ask(slices.Sorted(maps.Keys(p.logs)), func(m Message) { p.wants[m.To] = append(p.wants[m.To], m) })
 }
 
-func (p *spreadPair) stir(times int) {
-	for range times {
-		if lack := p.hold.stir(&p.follower); lack != nil {
-			p.leader.supply(new(p.cross(lack)), func(body *Message) {
-				if got := p.cross(body); !got.Reject {
-					p.follower.keep(got.Entries[0].Data)
-				}
-			})
-			p.release()
-		}
+// answer has a server answer its oldest request, and reports whether there was one.
+func (p *spreadPair) answer(server uint64) bool {
+	if len(p.wants[server]) == 0 {
+		return false
+	}
+	want := p.wants[server][0]
+	p.wants[server] = p.wants[server][1:]
+	m := &Message{Kind: KindSupply, Index: want.Index}
+	for i := want.Index + 1; i <= want.Hint && p.logs[server][i] != nil; i++ {
+		m.Entries = append(m.Entries, newEntry(i, 1, raftpb.EntryNormal, p.logs[server][i]))
+	}
+	a := arrive(p.cross(m))
+	a.From = server
+	p.hold.take(&p.follower, &a)
+	p.follower.keepUnused(&a)
+	p.release()
+	return true
+}
+
+func (p *spreadPair) answerAll(server uint64) {
+	for more := true; more; {
+		more = p.answer(server)
 	}
 }
 
-const testBody = 1000
+// stir lets time pass, in which the leader answers.
+func (p *spreadPair) stir(times int) {
+	for range times {
+		p.hold.stir(&p.follower)
+		p.release()
+		p.answerAll(1)
+	}
+}
+
+const testBody = 2000
 
 // bundle returns a door's entry, and that entry as the leader has stamped it.
 func bundle(door uint32, number uint64, fill byte) (sent, stamped []byte) {
@@ -74,7 +108,7 @@ func bundle(door uint32, number uint64, fill byte) (sent, stamped []byte) {
 }
 
 func TestSpreadEntryCrossesAsItsDigest(t *testing.T) {
-	p := &spreadPair{t: t}
+	p := newSpreadPair(t)
 	sent, stamped := bundle(1, 1, 'a')
 	p.leader.propose(stamped, []uint64{2, 3})
 	logged := p.append(0, stamped)
@@ -97,7 +131,7 @@ func TestSpreadEntryCrossesAsItsDigest(t *testing.T) {
 }
 
 func TestALeaderKeepsAProposalUntilEveryMemberHasIt(t *testing.T) {
-	p := &spreadPair{t: t}
+	p := newSpreadPair(t)
 	var keys []header
 	for index := range uint64(3) {
 		_, stamped := bundle(1, index, 'a')
@@ -122,21 +156,22 @@ func TestALeaderKeepsAProposalUntilEveryMemberHasIt(t *testing.T) {
 func TestCopiesLastWhileAFollowerCatchesUp(t *testing.T) {
 	const missed = 3 * stashTicks
 	for _, behind := range []bool{true, false} {
-		p := &spreadPair{t: t}
+		p := newSpreadPair(t)
 		sent, stamped := bundle(1, missed, 'a')
-		p.leader.propose(stamped, []uint64{2})
-		p.follower.keep(sent)
+		p.follower.keep(sent) // which this leader never learns
 		for index := range uint64(missed) {
 			if p.commit = index; behind {
 				p.commit = missed + 1
 			}
 			_, old := bundle(2, index, 'b')
 			p.append(index, old)
+			p.answerAll(1)
 			p.leader.tick(0)
 			p.follower.tick(0)
 		}
-		p.crossed = 0
+		p.crossed, p.commit = 0, missed+1
 		p.append(missed, stamped)
+		p.answerAll(1)
 		if len(p.whole) != missed+1 || !bytes.Equal(p.whole[missed].Entries[0].Data, stamped) || (p.crossed < testBody) != behind {
 			t.Errorf("behind %v: %d messages came out, and the last took %d bytes", behind, len(p.whole), p.crossed)
 		}
@@ -144,7 +179,7 @@ func TestCopiesLastWhileAFollowerCatchesUp(t *testing.T) {
 }
 
 func TestAnEntryGoesWholeIfItsCopyMayHaveBeenPushedOut(t *testing.T) {
-	p := &spreadPair{t: t}
+	p := newSpreadPair(t)
 	_, stamped := bundle(1, 1, 'a')
 	p.leader.propose(stamped, []uint64{2})
 	p.leader.proposals.put(header{}, proposal{}, stashBytes)
@@ -156,7 +191,7 @@ func TestAnEntryGoesWholeIfItsCopyMayHaveBeenPushedOut(t *testing.T) {
 // Copies come early, late, with other bytes or never, and headers and bodies repeat.
 func TestSpreadLeavesMessagesAsTheyWere(t *testing.T) {
 	for seed := range uint64(200) {
-		p, random := &spreadPair{t: t}, rand.New(rand.NewPCG(seed, 0))
+		p, random := newSpreadPair(t), rand.New(rand.NewPCG(seed, 0))
 		var want [][]*raftpb.Entry
 		var late [][]byte
 		for index := range uint64(30) {
@@ -178,6 +213,7 @@ func TestSpreadLeavesMessagesAsTheyWere(t *testing.T) {
 				}
 				entries = append(entries, stamped)
 			}
+			p.commit = 4 * (index + random.Uint64N(2))
 			want = append(want, p.append(4*index, entries...))
 			if p.stir(random.IntN(askAfter)); len(late) > 0 && random.IntN(2) == 0 {
 				p.follower.keep(late[0])
@@ -198,17 +234,21 @@ func TestSpreadLeavesMessagesAsTheyWere(t *testing.T) {
 	}
 }
 
-func TestSpreadEntryThatIsForgottenIsSentAgainWhole(t *testing.T) {
-	p := &spreadPair{t: t}
-	_, stamped := bundle(1, 1, 'a')
-	p.leader.propose(stamped, []uint64{2})
-	p.append(0, stamped)
-	for i := range byte(3) {
-		p.leader.proposals.put(header{i}, proposal{}, stashBytes)
-	}
-	p.stir(giveUpAfter)
-	p.leader.propose(stamped, []uint64{2}) // even if it were remembered
-	if p.append(0, stamped); len(p.whole) != 1 || !bytes.Equal(p.whole[0].Entries[0].Data, stamped) || p.follower.held.Load() != 0 {
-		t.Errorf("the follower has %v, and holds %d messages", p.whole, len(p.hold.messages))
+func TestSpreadEntryThatDoesNotComeIsSentAgainWhole(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		p := newSpreadPair(t)
+		_, stamped := bundle(1, 1, 'a')
+		p.leader.propose(stamped, []uint64{2})
+		p.append(0, stamped)
+		if clear(p.logs[1]); answers {
+			p.stir(askAfter)
+		} else {
+			for range giveUpAfter {
+				p.hold.stir(&p.follower)
+			}
+		}
+		if p.append(0, stamped); len(p.whole) != 1 || !bytes.Equal(p.whole[0].Entries[0].Data, stamped) || p.follower.held.Load() != 0 {
+			t.Errorf("the follower has %v, and holds %d messages", p.whole, len(p.hold.messages))
+		}
 	}
 }
