@@ -223,6 +223,21 @@ func TestHungFollowerPilesUpLittle(t *testing.T) {
 	}
 }
 
+// A server that has just caught up may win an election by its log, long before it has applied that.
+func TestANewLeaderWithMuchToApplyHandsOver(t *testing.T) {
+	w := newWorld(t, 3, 9)
+	old, behind, other := w.leader(), w.followers()[0], w.followers()[1]
+	behind.core.applier.busy = true
+	w.entryBytes = 256 << 10
+	w.until("it has much to apply", func() bool { return behind.core.unapplied() > inheritedBacklog })
+	w.entryBytes, other.cut = 100, true
+	w.run(20 * ms)
+	gap := w.gapOf(func() { old.kill(); other.cut = false })
+	if w.leader() != other || w.leaders[other.core.state.Term-1] != behind.id || gap > 150*ms {
+		t.Errorf("commits stopped for %v, and the leaders were %v", gap, w.leaders)
+	}
+}
+
 func TestOnlyAFollowerWithASlowDiskSaysThatItLags(t *testing.T) {
 	w := newWorld(t, 3, 8)
 	w.run(lagLasts + 100*ms)

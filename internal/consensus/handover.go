@@ -14,6 +14,9 @@ const (
 	maxBackoff   = 30 * time.Second
 	// With more than this to apply, a server would keep clients waiting if it led.
 	sickBacklog = 64 << 20
+	// A new leader answers nobody until it has applied what earlier ones committed. With more than this
+	// to go, a handover is quicker.
+	inheritedBacklog = 8 << 20
 )
 
 // handover passes leadership on. Raft alone lets a leader that cannot sync lead for ever.
@@ -26,12 +29,22 @@ type handover struct {
 }
 
 // unfit reports whether a leader in this state should hand over.
-func (c *Core) unfit() bool { return c.diskStuck() || c.time.frozen || len(c.repair.damage) > 0 }
+func (c *Core) unfit() bool {
+	return c.diskStuck() || c.time.frozen || len(c.repair.damage) > 0 || c.behindItsTerm()
+}
+
+func (c *Core) behindItsTerm() bool {
+	return c.unapplied() > inheritedBacklog && c.log.term(c.applier.applied) < c.state.Term
+}
+
+// unapplied returns the weight of the entries that could be applied.
+func (c *Core) unapplied() uint64 {
+	return c.log.end(max(c.settled, c.applier.applied)) - c.log.end(c.applier.applied)
+}
 
 // sick reports whether others should rather lead.
 func (c *Core) sick() bool {
-	return c.unfit() || c.handover.retiring || c.since(c.writer.stuckAt) < time.Second ||
-		c.log.end(c.settled) > c.log.end(c.applier.applied)+sickBacklog
+	return c.unfit() || c.handover.retiring || c.since(c.writer.stuckAt) < time.Second || c.unapplied() > sickBacklog
 }
 
 func (c *Core) tickHandover() {

@@ -71,6 +71,8 @@ func (c *Core) problem() string {
 		return c.electionProblem()
 	case c.time.frozen:
 		return "its clock stands still"
+	case c.leading() && c.behindItsTerm():
+		return fmt.Sprintf("it has yet to apply %d MiB of the log", c.unapplied()>>20)
 	}
 	return ""
 }
