@@ -5,21 +5,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Batching follows load, with no timer. What has arrived goes at once if nothing is unanswered.
-// Otherwise a bundle fills until an answer comes, or it is large enough to cost little for each
-// event, or the last one left bundleSpacing ago, so that a long round trip is not waited out twice.
-// That last reason holds for a few bundles only: more would cost the servers more than they save.
+// Batching follows load, with no timer. A bundle fills until its pace says that it is due, or it is
+// large enough to cost little for each event.
 const (
-	bundleSpacing = 750 * time.Microsecond
-	spacedBundles = 3
-	largeBundle   = 128 << 10
+	largeBundle = 128 << 10
 	// No bundle goes while this much is on its way, since renewals queue behind it on the same link.
 	mostFlying = 8 << 20
 )
@@ -48,15 +43,16 @@ type appendLane struct {
 	filling     []*appendBundle // oldest first; only the last takes more
 	flying      int             // bundles sent and not answered
 	flyingBytes int
-	packing     bool          // a goroutine is compressing and sending, which keeps bundles in order
-	bytes       int           // unanswered
-	sentAt      clock.Instant // of the last bundle
-	senders     int           // with unanswered bytes
+	packing     bool // a goroutine is compressing and sending, which keeps bundles in order
+	bytes       int  // unanswered
+	pace        pace
+	senders     int // with unanswered bytes
 }
 
 type appendBundle struct {
 	lane    *appendLane
 	opened  clock.Instant // when its first append arrived
+	sent    clock.Instant
 	builder wire.BundleBuilder
 	entry   []byte
 	acks    []wire.Ack
@@ -138,11 +134,10 @@ func (l *appendLane) claim() bool {
 		return false
 	}
 	now := l.clock.Now()
-	due := l.flying == 0 || l.flying < spacedBundles && now.Sub(l.sentAt) >= bundleSpacing
-	if !due && l.filling[0].builder.Size() < largeBundle {
+	if !l.pace.due(l.flying, now) && l.filling[0].builder.Size() < largeBundle {
 		return false
 	}
-	l.packing, l.sentAt = true, now
+	l.packing, l.pace.sent, l.filling[0].sent = true, now, now
 	return true
 }
 
@@ -175,8 +170,10 @@ func (l *appendLane) packAll() {
 // answered implements bundle.
 func (b *appendBundle) answered(statuses []byte) error {
 	l := b.lane
-	l.waits.Observe(l.clock.Now().Sub(b.opened), len(b.acks))
+	now := l.clock.Now()
+	l.waits.Observe(now.Sub(b.opened), len(b.acks))
 	l.mu.Lock()
+	l.pace.answered(now.Sub(b.sent))
 	l.flying, l.flyingBytes = l.flying-1, l.flyingBytes-len(b.entry)
 	for _, s := range b.spans {
 		s.from.bytes -= s.bytes
