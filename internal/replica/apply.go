@@ -59,7 +59,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 	if out.Owners || len(out.Notices) > 0 {
 		r.owners.fire()
 	}
-	r.maybeSnapshot(e, r.store.Add(batch))
+	r.maybeSnapshot(e, batch.ServiceTime, r.store.Add(batch))
 	return nil
 }
 

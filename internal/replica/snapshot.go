@@ -17,25 +17,37 @@ const (
 	snapshotEvery = 256 << 20
 	snapshotRatio = 10
 	entryCost     = 640
+	// Applying is slower while a snapshot is open. So when the log grows fast, snapshots are kept this
+	// far apart in service time, for up to snapshotStretch times the bytes.
+	snapshotGap     = 6 * time.Second
+	snapshotStretch = 3
 
 	giveWayFor = time.Millisecond
 )
 
 type snapshots struct {
-	logged  int64 // since the last one began; the apply goroutine's
+	// The apply goroutine has these: the bytes since the last one began, and the service time then.
+	logged int64
+	began  time.Duration
+
 	size    atomic.Int64
 	writing atomic.Bool
 }
 
+func (s *snapshots) due(now time.Duration) bool {
+	enough := max(snapshotEvery, snapshotRatio*s.size.Load())
+	return s.logged >= enough && now-s.began >= snapshotGap || s.logged >= snapshotStretch*enough
+}
+
 // maybeSnapshot starts a snapshot at e if one is due and the store ends a run there. A restart
 // rebuilds the store's tail by applying the log again, so the log may go only as far as it is sealed.
-func (r *Replica) maybeSnapshot(e consensus.Entry, runEnds bool) {
+func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration, runEnds bool) {
 	s := &r.snapshots
 	s.logged += int64(len(e.Data)) + entryCost
-	if !runEnds || s.logged < max(snapshotEvery, snapshotRatio*s.size.Load()) || !s.writing.CompareAndSwap(false, true) {
+	if !runEnds || !s.due(now) || !s.writing.CompareAndSwap(false, true) {
 		return
 	}
-	s.logged = 0
+	s.logged, s.began = 0, now
 	r.mu.Lock()
 	snapshot := r.machine.BeginSnapshot()
 	r.mu.Unlock()
