@@ -12,6 +12,9 @@ const (
 	blankName = logDir + "/blank.tmp"
 	blankStep = 256 << 10
 	blankLead = 1 << 20
+	// Zeros spare each sync the file's metadata, and double the bytes. Once writes are this large that
+	// costs more than it saves, and a blank is left as a hole.
+	largeWrite = 96 << 10
 )
 
 var zeros [blankStep]byte
@@ -29,7 +32,7 @@ func (l *Log) blankDue(size int64) int64 {
 // extendBlank writes the zeros that are due. A whole blank becomes a free segment.
 func (l *Log) extendBlank(size int64) (whole bool, err error) {
 	l.mu.RLock()
-	written, due := l.blank, l.blankDue(size)
+	written, due, hole := l.blank, l.blankDue(size), l.usualWrite >= largeWrite
 	l.mu.RUnlock()
 	defer func() {
 		if whole || err != nil {
@@ -47,6 +50,9 @@ func (l *Log) extendBlank(size int64) (whole bool, err error) {
 	file, err := open(blankName)
 	if err != nil {
 		return false, err
+	}
+	if hole {
+		written, err = size, file.Truncate(size)
 	}
 	for written < due && err == nil {
 		step := zeros[:min(due-written, blankStep)]

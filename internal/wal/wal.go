@@ -116,6 +116,7 @@ type Log struct {
 	used           int64    // bytes of active
 	blank          int64    // bytes of zeros in the unfinished blank
 	largestFree    int64    // the size of the largest in free
+	usualWrite     int      // bytes, smoothed
 	snapshot       Snapshot
 	snapshotDamage *Damage
 	temporaries    int
