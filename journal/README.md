@@ -36,6 +36,8 @@ describe the product.
 | [hundred-times](hundred-times.md) | What breaks first at 100 times Harborline |
 | [speed](speed.md) | Where the wait went, on one machine |
 | [tail-latency](tail-latency.md) | Each cause of the slowest 1%, and what a full machine does |
+| [sparing-the-leader](sparing-the-leader.md) | Merges, readers and clients moved to the followers |
+| [disk-limit](disk-limit.md) | Why 1 KB events fall behind on one disk |
 | [separate-machines](separate-machines.md) | What real networks and power cuts found |
 | [soak](soak.md) | Thirty minutes of faults, and what grew in them |
 | [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server |

@@ -109,3 +109,5 @@ Each difference is small, but the yield was never worse, and it cannot starve th
   sit at its door (0.5 to 0.8 more), and one server's bad memory would then spoil two copies.
 - **MinLZ for level 1** saves about 0.3 cores a server, and takes an event from 78 to 98 bytes. We kept the bytes.
 - **An idle append** passes eight sleeping threads and three syncs on one disk. Only spinning could bring that near twice the floor.
+
+[sparing-the-leader](sparing-the-leader.md) takes up the first and the last of these, and finds us wrong on both.
