@@ -272,7 +272,14 @@ func TestClockRates(t *testing.T) {
 		w.rate = want[i]
 	}
 	for range 2 {
-		f.run(50 * time.Second) // for a loss of 9% to outgrow the time between renewals
+		for range 50 { // for a loss of 9% to outgrow the time between renewals
+			f.run(time.Second)
+			for _, r := range f.m.ClockRates() {
+				if r.Odd && r.Rate > 1 {
+					t.Fatalf("at %v a clock looks fast: %+v", f.now, r)
+				}
+			}
+		}
 		rates := f.m.ClockRates()
 		if len(rates) != 3 || f.m.Stats().OddClocks != 1 || !rates[1].Odd {
 			t.Fatalf("%+v", rates)

@@ -38,8 +38,9 @@ func TestAStallMakesNoTrueClockLookOdd(t *testing.T) {
 					t.Fatalf("with a stall at %v (paused: %v), the rate at %v is %d ppm", begins, paused, now, r.ppm)
 				}
 			}
-			if r.ppm != million {
-				t.Fatalf("with a stall at %v (paused: %v), the last rate is %d ppm", begins, paused, r.ppm)
+			// A meter that has stopped measuring says a million too.
+			if age := c.now - r.at; r.ppm != million || age > rateWindow+renewEvery {
+				t.Fatalf("with a stall at %v (paused: %v), the last rate is %d ppm, and %v old", begins, paused, r.ppm, age)
 			}
 		}
 	}
