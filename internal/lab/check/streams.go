@@ -98,14 +98,7 @@ func (s *share) add(e *driftproof.Event) {
 	s.checkBytes(s.shard, e)
 	latest.token, latest.events = token, seq
 	s.events++
-	s.labels += mix(mix(mix(uint64(s.shard))^seq) ^ uint64(e.Time.UnixMilli()))
-}
-
-// mix is SplitMix64's finaliser. Unlike maphash, it gives the same in every process.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
+	s.labels += source.Mix(source.Mix(source.Mix(uint64(s.shard))^seq) ^ uint64(e.Time.UnixMilli()))
 }
 
 // checkBytes finds repeated, reordered and foreign events too, since event n can only be number n+1.

@@ -18,10 +18,11 @@ const (
 )
 
 func (s *Source) random(purpose uint64, shard uint32, n uint64) random {
-	return random(mix(mix(mix(s.seed)+purpose<<32+uint64(shard)) ^ n))
+	return random(Mix(Mix(Mix(s.seed)+purpose<<32+uint64(shard)) ^ n))
 }
 
-func mix(x uint64) uint64 {
+// Mix is SplitMix64's finaliser. Unlike maphash, it gives the same in every process.
+func Mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
@@ -29,7 +30,7 @@ func mix(x uint64) uint64 {
 
 func (r *random) next() uint64 {
 	*r += 0x9e3779b97f4a7c15
-	return mix(uint64(*r))
+	return Mix(uint64(*r))
 }
 
 // uniform draws from [0, 1).
@@ -52,11 +53,11 @@ type permutation struct {
 const feistelRounds = 4
 
 func newPermutation(seed uint64, n uint32) permutation {
-	return permutation{key: mix(^seed), n: n, half: (bits.Len32(n) + 1) / 2}
+	return permutation{key: Mix(^seed), n: n, half: (bits.Len32(n) + 1) / 2}
 }
 
 func (p permutation) round(i int, x uint32) uint32 {
-	return uint32(mix(p.key+uint64(i)<<32+uint64(x))) & (1<<p.half - 1)
+	return uint32(Mix(p.key+uint64(i)<<32+uint64(x))) & (1<<p.half - 1)
 }
 
 func (p permutation) forward(x uint32) uint32 {
