@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"hash/fnv"
 	"strconv"
+	"strings"
 )
+
+// largeMark ends the name of a batch whose events are 100 times the usual size.
+const largeMark = "+"
 
 // payload makes an event of about 200 printable bytes. They follow from its first two words, so a reader
 // can tell by itself whether every byte is right, and need record only whose event it is.
@@ -16,7 +20,11 @@ func payload(batch string, index uint64) []byte {
 	hash := fnv.New64a()
 	hash.Write(data)
 	x := hash.Sum64()
-	for size := 100 + int(x%200); len(data) < size; {
+	size := 100 + int(x%200)
+	if strings.HasSuffix(batch, largeMark) {
+		size *= 100
+	}
+	for len(data) < size {
 		x = x*6364136223846793005 + 1442695040888963407
 		data = append(data, 'a'+byte(x>>60))
 	}

@@ -20,6 +20,7 @@ type runCmd struct {
 	Seed    uint64        `default:"1" help:"Draws the faults and the load."`
 	For     time.Duration `default:"1m" help:"How long faults go on."`
 	Rate    int           `default:"500" help:"Events a second for each of about 40 shards."`
+	Large   float64       `help:"The share of the Go workers' batches whose events have about 20 KB."`
 	Only    []string      `help:"Strike servers only with the faults of these names."`
 	Dir     string        `type:"path" help:"A new folder for data, logs and records. Without it, a temporary one is used, and kept only on failure."`
 	Binary  string        `type:"path" help:"The driftproof program. The default is to build it from this checkout."`
@@ -71,9 +72,9 @@ func (r *runCmd) newCluster() (c *cluster, err error) {
 }
 
 func (r *runCmd) planClients(c *cluster) {
-	seed := fmt.Sprint("--seed=", r.Seed)
+	seed, rate, large := fmt.Sprint("--seed=", r.Seed), fmt.Sprint("--rate=", r.Rate), fmt.Sprint("--large=", r.Large)
 	worker := func(name, key, kind, lease string) *process {
-		return c.newProcess(name, c.client(name, key, "worker", seed, "--kind", kind, "--lease", lease, fmt.Sprint("--rate=", r.Rate))...)
+		return c.newProcess(name, c.client(name, key, "worker", seed, "--kind", kind, "--lease", lease, rate, large)...)
 	}
 	c.workers = []*process{
 		worker("go-1", "write", "go", "1s"), worker("go-2", "write", "go", "1s"),

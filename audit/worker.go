@@ -26,6 +26,7 @@ type workerCmd struct {
 	Kind  string        `enum:"go,steady,http,cli,revoker,keys" default:"go" help:"go works the pool and competes for named shards. steady keeps one shard, and must never lose it. http and cli compete through those interfaces. revoker takes shards away, and keys tries wrong and revoked keys: both need an admin key."`
 	Lease time.Duration `default:"2s" help:"The lease."`
 	Rate  int           `default:"500" help:"Events a second for each shard held."`
+	Large float64       `help:"The share of a Go worker's batches whose events have about 20 KB."`
 	Seed  uint64        `default:"1" help:"Draws shards, batch sizes and holding times."`
 	For   time.Duration `default:"24h" help:"Stop after this long, as on SIGTERM."`
 }
@@ -125,6 +126,9 @@ func (w *workerCmd) write(ctx context.Context, l *driftproof.Lease, asked int64)
 	position, _ := strconv.ParseUint(string(l.Cursor()), 10, 64)
 	next := func() (e entry, cursor []byte) {
 		e = entry{Kind: kindSend, Shard: shard, Token: token, Seq: uint64(l.Next()), Batch: w.rec.newID(), Count: 1 + rng.Uint64N(maxBatch)}
+		if w.Large > 0 && rng.Float64() < w.Large {
+			e.Batch += largeMark
+		}
 		if l.Index() >= 0 {
 			position += e.Count
 			e.Cursor = strconv.FormatUint(position, 10)

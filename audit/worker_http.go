@@ -21,6 +21,12 @@ type jsonAPI struct {
 
 type object = map[string]any
 
+// farAhead is a number that no stream reaches, so even a late copy of an append that expects it must be refused.
+const farAhead uint64 = 1 << 40
+
+// refusals has the HTTP status of each code that the audit's requests may get, as docs/http-api.md lists them.
+var refusals = map[string]int{"SESSION_ENDED": 400, "FENCED": 400, "CONFLICT": 409, "OUT_OF_ORDER": 409}
+
 // reply has the fields of every answer that the audit reads.
 type reply struct {
 	Session json.RawMessage
@@ -70,15 +76,16 @@ func (a jsonAPI) call(method string, request object) reply {
 		}
 		if response.StatusCode != http.StatusOK || json.Unmarshal(answer, &r) != nil {
 			r.refusal = response.Status + " " + string(answer)
-			expected := r.is("CODE_SESSION_ENDED") || r.is("CODE_FENCED") || r.is("CODE_CONFLICT")
-			a.rec.probe("http-errors", expected, "%s: %s", method, r.refusal)
+			code := response.Header.Get("Driftproof-Code")
+			expected := refusals[code] == response.StatusCode && r.is("CODE_"+code) && (code != "OUT_OF_ORDER" || request["seq"] == farAhead)
+			a.rec.probe("http-errors", expected, "%s: code %q, %s", method, code, r.refusal)
 		}
 		return r
 	}
 }
 
-// workHTTP is a rude holder. It sends every append twice, reuses numbers for other bytes, and often stops
-// renewing but writes on until it is fenced.
+// workHTTP is a rude holder. It sends every append twice, reuses numbers for other bytes, skips numbers, and
+// often stops renewing but writes on until it is fenced.
 func (w *workerCmd) workHTTP(ctx context.Context) error {
 	api := newJSONAPI(&w.Target)
 	for rng := random(w.Seed, w.Name); ctx.Err() == nil; {
@@ -130,6 +137,7 @@ func (t *httpTurn) take(ctx context.Context) {
 			return
 		}
 	}
+	t.skipAhead()
 	if t.rng.IntN(2) == 0 {
 		t.api.call("Release", object{"session": t.session, "counter": 2, "have": t.version, "leases": t.ref()})
 		t.rec.probe("fence", !t.append(), "%s took an append under token %d after its release", t.shard, t.token)
@@ -144,6 +152,12 @@ func (t *httpTurn) take(ctx context.Context) {
 		time.Sleep(time.Duration(until - now()))
 		t.rec.add(entry{Kind: kindHeld, Began: until, Shard: t.shard, Token: t.token})
 	}
+}
+
+// skipAhead sends an append with too high a number. It is not recorded as sent, so storing it would fail genuine too.
+func (t *httpTurn) skipAhead() {
+	r := t.api.call("Append", object{"session": t.session, "shardId": t.shardID, "token": t.token, "seq": farAhead, "events": payloads("ahead", 1)})
+	t.rec.probe("in-order", r.is("CODE_OUT_OF_ORDER") || r.is("CODE_FENCED"), "%s answered %q to a number far ahead", t.shard, r.refusal)
 }
 
 func (t *httpTurn) ref() []object { return []object{{"shardId": t.shardID, "token": t.token}} }
