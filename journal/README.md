@@ -39,6 +39,7 @@ describe the product.
 | [sparing-the-leader](sparing-the-leader.md) | Merges, readers and clients moved to the followers |
 | [disk-limit](disk-limit.md) | Why 1 KB events fall behind on one disk |
 | [separate-machines](separate-machines.md) | What real networks and power cuts found |
+| [slow-paths](slow-paths.md) | Catching up from every server, and the slow seconds on separate machines |
 | [soak](soak.md) | Thirty minutes of faults, and what grew in them |
 | [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes |

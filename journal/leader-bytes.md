@@ -56,7 +56,8 @@ servers, and moves the sending to gateways, of which there can be more. It costs
 write for each follower. On loopback that buys nothing, and its cost was lost in the noise of a shared machine. There a door spreads
 only one entry in 16, so that every test runs the path.
 
-**Kept: spreading, and four connections for what the leader must still send.** Only the single connection lost.
+**Kept: spreading, and four connections for what the leader must still send.** Only the single connection lost. They later became
+[eight, taken by load](slow-paths.md).
 
 ## What went wrong
 

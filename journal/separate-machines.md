@@ -87,7 +87,7 @@ The four runs of the way that was kept are the whole scenario, and most others a
 - **Wrong guess: the follower's intake was full.** It stood at 155 MB/s, 61 of them copies. Without copies it stood at 99: the limit was the path from the leader. That change was taken back.
 - **Kept:** both sides stop forgetting by age while appends hold only committed entries. The leader then sends just what was missed, 560 MB here, and the rest goes as digests.
   It abridges only within what a stash is sure to hold, since each missing copy costs a request and about 50 ms.
-- **It is not cured.** It needs about 80 MB/s. In the worst run the path carried 58, so the follower was 9 s behind at the second fault. A new leader does not know which entries the doors
+- **That did not cure it;** [slow-paths](slow-paths.md) has what did. It needs about 80 MB/s. In the worst run the path carried 58, so the follower was 9 s behind at the second fault. A new leader does not know which entries the doors
   had copied, and sent them all whole, at 73 MB/s.
 - **Sixteen connections** carried 77 to 103 MB/s in one run. That seemed no clear gain for a change of protocol, but it was judged before the worst run. Idle, four connections got 71, 80, 81 and 205 MB/s, so the tunnel seems to have two lanes,
   and the luck of the hash may be why the rate varies between runs.
@@ -118,7 +118,5 @@ One more with three servers (9.6 million) was repeated, because two of them had 
 
 ## Open
 
-- A server that was down for 8 s at full load still needs 9 s or more to catch up, 1 to 2 s of it to start. With three servers, another failure within that time stalls appends
-  until it has. Next to try: more connections, or sending each chunk on whichever is free; and a new leader that abridges its predecessor's entries.
-- During that stall the leader's `/metrics` did not answer within 0.4 s.
+- While appends stalled for a follower that was behind, the leader's `/metrics` did not answer within 0.4 s.
 - The leader warns of workers' clocks at rates of 0.65 to 1.25 when renewals are delayed by load. The true error was 0.1%.
