@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -22,29 +21,6 @@ type Apply struct {
 type applier struct {
 	applied uint64 // zero until a snapshot has been restored
 	busy    bool
-}
-
-// A server applies only what it has synced itself, and the others commit without it. So one slow
-// sync costs appends nothing, and holds up every read at that server.
-const (
-	lagAfter = 30 * time.Millisecond
-	// Slow syncs come in bursts, and each return of the readers costs them another lagAfter.
-	lagLasts = 2 * time.Second
-)
-
-// lag times one committed entry at a time on its way to being applied.
-type lag struct {
-	index     uint64
-	at, until time.Duration // when it was known to be committed, and until when the server counts as lagging
-}
-
-func (c *Core) measureLag() {
-	switch l := &c.lag; {
-	case c.applier.applied >= l.index:
-		l.index, l.at = c.state.Commit, c.time.age
-	case c.since(l.at) >= lagAfter:
-		l.until = c.time.age + lagLasts
-	}
 }
 
 func (c *Core) startApply() {

@@ -301,6 +301,7 @@ func (c *Core) fromLeader(m *Message) {
 		c.step(m.toRaft())
 		c.matched, c.snapshot.others = m.Matched, span{m.Snapshot, m.Hint}
 		c.checkNonce(m)
+		c.noteLeadersCommit(m)
 	case m.From == c.election.gone && m.Term == c.state.Term:
 		return // left over on the bulk connection, and would only delay the election
 	case c.contradicts(m):

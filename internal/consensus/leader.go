@@ -148,6 +148,7 @@ func (c *Core) sendAppend(m Message) {
 func (c *Core) sendHeartbeat(m Message) {
 	others := c.snapshotsBesides(m.To)
 	m.LogTerm, m.Beat, m.Matched, m.Snapshot, m.Hint = c.log.term(m.Commit), c.time.beats, c.matched, others.low, others.high
+	m.Index = c.state.Commit
 	if p := c.peer(m.To); p.unsure && p.nonceIndex <= c.state.Commit {
 		m.Echo, m.Index = p.nonce, p.nonceIndex
 	}

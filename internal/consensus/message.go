@@ -16,8 +16,9 @@ const (
 	// KindAppend with Reject set says that the sender has nothing before Index but a snapshot.
 	KindAppend Kind = 1 + iota
 	KindAppended
-	// KindHeartbeat has the term of entry Commit in LogTerm, and Beat, Matched and Snapshot. If it has
-	// Echo, then entry Index was proposed after the leader heard that nonce, and is committed.
+	// KindHeartbeat has the term of entry Commit in LogTerm, and Beat, Matched and Snapshot. Entry Index
+	// is the last committed. With Echo, it is instead one that was proposed after the leader heard that
+	// nonce, and is committed.
 	KindHeartbeat
 	KindHeartbeatReply
 	KindPreVote

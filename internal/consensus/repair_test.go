@@ -272,3 +272,32 @@ func (s *server) expectWhole() {
 		s.w.t.Errorf("server %d is still damaged: %v", s.id, s.disk.Damage())
 	}
 }
+
+// An operator who restarts servers in turn waits for this, whether few entries are missing or many.
+func TestAServerIsBehindUntilItHasAppliedTheLeadersCommits(t *testing.T) {
+	w := newWorld(t, 3, 4)
+	s := w.followers()[0]
+	s.kill()
+	w.run(100 * ms)
+	missed := w.leader().core.state.Commit
+	s.start()
+	w.until("it says that all is well", func() bool { return s.core.Status().Problem == "" })
+	if got := s.core.Status(); got.Behind || got.Applied < missed {
+		t.Errorf("it missed the entries up to %d, and says %+v", missed, got)
+	}
+
+	s.core.applier.busy = true
+	w.run(behindAfter / 2)
+	if s.core.View().Behind {
+		t.Error("it is behind after a short delay")
+	}
+	w.run(behindAfter)
+	s.expectProblem("has not caught up")
+	for _, other := range w.all() {
+		if other.core.View().Behind != (other == s) {
+			t.Errorf("server %d has the view %+v, and server %d applies nothing", other.id, other.core.View(), s.id)
+		}
+	}
+	s.core.Applied(&Apply{}, nil)
+	w.until("it has caught up", func() bool { return !s.core.View().Behind })
+}

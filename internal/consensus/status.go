@@ -13,7 +13,8 @@ import (
 func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
-		Stalled: c.diskStuck() && c.state.Commit > c.writer.synced, Lagging: c.time.age < c.lag.until, Members: c.knownMembers(),
+		Stalled: c.diskStuck() && c.state.Commit > c.writer.synced, Lagging: c.lagging(), Behind: c.behind(),
+		Members: c.knownMembers(),
 	}
 }
 
@@ -21,7 +22,7 @@ func (c *Core) publishView() {
 	c.measureLag()
 	v, old := c.View(), c.view
 	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure ||
-		v.Stalled != old.Stalled || v.Lagging != old.Lagging || !slices.Equal(v.Members, old.Members) {
+		v.Stalled != old.Stalled || v.Lagging != old.Lagging || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
 		c.view = v
 		c.proposer.Changed(v)
 	}
@@ -73,6 +74,8 @@ func (c *Core) problem() string {
 		return "its clock stands still"
 	case c.leading() && c.behindItsTerm():
 		return fmt.Sprintf("it has yet to apply %d MiB of the log", c.unapplied()>>20)
+	case c.behind():
+		return "it has not caught up with the leader"
 	}
 	return ""
 }

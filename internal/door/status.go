@@ -9,11 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-const (
-	statusTimeout = 700 * time.Millisecond
-	// laggingEntries is about a second of a busy log.
-	laggingEntries = 10_000
-)
+const statusTimeout = 700 * time.Millisecond
 
 // status asks every server how it sees itself, so it works with no leader too. Any key may ask.
 func (d *Door) status() *pb.Response {
@@ -64,9 +60,6 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	for i, m := range own {
 		if leader != nil && views[i] != nil {
 			m.Lag = leader.GetAppliedIndex() - min(m.GetAppliedIndex(), leader.GetAppliedIndex())
-		}
-		if m.GetProblem() == "" && m.GetLag() > laggingEntries {
-			m.Problem = fmt.Sprintf("is %d entries behind the leader", m.GetLag())
 		}
 		if m.GetProblem() == "" && leader != nil && views[i].GetLeader() != status.GetLeader() {
 			m.Problem = "does not hear the leader"

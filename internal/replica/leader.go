@@ -45,7 +45,7 @@ func (r *Replica) newStanding(v consensus.View) *standing {
 	return &standing{v, ctx, end}
 }
 
-func (s *standing) serving() bool { return s.Sure && s.Leader != 0 && !s.Stalled }
+func (s *standing) serving() bool { return s.Sure && s.Leader != 0 && !s.Stalled && !s.Behind }
 
 // Changed implements consensus.App.
 func (a app) Changed(v consensus.View) {
