@@ -73,6 +73,11 @@ func (h *host) injectFaults(ctx context.Context, watch func(func(context.Context
 	if h.shared != nil {
 		ahead = chooseAhead
 	}
+	for i, f := range h.scenario.Faults {
+		if len(f.Starts(h.scenario.Duration.Duration)) == 0 {
+			h.say("fault %d (%s) is left out: its `at` and `jitter` do not fit in the run", i, f.Do)
+		}
+	}
 	for _, o := range occurrences(h.scenario) {
 		due := h.start().Add(o.from)
 		if !sleepUntil(ctx, due.Add(-ahead)) {

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ type faults struct {
 	lease        time.Duration
 	hits         map[int][]window // by machine, in the order of their starts
 	serverClocks []window
-	revokes      map[uint32]record.Time // the first of each shard
+	revokes      map[uint32][]record.Time // by shard, in order
 }
 
 // window is the time for which a fault was in force.
@@ -23,7 +22,7 @@ type window struct {
 }
 
 func newFaults(in Input) faults {
-	fs := faults{lease: in.Scenario.Fleet.Lease.Duration, hits: map[int][]window{}, revokes: map[uint32]record.Time{}}
+	fs := faults{lease: in.Scenario.Fleet.Lease.Duration, hits: map[int][]window{}, revokes: map[uint32][]record.Time{}}
 	for _, f := range slices.SortedFunc(slices.Values(in.Faults), func(a, b Fault) int { return a.Start.Compare(b.Start) }) {
 		w := window{end: forever, ends: f.Ends, badClock: f.BadClock}
 		if !f.Start.IsZero() {
@@ -39,7 +38,7 @@ func newFaults(in Input) faults {
 			fs.serverClocks = append(fs.serverClocks, w)
 		}
 		for _, shard := range f.Shards {
-			fs.revokes[shard] = cmp.Or(fs.revokes[shard], w.start)
+			fs.revokes[shard] = append(fs.revokes[shard], w.start)
 		}
 	}
 	return fs
@@ -58,6 +57,11 @@ func (fs *faults) hit(hits []window, from, to record.Time) bool {
 		}
 	}
 	return false
+}
+
+// revoked says whether a revocation of the shard began between from and to.
+func (fs *faults) revoked(shard uint32, from, to record.Time) bool {
+	return slices.ContainsFunc(fs.revokes[shard], func(at record.Time) bool { return from <= at && at <= to })
 }
 
 // endedBy says whether a fault had begun to end a process of the machine by then.

@@ -98,11 +98,11 @@ func (t *tally) fate(l *lease) (stopped record.Time) {
 		// Its last status may be from before the fault, and on starved cores from long before.
 		over = min(max(over.Add(statusGap), t.firstEnd(p)), l.succeeded)
 	}
-	revoked, wasRevoked := t.revokes[l.shard]
 	switch cause, found := t.cause(p, over); {
+	case found && cause.end < l.granted && t.revoked(l.shard, l.granted, over): // the fault had passed
 	case found && l.granted < l.succeeded:
 		t.takeover.Add(min(l.succeeded, t.end).Sub(cause.start))
-	case found, l.how == record.ShutDown, t.hit(t.hits[p.Machine], over, over), wasRevoked && revoked <= over:
+	case found, l.how == record.ShutDown, t.hit(t.hits[p.Machine], over, over), t.revoked(l.shard, 0, over):
 	default:
 		t.healthyLost++
 	}

@@ -138,6 +138,20 @@ func TestWhyAShardMoved(t *testing.T) {
 	}
 }
 
+func TestARevocationAfterAFaultIsNoTakeover(t *testing.T) {
+	for revoked, takeovers := range map[time.Duration]int64{5500 * ms: 0, 2 * s: 1, 6500 * ms: 1} {
+		w := newWorld(t)
+		old := w.grant(0, 5*s, 1, w.source.Stream(0)).work(5200 * ms)
+		old.end(6*s, record.Lost)
+		w.grant(1, 7*s, 2, old.stream).work(source.Never)
+		w.grant(1, 5*s, 3, w.source.Stream(1)).work(source.Never)
+		w.in.Faults = []Fault{{Start: wall(3 * s), End: wall(4500 * ms), Machines: []int{0}}, {Start: wall(revoked), Shards: []uint32{0}}}
+		if r := w.judge(); r.Takeover.Count != takeovers || r.HealthyLeasesLost != 0 {
+			t.Errorf("revoked at %v: %d healthy leases lost, takeovers %+v", revoked, r.HealthyLeasesLost, r.Takeover)
+		}
+	}
+}
+
 // On starved cores a process may write no status for seconds before it is killed.
 func TestAKilledProcessWhoseLastStatusIsOld(t *testing.T) {
 	earlier := Fault{Start: wall(-9 * s), End: wall(-8 * s), Machines: []int{0}, Ends: true}
