@@ -135,6 +135,7 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 	for i := range out.Messages {
 		n.remote(out.Messages[i].To).send(&out.Messages[i])
 	}
+	clear(out.Messages) // the array is reused, and its end would keep a burst's entries for good
 	if out.Write != nil {
 		n.writes <- out.Write
 	}

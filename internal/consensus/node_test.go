@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
@@ -218,6 +219,7 @@ type testApp struct {
 	waiting map[uint64]chan struct{} // by the entry's first 8 bytes
 	applied uint64
 	digest  uint32
+	large   []weak.Pointer[byte] // the applied entries of at least appendBytes
 }
 
 var submitted atomic.Uint64
@@ -255,6 +257,9 @@ func (a *testApp) Apply(entries []Entry) {
 	defer a.mu.Unlock()
 	for _, e := range entries {
 		a.applied, a.digest = a.applied+1, crc32.Update(a.digest, castagnoli, e.Data)
+		if len(e.Data) >= appendBytes {
+			a.large = append(a.large, weak.Make(&e.Data[0]))
+		}
 		if digest, _ := a.host.cluster.history.LoadOrStore(e.Index, a.digest); digest != a.digest || e.Index != a.applied {
 			a.host.cluster.t.Errorf("server %d has another history at entry %d", a.host.member.Id, e.Index)
 		}
@@ -440,4 +445,28 @@ func BenchmarkCommit(b *testing.B) {
 			b.ReportMetric(float64(waits[b.N*99/100].Microseconds()), "p99-µs")
 		})
 	}
+}
+
+func TestNodesForgetABurstThatAllHaveApplied(t *testing.T) {
+	c := newCluster(t, 3, Limits{})
+	c.until("a burst is applied", func() bool {
+		a := c.leader()
+		a.mu.Lock()
+		if len(a.large) == 0 && len(a.queue) == 0 {
+			a.queue = slices.Repeat([][]byte{make([]byte, appendBytes)}, 12)
+		}
+		a.mu.Unlock()
+		c.settle()
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return len(a.large) > 0
+	})
+	c.until("its entries are collected", func() bool {
+		runtime.GC()
+		return !slices.ContainsFunc(c.running(), func(a *testApp) bool {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			return slices.ContainsFunc(a.large, func(p weak.Pointer[byte]) bool { return p.Value() != nil })
+		})
+	})
 }

@@ -93,6 +93,17 @@ func (s *stash[K, V]) get(key K) (value V, ok bool) {
 	return value, ok
 }
 
+// replace does nothing if the key is gone.
+func (s *stash[K, V]) replace(key K, value V) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.fresh[key]; ok {
+		s.fresh[key] = value
+	} else if _, ok := s.old[key]; ok {
+		s.old[key] = value
+	}
+}
+
 // take gives the value to one caller only, who may change it.
 func (s *stash[K, V]) take(key K) (value V, ok bool) {
 	s.mu.Lock()
@@ -124,7 +135,7 @@ type loggedProposal struct {
 }
 
 type proposal struct {
-	data   []byte // shared with the log
+	data   []byte
 	sum    digest
 	copied []uint64 // the servers that the door sent it to
 	after  int64    // the stash's total before it
@@ -145,11 +156,14 @@ func (s *spread) propose(entry []byte, copied []uint64) {
 	s.proposals.put(header(entry), proposal{entry, sumOf(entry), copied, s.proposals.total.Load()}, len(entry))
 }
 
-func (s *spread) noteLogged(e *raftpb.Entry) {
+// noteLogged also gives up the proposal's bytes for the log's, which are Raft's copy of them.
+func (s *spread) noteLogged(e *raftpb.Entry, p proposal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := len(s.logged); n == 0 || s.logged[n-1].index < e.GetIndex() {
 		s.logged = append(s.logged, loggedProposal{e.GetIndex(), header(e.Data)})
+		p.data = e.Data
+		s.proposals.replace(header(e.Data), p)
 	}
 }
 
@@ -207,9 +221,9 @@ func (s *spread) abridge(m *Message, sent *position) {
 			continue
 		}
 		var short *raftpb.Entry
-		// Headers may repeat. The bytes mostly lie in the same place, and then comparing them is free.
+		// Headers may repeat. Once the bytes lie in the same place, comparing them is free.
 		if p, ok := s.proposals.get(header(e.Data)); ok && first && s.copyKept(p, m.To) && bytes.Equal(p.data, e.Data) {
-			s.noteLogged(e)
+			s.noteLogged(e, p)
 			short = abridged(e, entryCopied, p.sum)
 		} else if catchesUp(m) && len(e.Data) >= withholdFrom {
 			short = abridged(e, entryWithheld, sumOf(e.Data))

@@ -178,6 +178,16 @@ func TestCopiesLastWhileAFollowerCatchesUp(t *testing.T) {
 	}
 }
 
+func TestALeaderKeepsOneCopyOfASpreadEntry(t *testing.T) {
+	p := newSpreadPair(t)
+	_, stamped := bundle(1, 1, 'a')
+	p.leader.propose(stamped, []uint64{2})
+	logged := p.append(0, bytes.Clone(stamped))
+	if kept, _ := p.leader.proposals.get(header(stamped)); &kept.data[0] != &logged[0].Data[0] {
+		t.Error("the proposal does not share its bytes with the log")
+	}
+}
+
 func TestAnEntryGoesWholeIfItsCopyMayHaveBeenPushedOut(t *testing.T) {
 	p := newSpreadPair(t)
 	_, stamped := bundle(1, 1, 'a')
