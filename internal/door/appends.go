@@ -36,8 +36,6 @@ type appendLane struct {
 	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
 	waits      metrics.Durations
 	busy, full atomic.Uint64 // appends pushed back
-	// free holds answered bundles. The collector empties it of those that only a backlog needed.
-	free sync.Pool
 
 	mu          sync.Mutex
 	filling     []*appendBundle // oldest first; only the last takes more
@@ -47,6 +45,9 @@ type appendLane struct {
 	bytes       int  // unanswered
 	pace        pace
 	senders     int // with unanswered bytes
+	// free holds answered bundles. The first `unused` of them have not been taken since the last trim.
+	free   []*appendBundle
+	unused int
 }
 
 type appendBundle struct {
@@ -119,13 +120,24 @@ func (l *appendLane) open() *appendBundle {
 	if n := len(l.filling); n > 0 && l.filling[n-1].builder.Size() < largeBundle {
 		return l.filling[n-1]
 	}
-	b, reused := l.free.Get().(*appendBundle)
-	if !reused {
-		b = &appendBundle{lane: l}
+	if len(l.free) == 0 {
+		l.free = append(l.free, &appendBundle{lane: l})
 	}
+	n := len(l.free) - 1
+	b := l.free[n]
+	l.free, l.unused = slices.Delete(l.free, n, n+1), min(l.unused, n)
 	b.opened = l.clock.Now()
 	l.filling = append(l.filling, b)
 	return b
+}
+
+// trim drops half of the bundles that only a backlog needed. A sync.Pool would keep them for minutes,
+// since a door makes so little garbage.
+func (l *appendLane) trim() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.free = slices.Delete(l.free, 0, l.unused/2)
+	l.unused = len(l.free)
 }
 
 // claim reports whether a bundle is due to be sent and the caller is the one to do it.
@@ -243,5 +255,7 @@ func (s *sender) acknowledge(acks []wire.Ack, statuses []byte) {
 func (b *appendBundle) recycle() {
 	clear(b.spans)
 	b.acks, b.spans = b.acks[:0], b.spans[:0]
-	b.lane.free.Put(b)
+	b.lane.mu.Lock()
+	defer b.lane.mu.Unlock()
+	b.lane.free = append(b.lane.free, b)
 }

@@ -159,6 +159,7 @@ func (d *Door) onBeat() {
 		return
 	}
 	d.keys.expire(now)
+	d.appends.trim()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for c := range d.conns {

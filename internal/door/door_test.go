@@ -44,11 +44,14 @@ func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
 			return want == 0
 		})
 	}
+	for range 8 {
+		r.pass(beatsPerSecond)
+	}
 	l := r.door.appends
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bytes != 0 || l.senders != 0 {
-		t.Errorf("%d bytes of %d senders are left", l.bytes, l.senders)
+	if l.bytes != 0 || l.senders != 0 || len(l.free) > 2 {
+		t.Errorf("%d bytes of %d senders, and %d spare bundles, are left", l.bytes, l.senders, len(l.free))
 	}
 }
 
