@@ -12,7 +12,6 @@ import (
 	"runtime"
 
 	"github.com/driftproof/driftproof/internal/fault"
-	"github.com/driftproof/driftproof/internal/hugepages"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
@@ -44,7 +43,6 @@ type nodeFlags struct {
 
 // node prepares the server with this id, or with 0 a gateway.
 func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
-	hugepages.ForHeap()
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if f.LogFormat == "json" {

@@ -5,8 +5,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/driftproof/driftproof/internal/hugepages"
 )
 
 // reserve maps room for n values outside the Go heap. T must hold no pointers. Pages cost memory
@@ -18,7 +16,7 @@ func reserve[T any](n int) []T {
 	if err != nil {
 		panic(fmt.Sprintf("tail: out of memory: reserving room for %d values: %v", n, err))
 	}
-	hugepages.Advise(b) // sealing reads a window in no order
+	askForHugePages(b) // sealing reads a window in no order
 	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), n)
 }
 

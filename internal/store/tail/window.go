@@ -70,6 +70,8 @@ type arena struct {
 	records []record
 	entries []entry
 	table   []atomic.Uint32
+	// tables has the table of each size n at [n:2n], since readers may still be in one that was outgrown.
+	tables []atomic.Uint32
 }
 
 type record struct {
@@ -94,14 +96,25 @@ type grant struct {
 
 func newArena(weight int) arena {
 	events := weight/eventWeight + 1
-	return arena{reserve[byte](weight + maxBundle), reserve[record](events + maxBundle), reserve[entry](events),
-		make([]atomic.Uint32, 1<<10)}
+	a := arena{data: reserve[byte](weight + maxBundle), records: reserve[record](events + maxBundle), entries: reserve[entry](events)}
+	a.tables = reserve[atomic.Uint32](2 * tableSize(len(a.records)))
+	a.table = a.tables[tableSize(0):][:tableSize(0)]
+	return a
+}
+
+func tableSize(records int) int {
+	size := 1 << 10
+	for 2*records > size {
+		size *= 4
+	}
+	return size
 }
 
 func (a arena) free() {
 	unreserve(a.data)
 	unreserve(a.records)
 	unreserve(a.entries)
+	unreserve(a.tables)
 }
 
 // After returns the index that precedes the window.
@@ -183,11 +196,8 @@ func hash(shard wire.ShardID, seq wire.Seq) int {
 // insert enters the records from first on into the hash table.
 func (w *Window) insert(first int) {
 	table := w.table
-	if size := len(table); 2*w.count > size {
-		for 2*w.count > size {
-			size *= 4
-		}
-		table, first = make([]atomic.Uint32, size), 0
+	if size := tableSize(w.count); size > len(table) {
+		table, first = w.tables[size:2*size], 0
 	}
 	for n := first; n < w.count; n++ {
 		slot := hash(w.records[n].shard, w.records[n].seq) & (len(table) - 1)

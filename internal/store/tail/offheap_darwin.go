@@ -1,0 +1,4 @@
+package tail
+
+// askForHugePages does nothing, since macOS takes no such advice.
+func askForHugePages([]byte) {}
