@@ -33,8 +33,8 @@ type View struct {
 	// Lagging says that the server has lately taken long to apply what was committed. It decides
 	// nothing but where doors prefer to send reads.
 	Lagging bool
-	// Behind says that the server has not shown that it has applied what the leader had committed a
-	// second ago. Stopping another server now could make appends wait for this one.
+	// Behind says that the server has not shown that it applies this leader's commits within about a
+	// second. Stopping another server now could make appends wait for this one.
 	Behind bool
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member

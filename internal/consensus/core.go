@@ -48,6 +48,7 @@ type Core struct {
 	writer   writer
 	applier  applier
 	lag      lag
+	pursuit  pursuit
 	snapshot snapshots
 	election election
 	churn    churn
@@ -301,7 +302,7 @@ func (c *Core) fromLeader(m *Message) {
 		c.step(m.toRaft())
 		c.matched, c.snapshot.others = m.Matched, span{m.Snapshot, m.Hint}
 		c.checkNonce(m)
-		c.noteLeadersCommit(m)
+		c.pursue(m)
 	case m.From == c.election.gone && m.Term == c.state.Term:
 		return // left over on the bulk connection, and would only delay the election
 	case c.contradicts(m):

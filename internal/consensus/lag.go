@@ -8,46 +8,51 @@ const (
 	lagAfter = 30 * time.Millisecond
 	// Slow syncs come in bursts, and each return of the readers costs them another lagAfter.
 	lagLasts = 2 * time.Second
-	// A count of entries would not do here: one entry may hold one event or thousands.
-	behindAfter = time.Second
 )
 
-// lag times two entries on their way to being applied: one that this server knows to be committed,
-// and one that the leader has committed, which this server may not even have.
+// lag times one committed entry at a time on its way to being applied.
 type lag struct {
-	own, leaders timedEntry
-	until        time.Duration // when the server stops counting as lagging
-	currentAt    time.Duration // it has applied all that the leader had committed by then
-}
-
-type timedEntry struct {
-	index uint64
-	at    time.Duration // when it was known to be committed
+	index     uint64
+	at, until time.Duration // when it was known to be committed, and until when the server counts as lagging
 }
 
 func (c *Core) measureLag() {
-	l := &c.lag
-	switch {
-	case c.applier.applied >= l.own.index:
-		l.own = timedEntry{c.state.Commit, c.time.age}
-	case c.since(l.own.at) >= lagAfter:
+	switch l := &c.lag; {
+	case c.applier.applied >= l.index:
+		l.index, l.at = c.state.Commit, c.time.age
+	case c.since(l.at) >= lagAfter:
 		l.until = c.time.age + lagLasts
 	}
-	switch {
-	case c.leading():
-		l.currentAt, l.leaders = c.time.age, timedEntry{}
-	case l.leaders.index != 0 && c.applier.applied >= l.leaders.index:
-		l.currentAt, l.leaders = l.leaders.at, timedEntry{}
-	}
-}
-
-// noteLeadersCommit takes a heartbeat. A lower index comes from a new leader, and is the one to wait for.
-func (c *Core) noteLeadersCommit(heartbeat *Message) {
-	if waiting := c.lag.leaders.index; heartbeat.Echo == 0 && (waiting == 0 || heartbeat.Index < waiting) {
-		c.lag.leaders = timedEntry{heartbeat.Index, c.time.age}
+	if p := &c.pursuit; p.index != 0 && c.applier.applied >= p.index {
+		p.index, p.close = 0, p.close || p.heard-p.beat < behindBeats/2
 	}
 }
 
 func (c *Core) lagging() bool { return c.time.age < c.lag.until }
 
-func (c *Core) behind() bool { return !c.leading() && c.since(c.lag.currentAt) >= behindAfter }
+// The leader's beats are the measure, since they go on while a follower is paused.
+const behindBeats = uint64(time.Second / beatEvery)
+
+// pursuit does the same for the leader's commits, whose entries this server may not even have.
+type pursuit struct {
+	term        uint64
+	index       uint64 // zero once it is applied
+	beat, heard uint64 // the beat that told of it, and the latest
+	close       bool
+}
+
+func (c *Core) pursue(heartbeat *Message) {
+	p := &c.pursuit
+	if p.term != heartbeat.Term {
+		*p = pursuit{term: heartbeat.Term}
+	}
+	p.heard = max(p.heard, heartbeat.Beat)
+	p.close = p.close && p.heard-p.beat < behindBeats
+	if p.index == 0 && heartbeat.Echo == 0 {
+		p.index, p.beat = heartbeat.Index, heartbeat.Beat
+	}
+}
+
+func (c *Core) behind() bool {
+	return !c.leading() && (!c.pursuit.close || c.pursuit.term != c.state.Term)
+}

@@ -112,7 +112,6 @@ func newCore(cfg CoreConfig) *Core {
 		peers:  map[uint64]*peer{},
 		time:   timekeeper{tickedAt: -1 << 62, pulsedAt: -1 << 62},
 		writer: writer{stuckAt: never},
-		lag:    lag{currentAt: never},
 		repair: repair{lacking: map[uint64]bool{}},
 		census: census{askedAt: never, earlier: map[uint64]bool{}},
 	}

@@ -287,11 +287,11 @@ func TestAServerIsBehindUntilItHasAppliedTheLeadersCommits(t *testing.T) {
 	}
 
 	s.core.applier.busy = true
-	w.run(behindAfter / 2)
+	w.run(time.Second / 2)
 	if s.core.View().Behind {
 		t.Error("it is behind after a short delay")
 	}
-	w.run(behindAfter)
+	w.run(time.Second)
 	s.expectProblem("has not caught up")
 	for _, other := range w.all() {
 		if other.core.View().Behind != (other == s) {
@@ -300,4 +300,16 @@ func TestAServerIsBehindUntilItHasAppliedTheLeadersCommits(t *testing.T) {
 	}
 	s.core.Applied(&Apply{}, nil)
 	w.until("it has caught up", func() bool { return !s.core.View().Behind })
+
+	// Its own time does not pass in a pause.
+	s.paused, s.cut = true, true
+	w.run(2 * time.Second)
+	missed = w.leader().core.state.Commit
+	s.paused, s.cut, s.syncTime = false, false, 100*ms
+	w.run(3 * beatEvery)
+	s.expectProblem("has not caught up")
+	w.until("it has caught up again", func() bool { return !s.core.View().Behind })
+	if got := s.core.Status().Applied; got < missed {
+		t.Errorf("it has applied %d entries of %d", got, missed)
+	}
 }

@@ -9,7 +9,11 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-const statusTimeout = 700 * time.Millisecond
+const (
+	statusTimeout = 700 * time.Millisecond
+	// A server says when it is behind, but one that has just woken may not know yet.
+	laggingEntries = 10_000
+)
 
 // status asks every server how it sees itself, so it works with no leader too. Any key may ask.
 func (d *Door) status() *pb.Response {
@@ -60,6 +64,9 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	for i, m := range own {
 		if leader != nil && views[i] != nil {
 			m.Lag = leader.GetAppliedIndex() - min(m.GetAppliedIndex(), leader.GetAppliedIndex())
+		}
+		if m.GetProblem() == "" && m.GetLag() > laggingEntries {
+			m.Problem = fmt.Sprintf("is %d entries behind the leader", m.GetLag())
 		}
 		if m.GetProblem() == "" && leader != nil && views[i].GetLeader() != status.GetLeader() {
 			m.Problem = "does not hear the leader"
