@@ -18,7 +18,7 @@ func TestShortAudit(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	output, err := exec.Command(program, "run", "--seed=1", "--for=8s", "--rate=50", "--only=amnesia,kill,partition", "--dir", dir).CombinedOutput()
+	output, err := exec.Command(program, "run", "--seed=1", "--for=8s", "--rate=50", "--only=amnesia,replace,partition", "--backups=1", "--dir", dir).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
@@ -73,6 +73,13 @@ func newStory() story {
 	add("r caught up", entry{Kind: kindRead, Pass: "feed", Complete: true})
 	add("r final", entry{Kind: kindRead, Pass: "final", Shard: shard, Seq: 1, Spans: stream(), Complete: true, Final: true})
 	add("s grant", entry{Kind: kindGrant, Shard: steady, Token: 1, Seq: 1})
+	add("op members", entry{Kind: kindMembers, Members: []int{1, 4, 3}})
+	add("op voters", entry{Kind: kindVoters, Members: []int{1, 3, 4}})
+	add("op backup", entry{Kind: kindBackup, Note: "x", Began: seconds(10)})
+	add("n grant", entry{Kind: kindGrant, Backup: "x", Shard: shard, Token: 9, Seq: 4, Cursor: "3"})
+	add("n send", entry{Kind: kindSend, Backup: "x", Shard: shard, Token: 9, Seq: 4, Batch: "n1", Count: 1, Cursor: "4"})
+	add("n result", entry{Kind: kindResult, Backup: "x", Batch: "n1", Outcome: stored, Seq: 4})
+	add("n final", entry{Kind: kindRead, Backup: "x", Pass: "new", Shard: shard, Seq: 1, Spans: append(stream()[:2], span{4, 1, 9, 0, "n1"}), Complete: true, Final: true})
 	return s
 }
 
@@ -145,6 +152,19 @@ func TestDoctoredRecords(t *testing.T) {
 		{"source item skipped", "cursor", func(s story) { s["b send"].Cursor = "6" }},
 		{"healthy lease lost", "steady", func(s story) { s["lost"] = &entry{Kind: kindLost, Shard: s["s grant"].Shard} }},
 		{"stuck after the faults", "progress", func(s story) { s["calm"] = &entry{Kind: kindCalm, At: seconds(30)} }},
+		{"removed server votes again", "members", func(s story) { s["op voters"].Members = []int{1, 2, 3, 4} }},
+		{"backup lacks a confirmed append", "backup", func(s story) { s["op backup"].Began = seconds(14) }},
+		{"backup holds a refused append", "backup", func(s story) { s["n final"].Spans[2] = span{4, 1, 1, 0, "a3"} }},
+		{"backup holds an event from nowhere", "genuine", func(s story) { s["n final"].Spans[1].Batch = "z1" }},
+		{"backup is of two instants", "backup", func(s story) {
+			s["op backup"].Began = seconds(1)
+			s["s send"] = &entry{Kind: kindSend, Shard: s["s grant"].Shard, Batch: "s1", Count: 1, At: seconds(2)}
+			s["s result"] = &entry{Kind: kindResult, Batch: "s1", Outcome: stored, Seq: 1, At: seconds(3)}
+		}},
+		{"backup never restored", "progress", func(s story) { s["op backup"].Note = "y" }},
+		{"old token granted after a restore", "restore", func(s story) { s["n grant"].Token = 2 }},
+		{"two restores grant one token", "restore", func(s story) { s["again"] = s["op backup"] }},
+		{"cursor not restored", "cursor", func(s story) { s["n grant"].Cursor = "" }},
 		{"empty record", "progress", func(s story) { clear(s) }},
 		{"failed probe", "keys", func(s story) { s["probe"] = &entry{Kind: kindProbe, Check: "keys", Note: "let in"} }},
 	} {

@@ -58,7 +58,7 @@ func (v *verdict) print(w io.Writer) error {
 // checker judges a merged record. The longest final read of each stream stands for what was stored, and all
 // else that any client was told must fit it.
 type checker struct {
-	verdict
+	*verdict
 	skew    int64
 	entries map[kind][]*entry
 	// sends, results and places are by batch. A batch has a place if it was stored.
@@ -70,13 +70,25 @@ type checker struct {
 }
 
 func check(entries []entry, skew time.Duration) *verdict {
+	v := &verdict{cases: map[string]int{}, failures: map[string][]string{}}
+	c := newChecker(v, entries, skew, "")
+	c.checkCluster()
+	c.checkBackups(entries)
+	c.summarize()
+	return v
+}
+
+// newChecker takes the entries about the cluster that was restored from a backup, or with none, about the first.
+func newChecker(v *verdict, entries []entry, skew time.Duration, backup string) *checker {
 	c := &checker{
-		verdict: verdict{cases: map[string]int{}, failures: map[string][]string{}},
-		skew:    int64(skew), entries: map[kind][]*entry{}, sends: map[string]*entry{}, results: map[string]*entry{},
+		verdict: v, skew: int64(skew), entries: map[kind][]*entry{}, sends: map[string]*entry{}, results: map[string]*entry{},
 		places: map[string]span{}, streams: map[string][]span{}, confirmed: timelines{},
 	}
 	for i := range entries {
 		e := &entries[i]
+		if e.Backup != backup {
+			continue
+		}
 		c.entries[e.Kind] = append(c.entries[e.Kind], e)
 		switch {
 		case e.Kind == kindSend:
@@ -89,14 +101,17 @@ func check(entries []entry, skew time.Duration) *verdict {
 			c.streams[e.Shard] = e.Spans
 		}
 	}
+	return c
+}
+
+func (c *checker) checkCluster() {
 	c.checkStreams()
 	c.checkOutcomes()
 	c.checkReads()
 	c.checkTokens()
 	c.checkHeld()
 	c.checkProgress()
-	c.summarize()
-	return &c.verdict
+	c.checkMembers()
 }
 
 func (c *checker) summarize() {
@@ -122,8 +137,8 @@ func (e *entry) String() string {
 		text += " began=" + clockTime(e.Began)
 	}
 	for _, field := range [][2]any{{"shard", e.Shard}, {"token", e.Token}, {"seq", e.Seq}, {"cursor", e.Cursor},
-		{"batch", e.Batch}, {"outcome", e.Outcome}, {"pass", e.Pass}, {"note", e.Note}} {
-		if value := fmt.Sprint(field[1]); value != "" && value != "0" {
+		{"batch", e.Batch}, {"outcome", e.Outcome}, {"pass", e.Pass}, {"members", e.Members}, {"backup", e.Backup}, {"note", e.Note}} {
+		if value := fmt.Sprint(field[1]); value != "" && value != "0" && value != "[]" {
 			text += fmt.Sprintf(" %s=%s", field[0], value)
 		}
 	}

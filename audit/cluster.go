@@ -19,20 +19,23 @@ const patience = 60 * time.Second
 
 // cluster is a secured cluster on loopback, set up as docs/deploying.md says, with its clients.
 type cluster struct {
-	dir, witnesses, binary, self string
-	rec                          *recorder
-	net                          *network
+	dir, records, witnesses, binary, self string
+	rec                                   *recorder
+	net                                   *network
 	// doors are the addresses that clients use. direct has the servers' doors behind the proxies.
 	doors, direct []string
-	// Faults strike servers, gateways and workers, and spare the bystanders.
-	servers, gateways, workers, bystanders []*process
+	// Faults strike machines, gateways and workers, and never the bystanders.
+	machines, gateways, workers, bystanders []*process
+	// servers are the machines that are members: all but one. They belong to the track that strikes them.
+	servers []*process
 }
 
 func (c *cluster) path(parts ...string) string {
 	return filepath.Join(append([]string{c.dir}, parts...)...)
 }
 
-func (c *cluster) nodes() []*process { return slices.Concat(c.servers, c.gateways) }
+func (c *cluster) nodes() []*process { return slices.Concat(c.machines, c.gateways) }
+func (c *cluster) spare() *process   { return without(c.machines, c.servers)[0] }
 func (c *cluster) all() []*process   { return slices.Concat(c.nodes(), c.workers, c.bystanders) }
 
 func (c *cluster) newProcess(name string, argv ...string) *process {
@@ -52,55 +55,79 @@ func (c *cluster) driftproof(args ...string) (string, error) {
 	return string(output), err
 }
 
+// finish runs a client to its end.
+func finish(argv []string) error {
+	if output, err := command(nil, argv[0], argv[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", argv[1], err, output)
+	}
+	return nil
+}
+
 // client returns the command line of one of this program's own subcommands.
 func (c *cluster) client(name, key string, args ...string) []string {
 	return slices.Concat([]string{c.self}, args, []string{"--name", name, "--addr", strings.Join(c.doors, ","),
-		"--ca", c.path("setup", "ca.pem"), "--key-file", c.path("setup", key+".key"), "--out", c.path("records"), "--binary", c.binary})
+		"--ca", c.path("setup", "ca.pem"), "--key-file", c.path("setup", key+".key"), "--out", c.records, "--binary", c.binary, "--backup=" + c.rec.backup})
 }
 
 // plan gives each node a loopback address of its own, which this process's id keeps apart from other runs'.
 func (c *cluster) plan(servers, gateways int) (err error) {
-	for i := range servers + gateways {
-		host := fmt.Sprintf("127.%d.%d.%d", 64+os.Getpid()>>8&127, os.Getpid()&255, i+1)
+	c.net = newNetwork(c.callers)
+	c.witnesses, err = os.MkdirTemp("/dev/shm", "audit-")
+	err = errors.Join(err, os.MkdirAll(c.path("clocks"), 0o755), os.MkdirAll(c.path("logs"), 0o755))
+	for i := range servers + 1 + gateways {
 		role, id := "server", i+1
-		if i >= servers {
-			role, id = "gateway", i+1-servers
+		if i > servers {
+			role, id = "gateway", i-servers
 		}
-		name := fmt.Sprintf("%s-%d", role, id)
-		p := c.newProcess(name, c.binary, role, "--config", c.path("setup", name, "driftproof.toml"), "--listen", host+":27401")
-		c.doors = append(c.doors, host+":27400")
-		err = errors.Join(err, c.net.proxy(name, host+":27400", host+":27401"))
-		if i >= servers {
+		p := c.newProcess(fmt.Sprintf("%s-%d", role, id))
+		p.host = fmt.Sprintf("127.%d.%d.%d", 64+os.Getpid()>>8&127, os.Getpid()&255, i+1)
+		c.doors = append(c.doors, p.door())
+		err = errors.Join(err, c.net.proxy(p.name, p.door(), p.host+":27401"))
+		if i > servers {
+			p.config = c.path("setup", p.name, "driftproof.toml")
+			p.argv = []string{c.binary, role, "--config", p.config, "--listen", p.host + ":27401"}
 			c.gateways = append(c.gateways, p)
 			continue
 		}
-		p.argv = append(p.argv, "--peer-listen", host+":27451", "--witness-dir", filepath.Join(c.witnesses, name))
-		err = errors.Join(err, c.net.proxy(name, host+":27450", host+":27451"))
-		c.servers, c.direct = append(c.servers, p), append(c.direct, host+":27401")
+		c.install(p, id)
+		err = errors.Join(err, c.net.proxy(p.name, p.host+":27450", p.host+":27451"))
+		c.machines, c.direct = append(c.machines, p), append(c.direct, p.host+":27401")
 	}
+	c.servers = slices.Clone(c.machines[:servers])
 	return err
+}
+
+// install makes a machine the server with this id. Its name and its folders stay.
+func (c *cluster) install(p *process, id int) {
+	p.id, p.config = id, c.path("setup", fmt.Sprint("server-", id), "driftproof.toml")
+	p.argv = []string{c.binary, "server", "--config", p.config, "--listen", p.host + ":27401", "--peer-listen", p.host + ":27451",
+		"--dir", c.path("data", p.name), "--witness-dir", filepath.Join(c.witnesses, p.name)}
+}
+
+// boot starts the servers and gateways for the first time.
+func (c *cluster) boot() error {
+	for _, p := range c.all() {
+		c.setClock(p, "--reset")
+	}
+	c.rec.add(entry{Kind: kindMembers, Members: ids(c.servers)})
+	start(slices.Concat(c.servers, c.gateways)...)
+	return c.awaitHealth()
 }
 
 // found makes the cluster, starts its nodes, and creates the pool and the clients' keys.
 func (c *cluster) found() error {
 	n := len(c.servers)
 	steps := [][]string{{"init", c.path("setup"), "--server", strings.Join(c.doors[:n], ","),
-		"--gateway", strings.Join(c.doors[n:], ","), "--data-dir", c.path("data")}}
+		"--gateway", strings.Join(c.doors[n+1:], ","), "--data-dir", c.path("data")}}
 	for _, p := range c.servers {
-		steps = append(steps, []string{"found", "--config", c.path("setup", p.name, "driftproof.toml")})
-	}
-	for _, p := range c.all() {
-		steps = append(steps, []string{"clock", p.clock, "--reset"})
+		steps = append(steps, []string{"found", "--config", p.config})
 	}
 	for _, step := range steps {
 		if _, err := c.driftproof(step...); err != nil {
 			return err
 		}
 	}
-	for _, p := range c.nodes() {
-		p.start()
-	}
-	if err := c.awaitHealth(); err != nil {
+	if err := c.boot(); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(names(c.servers...), c.net.knows) {
@@ -116,25 +143,53 @@ func (c *cluster) found() error {
 	return err
 }
 
-// await repeats a command until it succeeds.
-func (c *cluster) await(args ...string) error {
+// retry repeats a step until it succeeds, or patience runs out.
+func retry(step func() error) error {
 	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
-		if _, err := c.driftproof(args...); err == nil || time.Since(start) > patience {
+		if err := step(); err == nil || time.Since(start) > patience {
 			return err
 		}
 	}
 }
 
-func (c *cluster) awaitHealth() error {
-	return c.await("status", "--wait", "--timeout=20s", "--no-discovery")
+// status is what `driftproof status --json` prints.
+type status struct {
+	Leader  int
+	Members []struct {
+		ID      int
+		Learner bool
+	}
 }
 
-// leader returns the leader's place among the servers, or 0 if none is known.
-func (c *cluster) leader() int {
-	output, _ := c.driftproof("status", "--json", "--timeout=2s", "--no-discovery")
-	var status struct{ Leader int }
-	_ = json.Unmarshal([]byte(output), &status)
-	return max(status.Leader-1, 0)
+func (c *cluster) status(args ...string) (s status, err error) {
+	output, err := c.driftproof(append([]string{"status", "--json", "--no-discovery"}, args...)...)
+	return s, errors.Join(err, json.Unmarshal([]byte(output), &s))
+}
+
+// awaitHealth also records who the voters then are.
+func (c *cluster) awaitHealth() error {
+	var s status
+	err := retry(func() (err error) {
+		s, err = c.status("--wait", "--timeout=20s")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	e := entry{Kind: kindVoters}
+	for _, member := range s.Members {
+		if !member.Learner {
+			e.Members = append(e.Members, member.ID)
+		}
+	}
+	c.rec.add(e)
+	return nil
+}
+
+// leader returns the server that leads, or the first if none is known to.
+func (c *cluster) leader() *process {
+	s, _ := c.status("--timeout=2s")
+	return c.servers[max(slices.Index(ids(c.servers), s.Leader), 0)]
 }
 
 func (c *cluster) callers() map[int]string {

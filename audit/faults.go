@@ -45,8 +45,11 @@ var serverFaults = append([]fault{
 	{"partition", func(t *track, v []*process) { t.cut(v, t.servers, true, true) }},
 	{"bridge", func(t *track, v []*process) { t.cut(v[:1], t.pick(t.servers, len(t.servers)/2+1), true, true) }},
 	{"transfer", func(t *track, v []*process) {
-		_, _ = t.driftproof("member", "transfer", fmt.Sprint(1+slices.Index(t.servers, v[0])), "--no-discovery")
+		_, _ = t.driftproof("member", "transfer", fmt.Sprint(v[0].id), "--no-discovery")
 	}},
+	{"replace", func(t *track, v []*process) { t.changeServer(v[0], "replace") }},
+	{"add-remove", func(t *track, v []*process) { t.changeServer(v[0], "add", "remove") }},
+	{"remove-add", func(t *track, v []*process) { t.changeServer(v[0], "remove", "add") }},
 }, processFaults...)
 
 // play deals the faults like cards, so that each comes once before any comes twice.
@@ -80,7 +83,7 @@ func (t *track) pick(from []*process, count int) (picked []*process) {
 // minority picks servers, more often than not with the leader among them.
 func (t *track) minority() []*process {
 	picked := t.pick(t.servers, 1+t.rng.IntN(len(t.servers)/2))
-	if leader := t.servers[t.leader()]; t.rng.IntN(2) == 0 && !slices.Contains(picked, leader) {
+	if leader := t.leader(); t.rng.IntN(2) == 0 && !slices.Contains(picked, leader) {
 		picked[0] = leader
 	}
 	return picked
@@ -137,7 +140,7 @@ func (c *cluster) setClock(p *process, args ...string) {
 // drift leaves a clock at an edge of the bound, mostly the dangerous one, with its wall time hours off.
 func (t *track) drift(p *process) {
 	rate := -0.1
-	if slices.Contains(t.servers, p) != (t.rng.IntN(4) == 0) {
+	if slices.Contains(t.machines, p) != (t.rng.IntN(4) == 0) {
 		rate = 0.1
 	}
 	t.setClock(p, "--thaw", fmt.Sprint("--rate=", rate), fmt.Sprintf("--offset=%dh", t.rng.IntN(13)-6))

@@ -28,7 +28,7 @@ func (t *track) emptyDisk(p *process) func() {
 	return func() {
 		t.note("empty the disk of %s", p.name)
 		must(os.RemoveAll(t.path("data", p.name)))
-		must(os.Mkdir(t.path("data", p.name), 0o700))
+		must(os.MkdirAll(t.path("data", p.name), 0o700))
 	}
 }
 
@@ -112,7 +112,10 @@ func (t *track) prepare(victims []*process, f diskFault) (spoil func()) {
 // not pile up on a majority.
 func (t *track) awaitRepair() {
 	if t.awaitHealth() == nil {
-		err := t.await("verify", "--no-discovery")
+		err := retry(func() error {
+			_, err := t.driftproof("verify", "--no-discovery")
+			return err
+		})
 		t.rec.probe("repair", err == nil, "%v", err)
 	}
 }

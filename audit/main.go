@@ -56,6 +56,7 @@ type Target struct {
 	Out     string   `required:"" help:"The folder in which to leave a record file."`
 	Name    string   `required:"" help:"This process's name in the record, without spaces."`
 	Binary  string   `default:"driftproof" help:"The driftproof program."`
+	Backup  string   `hidden:"" help:"The backup that the cluster was restored from."`
 
 	config driftproof.Config
 	rec    *recorder
@@ -74,7 +75,7 @@ func (t *Target) open() error {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(pem)
 	t.config = driftproof.Config{Addrs: t.Addr, Key: strings.TrimSpace(string(key)), TLS: &tls.Config{RootCAs: roots}, Worker: t.Name}
-	t.rec, err = newRecorder(t.Out, t.Name)
+	t.rec, err = newRecorder(t.Out, t.Name, t.Backup)
 	return err
 }
 

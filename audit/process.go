@@ -16,6 +16,9 @@ import (
 type process struct {
 	name string
 	argv []string
+	// A node has a host and a config file, and a server an id too.
+	host, config string
+	id           int
 	// clock is its control file, and log is where its output goes.
 	clock, log string
 	rec        *recorder
@@ -25,6 +28,8 @@ type process struct {
 	stopping atomic.Bool
 	exited   chan struct{}
 }
+
+func (p *process) door() string { return p.host + ":27400" }
 
 func (p *process) start() {
 	output, err := os.OpenFile(p.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
@@ -73,6 +78,14 @@ func names(processes ...*process) []string {
 	var all []string
 	for _, p := range processes {
 		all = append(all, p.name)
+	}
+	return all
+}
+
+func ids(servers []*process) []int {
+	var all []int
+	for _, p := range servers {
+		all = append(all, p.id)
 	}
 	return all
 }

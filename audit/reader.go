@@ -19,6 +19,7 @@ import (
 type readerCmd struct {
 	Target
 	Final bool          `help:"Read every stream whole from every server, and stop. Do this once, after the workers have stopped."`
+	Spare []string      `help:"Doors at which servers may be added later."`
 	Seed  uint64        `default:"1" help:"Draws the shards to read."`
 	For   time.Duration `default:"24h" help:"Stop after this long, as on SIGTERM."`
 }
@@ -38,10 +39,14 @@ func (r *readerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var servers []*view
+	doors := r.Spare
 	for _, member := range status.Members {
+		doors = append(doors, member.DoorAddr)
+	}
+	var servers []*view
+	for _, door := range doors {
 		server := &view{config: r.config}
-		server.config.Addrs, server.config.NoDiscovery, server.config.LocalReads = []string{member.DoorAddr}, true, true
+		server.config.Addrs, server.config.NoDiscovery, server.config.LocalReads = []string{door}, true, true
 		servers = append(servers, server)
 	}
 	if r.Final {
@@ -160,7 +165,7 @@ func (r *readerCmd) feed(ctx context.Context, servers []*view) {
 	}
 }
 
-// readAll reads every stream from every server, and one of them also through the command line and HTTP.
+// readAll reads every stream from every server, and one of them also through the command line, HTTP and gRPC.
 func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, servers []*view) error {
 	var group errgroup.Group
 	group.SetLimit(len(servers))
@@ -175,7 +180,8 @@ func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, serv
 		}
 	}
 	group.Go(func() error { return r.readCLI(namedShard(0)) })
-	group.Go(func() error { return r.readHTTP(namedShard(0)) })
+	group.Go(func() error { return r.readAPI(namedShard(0), "http") })
+	group.Go(func() error { return r.readAPI(namedShard(0), "grpc") })
 	return group.Wait()
 }
 
@@ -199,9 +205,9 @@ func (r *readerCmd) readCLI(shard string) error {
 	return nil
 }
 
-func (r *readerCmd) readHTTP(shard string) error {
-	e := entry{Kind: kindRead, Pass: r.rec.newID(), Began: now(), Shard: shard, Seq: 1, Complete: true, Note: "http"}
-	api := newJSONAPI(&r.Target)
+func (r *readerCmd) readAPI(shard, protocol string) error {
+	e := entry{Kind: kindRead, Pass: r.rec.newID(), Began: now(), Shard: shard, Seq: 1, Complete: true, Note: protocol}
+	api := newAPI(&r.Target, protocol)
 	for from := uint64(1); ; {
 		page := api.call("Read", object{"shard": shard, "from": from, "limit": 500})
 		if page.refusal != "" {

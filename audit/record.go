@@ -30,6 +30,9 @@ const (
 	kindFault    kind = "fault"    // Note
 	kindWild     kind = "wild"     // Note names a process whose clock was outside the bound from Began
 	kindCalm     kind = "calm"     // every fault is over
+	kindMembers  kind = "members"  // Members: whom the operator has made the servers
+	kindVoters   kind = "voters"   // Members: the voters of a healthy cluster
+	kindBackup   kind = "backup"   // Began; Note names a backup that succeeded
 	kindProbe    kind = "probe"    // Check, and a Note if it failed
 	kindGaveUp   kind = "gave up"  // Lease: Work was told to end at Began, and returned without handing its shards on
 	kindStop     kind = "stop"     // the worker ended in good order
@@ -48,6 +51,8 @@ type entry struct {
 	Kind kind
 	// Who names the process, and is unique to one life of it.
 	Who string `json:",omitempty"`
+	// Backup is set if the process used the cluster that was restored from it.
+	Backup string `json:",omitempty"`
 	// What the entry tells of happened between Began and At.
 	Began   int64 `json:",omitempty"`
 	At      int64
@@ -59,6 +64,7 @@ type entry struct {
 	Lease   time.Duration `json:",omitempty"`
 	Count   uint64        `json:",omitempty"`
 	Outcome outcome       `json:",omitempty"`
+	Members []int         `json:",omitempty"`
 	// Pass joins the entries of one read, follow or feed.
 	Pass  string `json:",omitempty"`
 	Spans []span `json:",omitempty"`
@@ -74,22 +80,22 @@ func now() int64 { return time.Now().UnixNano() }
 
 // recorder writes each entry at once, so that killing the process loses none.
 type recorder struct {
-	who  string
-	file *os.File
-	ids  atomic.Uint64
+	who, backup string
+	file        *os.File
+	ids         atomic.Uint64
 }
 
-func newRecorder(dir, name string) (*recorder, error) {
+func newRecorder(dir, name, backup string) (*recorder, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
 	who := fmt.Sprintf("%s@%x", name, time.Now().UnixMicro()&(1<<36-1))
 	file, err := os.OpenFile(filepath.Join(dir, who+".record"), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o644)
-	return &recorder{who: who, file: file}, err
+	return &recorder{who: who, backup: backup, file: file}, err
 }
 
 func (r *recorder) add(e entry) {
-	e.Who, e.At = r.who, now()
+	e.Who, e.Backup, e.At = r.who, r.backup, now()
 	line, err := json.Marshal(e)
 	if err == nil {
 		_, err = r.file.Write(append(line, '\n'))

@@ -21,6 +21,7 @@ type runCmd struct {
 	For     time.Duration `default:"1m" help:"How long faults go on."`
 	Rate    int           `default:"500" help:"Events a second for each of about 40 shards."`
 	Large   float64       `help:"The share of the Go workers' batches whose events have about 20 KB."`
+	Backups int           `default:"2" help:"How many backups to take during the faults, and to restore afterward."`
 	Only    []string      `help:"Strike servers only with the faults of these names."`
 	Dir     string        `type:"path" help:"A new folder for data, logs and records. Without it, a temporary one is used, and kept only on failure."`
 	Binary  string        `type:"path" help:"The driftproof program. The default is to build it from this checkout."`
@@ -44,17 +45,15 @@ func (r *runCmd) Run(ctx context.Context) (err error) {
 	}
 	err = r.drive(ctx, c)
 	c.close()
-	return errors.Join(err, (&checkCmd{Paths: []string{c.path("records")}}).Run())
+	backups, _ := filepath.Glob(c.path("*.backup"))
+	for _, file := range backups {
+		err = errors.Join(err, c.restore(file))
+	}
+	return errors.Join(err, (&checkCmd{Paths: []string{c.records}}).Run())
 }
 
 func (r *runCmd) newCluster() (c *cluster, err error) {
-	c = &cluster{dir: r.Dir, binary: r.Binary}
-	c.net = newNetwork(c.callers)
-	for _, folder := range []string{"clocks", "logs"} {
-		if err := os.MkdirAll(c.path(folder), 0o755); err != nil {
-			return nil, err
-		}
-	}
+	c = &cluster{dir: r.Dir, records: filepath.Join(r.Dir, "records"), binary: r.Binary}
 	if c.binary == "" {
 		c.binary = filepath.Join(r.Dir, "driftproof")
 		if output, err := command(nil, "go", "build", "-o", c.binary, "github.com/driftproof/driftproof/cmd/driftproof").CombinedOutput(); err != nil {
@@ -64,10 +63,7 @@ func (r *runCmd) newCluster() (c *cluster, err error) {
 	if c.self, err = os.Executable(); err != nil {
 		return nil, err
 	}
-	if c.rec, err = newRecorder(c.path("records"), "run"); err != nil {
-		return nil, err
-	}
-	c.witnesses, err = os.MkdirTemp("/dev/shm", "audit-")
+	c.rec, err = newRecorder(c.records, "run", "")
 	return c, err
 }
 
@@ -79,11 +75,11 @@ func (r *runCmd) planClients(c *cluster) {
 	c.workers = []*process{
 		worker("go-1", "write", "go", "1s"), worker("go-2", "write", "go", "1s"),
 		worker("go-3", "write", "go", "2s"), worker("go-4", "write", "go", "2s"),
-		worker("http", "write", "http", "1s"), worker(stranger, "write", "cli", "1s"),
+		worker("http", "write", "http", "1s"), worker("grpc", "write", "grpc", "1s"), worker(stranger, "write", "cli", "1s"),
 	}
 	c.bystanders = []*process{
 		worker("steady", "write", "steady", "10s"), worker("revoker", "admin", "revoker", "10s"), worker("keys", "admin", "keys", "10s"),
-		c.newProcess("reader", c.client("reader", "read", "reader", seed)...),
+		c.newProcess("reader", c.client("reader", "read", "reader", seed, "--spare", c.spare().door())...),
 	}
 }
 
@@ -108,14 +104,14 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 		return err
 	}
 	stop(syscall.SIGTERM, c.bystanders[1]) // a revoke is a fault too
-	c.rec.add(entry{Kind: kindCalm})
-	awaitPool(c)
+	c.calmDown()
 	stop(syscall.SIGTERM, clients...)
 
-	for _, argv := range [][]string{c.client("final", "read", "reader", "--final", "--for=5m"), c.client("probe", "admin", "probe")} {
-		if output, err := command(nil, argv[0], argv[1:]...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%s: %w: %s", argv[1], err, output)
-		}
+	if err := c.readBack(); err != nil {
+		return err
+	}
+	if err := finish(c.client("probe", "admin", "probe")); err != nil {
+		return err
 	}
 	(&track{cluster: c}).awaitRepair()
 	return nil
@@ -136,13 +132,19 @@ func (r *runCmd) strike(ctx context.Context, c *cluster) error {
 		victims := func() []*process { return t.pick(from, 1+t.rng.IntN(len(from)/2)) }
 		group.Go(func() error { return t.play(ctx, processFaults, victims, func() error { return nil }) })
 	}
+	group.Go(func() error { return c.backUp(ctx, r.Backups, r.For) })
 	return group.Wait()
 }
 
-// awaitPool waits until every shard of the pool has grown by more than can have been on its way already.
-// If one does not, the check of progress says so.
-func awaitPool(c *cluster) {
-	target := Target{Addr: c.direct, CA: c.path("setup", "ca.pem"), KeyFile: c.path("setup", "read.key"), Out: c.path("records"), Name: "await"}
+func (c *cluster) readBack() error {
+	return finish(c.client("final", "read", "reader", "--final", "--for=5m"))
+}
+
+// calmDown notes that no fault is left, and waits until every shard of the pool has grown by more than can have been
+// on its way already. If one does not, the check of progress says so.
+func (c *cluster) calmDown() {
+	c.rec.add(entry{Kind: kindCalm})
+	target := Target{Addr: c.direct, CA: c.path("setup", "ca.pem"), KeyFile: c.path("setup", "read.key"), Out: c.records, Name: "await"}
 	must(target.open())
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()

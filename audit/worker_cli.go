@@ -98,7 +98,7 @@ func (h *holdCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	rec, err := newRecorder(h.Out, h.Name)
+	rec, err := newRecorder(h.Out, h.Name, "")
 	if err != nil {
 		return err
 	}

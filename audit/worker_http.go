@@ -3,91 +3,19 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"io"
 	"math/rand/v2"
-	"net/http"
-	"strings"
 	"time"
 )
-
-// jsonAPI calls the HTTP/JSON interface, with none of the product's own types.
-type jsonAPI struct {
-	*Target
-	client *http.Client
-}
-
-type object = map[string]any
 
 // farAhead is a number that no stream reaches, so even a late copy of an append that expects it must be refused.
 const farAhead uint64 = 1 << 40
 
-// refusals has the HTTP status of each code that the audit's requests may get, as docs/http-api.md lists them.
-var refusals = map[string]int{"SESSION_ENDED": 400, "FENCED": 400, "CONFLICT": 409, "OUT_OF_ORDER": 409}
-
-// reply has the fields of every answer that the audit reads.
-type reply struct {
-	Session json.RawMessage
-	Version uint64 `json:",string"`
-	HoldMs  int64
-	Changes []struct {
-		Kind                 string
-		ShardID              uint32
-		Version, Token, Next uint64 `json:",string"`
-	}
-	Seq, Next   uint64 `json:",string"`
-	Settlements []struct {
-		Ended bool
-		End   uint64 `json:",string"`
-	}
-	Events []struct {
-		Seq, Token uint64 `json:",string"`
-		Data       []byte
-	}
-	// sent is when the request that this answers left. refusal is the body of an answer other than 200.
-	sent    int64
-	refusal string
-}
-
-func (r reply) is(code string) bool { return strings.Contains(r.refusal, code) }
-
-func newJSONAPI(t *Target) jsonAPI {
-	return jsonAPI{t, &http.Client{Timeout: time.Second, Transport: &http.Transport{TLSClientConfig: t.config.TLS.Clone()}}}
-}
-
-// call sends a request, unchanged, to one door after another until it has a definite answer.
-func (a jsonAPI) call(method string, request object) reply {
-	body, _ := json.Marshal(request)
-	for ; ; time.Sleep(20 * time.Millisecond) {
-		r := reply{sent: now()}
-		post, _ := http.NewRequest(http.MethodPost, "https://"+a.Addr[rand.IntN(len(a.Addr))]+"/driftproof.v1.Driftproof/"+method, bytes.NewReader(body))
-		post.Header.Set("Content-Type", "application/json")
-		post.Header.Set("Authorization", "Bearer "+a.config.Key)
-		response, err := a.client.Do(post)
-		if err != nil {
-			continue
-		}
-		answer, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		if err != nil || response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusGatewayTimeout {
-			continue
-		}
-		if response.StatusCode != http.StatusOK || json.Unmarshal(answer, &r) != nil {
-			r.refusal = response.Status + " " + string(answer)
-			code := response.Header.Get("Driftproof-Code")
-			expected := refusals[code] == response.StatusCode && r.is("CODE_"+code) && (code != "OUT_OF_ORDER" || request["seq"] == farAhead)
-			a.rec.probe("http-errors", expected, "%s: code %q, %s", method, code, r.refusal)
-		}
-		return r
-	}
-}
-
-// workHTTP is a rude holder. It sends every append twice, reuses numbers for other bytes, skips numbers, and
-// often stops renewing but writes on until it is fenced.
+// workHTTP is a rude holder, over JSON or gRPC. It sends every append twice, reuses numbers for other bytes, skips
+// numbers, and often stops renewing but writes on until it is fenced.
 func (w *workerCmd) workHTTP(ctx context.Context) error {
-	api := newJSONAPI(&w.Target)
+	api := newAPI(&w.Target, w.Kind)
 	for rng := random(w.Seed, w.Name); ctx.Err() == nil; {
 		opened := api.call("OpenSession", object{"secret": 1 + rand.Uint32N(1<<31), "leaseMs": w.Lease.Milliseconds(), "worker": w.Name})
 		if opened.refusal == "" {
@@ -102,7 +30,7 @@ func (w *workerCmd) workHTTP(ctx context.Context) error {
 // httpTurn is one session, which asks for one shard.
 type httpTurn struct {
 	*workerCmd
-	api               jsonAPI
+	api               api
 	rng               *rand.Rand
 	session           json.RawMessage
 	shard             string
@@ -157,7 +85,7 @@ func (t *httpTurn) take(ctx context.Context) {
 // skipAhead sends an append with too high a number. It is not recorded as sent, so storing it would fail genuine too.
 func (t *httpTurn) skipAhead() {
 	r := t.api.call("Append", object{"session": t.session, "shardId": t.shardID, "token": t.token, "seq": farAhead, "events": payloads("ahead", 1)})
-	t.rec.probe("in-order", r.is("CODE_OUT_OF_ORDER") || r.is("CODE_FENCED"), "%s answered %q to a number far ahead", t.shard, r.refusal)
+	t.rec.probe("in-order", r.code == "OUT_OF_ORDER" || r.code == "FENCED", "%s answered %q to a number far ahead", t.shard, r.refusal)
 }
 
 func (t *httpTurn) ref() []object { return []object{{"shardId": t.shardID, "token": t.token}} }
@@ -176,7 +104,7 @@ func (t *httpTurn) append() bool {
 	go t.api.call("Append", request)
 	r := t.api.call("Append", request)
 	if r.refusal != "" {
-		t.rec.probe("once", !r.is("CODE_CONFLICT"), "an unchanged retry of %s got %s", batch, r.refusal)
+		t.rec.probe("once", r.code != "CONFLICT", "an unchanged retry of %s got %s", batch, r.refusal)
 		t.settle(batch)
 		return false
 	}
