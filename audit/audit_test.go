@@ -73,8 +73,11 @@ func newStory() story {
 	add("r caught up", entry{Kind: kindRead, Pass: "feed", Complete: true})
 	add("r final", entry{Kind: kindRead, Pass: "final", Shard: shard, Seq: 1, Spans: stream(), Complete: true, Final: true})
 	add("s grant", entry{Kind: kindGrant, Shard: steady, Token: 1, Seq: 1})
+	add("r ready", entry{Kind: kindReady, Began: seconds(16), Shard: shard, Seq: 4})
+	add("k aged", entry{Kind: kindAged, Began: seconds(17)})
+	add("k crowded", entry{Kind: kindCrowded, Count: keptEvents})
 	add("op members", entry{Kind: kindMembers, Members: []int{1, 4, 3}})
-	add("op voters", entry{Kind: kindVoters, Members: []int{1, 3, 4}})
+	add("op listed", entry{Kind: kindListed, Members: []int{1, 3, 4}})
 	add("op backup", entry{Kind: kindBackup, Note: "x", Began: seconds(10)})
 	add("n grant", entry{Kind: kindGrant, Backup: "x", Shard: shard, Token: 9, Seq: 4, Cursor: "3"})
 	add("n send", entry{Kind: kindSend, Backup: "x", Shard: shard, Token: 9, Seq: 4, Batch: "n1", Count: 1, Cursor: "4"})
@@ -152,7 +155,7 @@ func TestDoctoredRecords(t *testing.T) {
 		{"source item skipped", "cursor", func(s story) { s["b send"].Cursor = "6" }},
 		{"healthy lease lost", "steady", func(s story) { s["lost"] = &entry{Kind: kindLost, Shard: s["s grant"].Shard} }},
 		{"stuck after the faults", "progress", func(s story) { s["calm"] = &entry{Kind: kindCalm, At: seconds(30)} }},
-		{"removed server votes again", "members", func(s story) { s["op voters"].Members = []int{1, 2, 3, 4} }},
+		{"removed server is back", "members", func(s story) { s["op listed"].Members = []int{1, 2, 3, 4} }},
 		{"backup lacks a confirmed append", "backup", func(s story) { s["op backup"].Began = seconds(14) }},
 		{"backup holds a refused append", "backup", func(s story) { s["n final"].Spans[2] = span{4, 1, 1, 0, "a3"} }},
 		{"backup holds an event from nowhere", "genuine", func(s story) { s["n final"].Spans[1].Batch = "z1" }},
@@ -165,6 +168,9 @@ func TestDoctoredRecords(t *testing.T) {
 		{"old token granted after a restore", "restore", func(s story) { s["n grant"].Token = 2 }},
 		{"two restores grant one token", "restore", func(s story) { s["again"] = s["op backup"] }},
 		{"cursor not restored", "cursor", func(s story) { s["n grant"].Cursor = "" }},
+		{"ready, but far behind", "ready", func(s story) { s["r ready"].Seq = 3 }},
+		{"young event deleted", "retention", func(s story) { s["k aged"].Began = seconds(18) }},
+		{"event deleted that fits", "retention", func(s story) { s["k crowded"].Count-- }},
 		{"empty record", "progress", func(s story) { clear(s) }},
 		{"failed probe", "keys", func(s story) { s["probe"] = &entry{Kind: kindProbe, Check: "keys", Note: "let in"} }},
 	} {

@@ -112,6 +112,8 @@ func (c *checker) checkCluster() {
 	c.checkHeld()
 	c.checkProgress()
 	c.checkMembers()
+	c.checkReady()
+	c.checkRetention()
 }
 
 func (c *checker) summarize() {

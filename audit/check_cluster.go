@@ -9,9 +9,9 @@ import (
 	"time"
 )
 
-// checkMembers requires the voters of a healthy cluster to be those whom the operator last chose.
+// checkMembers requires the members of a healthy cluster to be those whom the operator last chose.
 func (c *checker) checkMembers() {
-	for _, e := range c.entries[kindVoters] {
+	for _, e := range c.entries[kindListed] {
 		chosen := &entry{}
 		for _, change := range c.entries[kindMembers] {
 			if change.At <= e.At {
@@ -73,5 +73,28 @@ func (c *checker) checkBackup(backup *entry, restored map[string][]span) {
 		c.require("backup", ends[shard] >= known.value, func() string {
 			return fmt.Sprintf("%v reaches %s, but ends %s at %d, after %v", backup, clockTime(instant), shard, ends[shard], known.witness)
 		})
+	}
+}
+
+// readyLag is how far behind a ready server may be: about a second, and the longest that a run's cuts and
+// pauses hold bytes back, since a server cannot tell that what it hears is old.
+const readyLag = 5 * time.Second
+
+func (c *checker) checkReady() {
+	for _, e := range c.entries[kindReady] {
+		known := c.confirmed.before(e.Shard, e.Began-int64(readyLag)-c.skew)
+		c.require("ready", e.Seq >= known.value, func() string { return fmt.Sprintf("%v after %v", e, known.witness) })
+	}
+}
+
+// checkRetention requires that no rule deletes early. Within the bound, the leader's clock may be a tenth fast.
+func (c *checker) checkRetention() {
+	for _, e := range c.entries[kindAged] {
+		if !c.outsideBound(e) {
+			c.require("retention", e.At-e.Began >= int64(keptAge)*10/11, e.String)
+		}
+	}
+	for _, e := range c.entries[kindCrowded] {
+		c.require("retention", e.Count >= keptEvents, func() string { return fmt.Sprintf("%v left %d events", e, e.Count) })
 	}
 }

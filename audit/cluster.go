@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/driftproof/driftproof"
 )
 
 // patience is how long anything may take once no fault is in its way.
@@ -53,6 +55,14 @@ func (c *cluster) driftproof(args ...string) (string, error) {
 		err = fmt.Errorf("driftproof %s: %w: %s%s", strings.Join(args, " "), err, output, &complaint)
 	}
 	return string(output), err
+}
+
+// operator configures a Go client whom no cut affects either.
+func (c *cluster) operator() driftproof.Config {
+	target := Target{Addr: c.direct, CA: c.path("setup", "ca.pem"), KeyFile: c.path("setup", "admin.key")}
+	must(target.configure())
+	target.config.NoDiscovery = true
+	return target.config
 }
 
 // finish runs a client to its end.
@@ -166,24 +176,24 @@ func (c *cluster) status(args ...string) (s status, err error) {
 	return s, errors.Join(err, json.Unmarshal([]byte(output), &s))
 }
 
-// awaitHealth also records who the voters then are.
+// awaitHealth waits until the cluster is healthy and every member votes. It records who they are, and what each holds.
 func (c *cluster) awaitHealth() error {
-	var s status
-	err := retry(func() (err error) {
-		s, err = c.status("--wait", "--timeout=20s")
+	return retry(func() error {
+		s, err := c.status("--wait", "--timeout=20s")
+		if err != nil {
+			return err
+		}
+		c.sampleHealthy()
+		e := entry{Kind: kindListed}
+		for _, member := range s.Members {
+			e.Members = append(e.Members, member.ID)
+			if member.Learner {
+				err = fmt.Errorf("server %d does not vote", member.ID)
+			}
+		}
+		c.rec.add(e)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	e := entry{Kind: kindVoters}
-	for _, member := range s.Members {
-		if !member.Learner {
-			e.Members = append(e.Members, member.ID)
-		}
-	}
-	c.rec.add(e)
-	return nil
 }
 
 // leader returns the server that leads, or the first if none is known to.

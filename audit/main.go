@@ -63,7 +63,14 @@ type Target struct {
 }
 
 // open reads the credentials and starts the record.
-func (t *Target) open() error {
+func (t *Target) open() (err error) {
+	if t.rec, err = newRecorder(t.Out, t.Name, t.Backup); err != nil {
+		return err
+	}
+	return t.configure()
+}
+
+func (t *Target) configure() error {
 	pem, err := os.ReadFile(t.CA)
 	if err != nil {
 		return err
@@ -75,8 +82,7 @@ func (t *Target) open() error {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(pem)
 	t.config = driftproof.Config{Addrs: t.Addr, Key: strings.TrimSpace(string(key)), TLS: &tls.Config{RootCAs: roots}, Worker: t.Name}
-	t.rec, err = newRecorder(t.Out, t.Name, t.Backup)
-	return err
+	return nil
 }
 
 // env points the driftproof program at the cluster.

@@ -45,9 +45,7 @@ func (r *readerCmd) Run(ctx context.Context) error {
 	}
 	var servers []*view
 	for _, door := range doors {
-		server := &view{config: r.config}
-		server.config.Addrs, server.config.NoDiscovery, server.config.LocalReads = []string{door}, true, true
-		servers = append(servers, server)
+		servers = append(servers, serverView(r.config, door))
 	}
 	if r.Final {
 		return r.readAll(ctx, client, servers)
@@ -55,6 +53,9 @@ func (r *readerCmd) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	for i, v := range append(servers, &view{config: r.config}) {
 		group.Go(func() { r.sample(ctx, v, i) })
+	}
+	for _, server := range servers {
+		group.Go(func() { r.askReady(ctx, server) })
 	}
 	group.Go(func() { r.follow(ctx, client, poolShard(0)) })
 	group.Go(func() { r.follow(ctx, client, namedShard(0)) })
@@ -68,6 +69,12 @@ type view struct {
 	config driftproof.Config
 	mu     sync.Mutex
 	client *driftproof.Client
+}
+
+// serverView shows what one server holds.
+func serverView(config driftproof.Config, door string) *view {
+	config.Addrs, config.NoDiscovery, config.LocalReads = []string{door}, true, true
+	return &view{config: config}
 }
 
 // use connects if need be, and calls f unless ctx ends first.

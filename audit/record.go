@@ -31,8 +31,11 @@ const (
 	kindWild     kind = "wild"     // Note names a process whose clock was outside the bound from Began
 	kindCalm     kind = "calm"     // every fault is over
 	kindMembers  kind = "members"  // Members: whom the operator has made the servers
-	kindVoters   kind = "voters"   // Members: the voters of a healthy cluster
+	kindListed   kind = "listed"   // Members: whom a healthy status listed
 	kindBackup   kind = "backup"   // Began; Note names a backup that succeeded
+	kindReady    kind = "ready"    // Shard, Seq: where it ended on a server that was ready or healthy at Began or later
+	kindAged     kind = "aged"     // Shard, Seq: an age rule deleted the event before Seq, which was sent at Began
+	kindCrowded  kind = "crowded"  // Shard, Seq, Count: a size rule left that many events
 	kindProbe    kind = "probe"    // Check, and a Note if it failed
 	kindGaveUp   kind = "gave up"  // Lease: Work was told to end at Began, and returned without handing its shards on
 	kindStop     kind = "stop"     // the worker ended in good order

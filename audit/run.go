@@ -79,6 +79,7 @@ func (r *runCmd) planClients(c *cluster) {
 	}
 	c.bystanders = []*process{
 		worker("steady", "write", "steady", "10s"), worker("revoker", "admin", "revoker", "10s"), worker("keys", "admin", "keys", "10s"),
+		worker("retention", "admin", "retention", "10s"),
 		c.newProcess("reader", c.client("reader", "read", "reader", seed, "--spare", c.spare().door())...),
 	}
 }
@@ -144,12 +145,9 @@ func (c *cluster) readBack() error {
 // on its way already. If one does not, the check of progress says so.
 func (c *cluster) calmDown() {
 	c.rec.add(entry{Kind: kindCalm})
-	target := Target{Addr: c.direct, CA: c.path("setup", "ca.pem"), KeyFile: c.path("setup", "read.key"), Out: c.records, Name: "await"}
-	must(target.open())
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	target.config.NoDiscovery = true
-	client, err := dial(ctx, target.config)
+	client, err := dial(ctx, c.operator())
 	if err != nil {
 		return
 	}

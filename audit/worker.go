@@ -23,7 +23,7 @@ const (
 
 type workerCmd struct {
 	Target
-	Kind  string        `enum:"go,steady,http,grpc,cli,revoker,keys" default:"go" help:"go works the pool and competes for named shards. steady keeps one shard, and must never lose it. http, grpc and cli compete through those interfaces. revoker takes shards away, and keys tries wrong and revoked keys: both need an admin key."`
+	Kind  string        `enum:"go,steady,http,grpc,cli,revoker,keys,retention" default:"go" help:"go works the pool and competes for named shards. steady keeps one shard, and must never lose it. http, grpc and cli compete through those interfaces. revoker takes shards away, keys tries wrong and revoked keys, and retention writes under rules: these need an admin key."`
 	Lease time.Duration `default:"2s" help:"The lease."`
 	Rate  int           `default:"500" help:"Events a second for each shard held."`
 	Large float64       `help:"The share of a Go worker's batches whose events have about 20 KB."`
@@ -40,7 +40,7 @@ func (w *workerCmd) Run(ctx context.Context) error {
 	defer cancel()
 	work := map[string]func(context.Context) error{
 		"go": w.workGo, "steady": w.workSteady, "http": w.workHTTP, "grpc": w.workHTTP,
-		"cli": w.workCLI, "revoker": w.revoke, "keys": w.tryKeys,
+		"cli": w.workCLI, "revoker": w.revoke, "keys": w.tryKeys, "retention": w.workRetention,
 	}[w.Kind]
 	err := work(ctx)
 	if interrupted := ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable); err != nil && !errors.Is(err, ctx.Err()) && !interrupted {
