@@ -3,7 +3,6 @@ package door
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -37,7 +36,7 @@ type appendLane struct {
 	waits      metrics.Durations
 	busy, full atomic.Uint64 // appends pushed back
 
-	mu          sync.Mutex
+	mu          crowdLock
 	filling     []*appendBundle // oldest first; only the last takes more
 	flying      int             // bundles sent and not answered
 	flyingBytes int
@@ -82,8 +81,8 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 	if len(appends) == 0 {
 		return 0
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	queued := l.mu.enter()
+	defer l.mu.leave(queued)
 	if l.bytes >= mostBytes || (l.bytes >= calmBytes && c.bytes > sharedBytes/l.senders) {
 		l.busy.Add(uint64(len(appends)))
 		return wire.Busy
@@ -106,11 +105,11 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 		b.spans[len(b.spans)-1].count++
 	}
 	b.spans[len(b.spans)-1].bytes = size
-	if l.claim() {
+	if !queued && l.claim() {
 		l.packOne()
-		if l.claim() {
-			go l.packAll() // the reader goes back to its own client
-		}
+	}
+	if l.claim() {
+		go l.packAll() // the reader goes back to its own client
 	}
 	return 0
 }

@@ -3,7 +3,6 @@ package door
 import (
 	"fmt"
 	"net"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -35,7 +34,7 @@ type commandLane struct {
 	upstream *upstream
 	kind     wire.Kind
 
-	mu       sync.Mutex
+	mu       crowdLock
 	queues   map[net.Conn]*commandQueue // none is empty
 	turns    []*commandQueue            // the same, with the next to send first
 	bytes    int
@@ -69,8 +68,7 @@ func (l *commandLane) add(from net.Conn, req *pb.Request, reply replyFunc) {
 		reply(failure(pb.Code_CODE_INVALID, "a request is at most %d bytes, and this one has %d", maxCommandBytes, size))
 		return
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.mu.leave(l.mu.enter())
 	q := l.queues[from]
 	if l.bytes > maxWaitingBytes || q != nil && l.bytes > sharedWaitingBytes && q.bytes > sharedWaitingBytes/len(l.queues) {
 		reply(failure(pb.Code_CODE_UNAVAILABLE, "too many requests are waiting for the leader"))

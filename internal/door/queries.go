@@ -2,7 +2,6 @@ package door
 
 import (
 	"bytes"
-	"sync"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -19,7 +18,7 @@ const (
 type queries struct {
 	door *Door
 
-	mu      sync.Mutex
+	mu      crowdLock
 	last    uint64
 	pending map[uint64]*query
 }
@@ -42,8 +41,7 @@ func (qs *queries) add(req *pb.Request, r route, reply replyFunc) {
 		reply(failure(pb.Code_CODE_INVALID, "a query is at most %d bytes, and this one has %d", maxQueryBytes, len(q.request)))
 		return
 	}
-	qs.mu.Lock()
-	defer qs.mu.Unlock()
+	defer qs.mu.leave(qs.mu.enter())
 	if len(qs.pending) >= maxQueries {
 		reply(failure(pb.Code_CODE_UNAVAILABLE, "the door has %d queries unanswered: add a gateway", maxQueries))
 		return

@@ -3,7 +3,6 @@ package door
 import (
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -18,7 +17,7 @@ type upstream struct {
 	numbers  atomic.Uint64
 	diskFull atomic.Bool
 
-	mu       sync.Mutex
+	mu       crowdLock
 	links    []*link
 	members  []*pb.Member
 	term     uint64 // the highest in which a server has said that it leads
@@ -158,8 +157,7 @@ func (u *upstream) onBeat() {
 // InTouch reports whether the door has lately heard from a leader.
 func (d *Door) InTouch() bool {
 	u := d.upstream
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	defer u.mu.leave(u.mu.enter())
 	return u.leader != nil && u.leader.alive()
 }
 
@@ -236,8 +234,7 @@ func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 
 // doorToSpare returns the leader's door if the followers can do without it, and otherwise "".
 func (u *upstream) doorToSpare() string {
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	defer u.mu.leave(u.mu.enter())
 	if u.leader == nil || len(u.links) < 3 || slices.ContainsFunc(u.links, func(l *link) bool { return !l.prompt() }) {
 		return ""
 	}
