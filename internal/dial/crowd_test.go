@@ -111,3 +111,30 @@ func TestAFalseAlarmCountsAsAFlight(t *testing.T) {
 		}
 	})
 }
+
+func TestClientsDoNotTradeSwampedDoors(t *testing.T) {
+	alone(t)
+	synctest.Test(t, func(t *testing.T) {
+		c, f, _ := connect(t, false)
+		c.takeDials()
+		gateways := []string{"g1:1", "g2:1", "g3:1"}
+		for _, addr := range gateways {
+			c.set(addr, paused)
+		}
+		var crowd sync.WaitGroup
+		for _, from := range gateways {
+			crowd.Go(func() {
+				if conn, err := f.Another(t.Context(), from, Silent); err != nil || conn.Addr != "s:1" {
+					t.Errorf("the client at %s found %v, %v", from, conn, err)
+				} else {
+					conn.Close()
+				}
+			})
+		}
+		time.Sleep(2 * firstGap)
+		if dials := c.takeDials(); dials > 0 {
+			t.Errorf("there were %d handshakes with doors that others were leaving", dials)
+		}
+		crowd.Wait()
+	})
+}

@@ -20,6 +20,16 @@ const (
 type door struct {
 	pulse
 	gate
+	fleeing atomic.Int32 // clients that are looking for a better one
+}
+
+// shunFor returns how long to keep away before asking again, which is zero unless the door's own
+// clients are trying to leave. In a swamped cluster that is true of all, and they would only trade places.
+func (d *door) shunFor(now clock.Instant) time.Duration {
+	if d.fleeing.Load() == 0 || d.atWorkFor(now) > 0 {
+		return 0
+	}
+	return firstGap
 }
 
 var knownDoors sync.Map // a *door for each address

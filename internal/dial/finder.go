@@ -215,12 +215,16 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		s.needLeader, s.needListed, s.slow, s.longestGap, jitter = true, true, true, time.Minute, evenOutOver
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
-	clk := f.config.Clock
+	clk, old := f.config.Clock, doorAt(from)
+	if why.flees() {
+		old.fleeing.Add(1)
+		defer old.fleeing.Add(-1)
+	}
 	if err := clock.Sleep(ctx, clk, f.stayLeft(why)+rand.N(jitter)); err != nil {
 		return nil, err
 	}
 	if why.flees() {
-		if err := f.bearWith(ctx, from); err != nil {
+		if err := f.bearWith(ctx, old.atWorkFor); err != nil {
 			return nil, err
 		}
 		defer f.noteFlight()
@@ -241,11 +245,11 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	return c, nil
 }
 
-// bearWith waits while the door is seen to be at work, for busyPatience at most.
-func (f *Finder) bearWith(ctx context.Context, addr string) error {
-	clk, d := f.config.Clock, doorAt(addr)
+// bearWith waits for as long as more says, but for busyPatience at most.
+func (f *Finder) bearWith(ctx context.Context, more func(now clock.Instant) time.Duration) error {
+	clk := f.config.Clock
 	for patience := busyPatience; ; {
-		wait := min(d.atWorkFor(clk.Now()), patience)
+		wait := min(more(clk.Now()), patience)
 		if wait == 0 {
 			return nil
 		}

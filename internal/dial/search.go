@@ -149,10 +149,15 @@ func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 
 func (s search) open(ctx context.Context, addr string) (*Conn, error) {
 	open := func() (*Conn, error) { return s.finder.open(ctx, addr, s.needLeader) }
-	if s.optional {
-		return doorAt(addr).pass(ctx, open)
+	if !s.optional {
+		return open()
 	}
-	return open()
+	if addr != s.from {
+		if err := s.finder.bearWith(ctx, doorAt(addr).shunFor); err != nil {
+			return nil, err
+		}
+	}
+	return doorAt(addr).pass(ctx, open)
 }
 
 // refusalAmong returns a door's answer that trying again cannot change, if there is one.
