@@ -34,7 +34,7 @@ type View struct {
 	// nothing but where doors prefer to send reads.
 	Lagging bool
 	// Behind says that the server has not shown that it applies this leader's commits within about a
-	// second. Stopping another server now could make appends wait for this one.
+	// second, or as the leader has yet to apply those of earlier ones. Stopping another server now could make appends wait for this one.
 	Behind bool
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member

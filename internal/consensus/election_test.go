@@ -232,7 +232,14 @@ func TestANewLeaderWithMuchToApplyHandsOver(t *testing.T) {
 	w.until("it has much to apply", func() bool { return behind.core.unapplied() > inheritedBacklog })
 	w.entryBytes, other.cut = 100, true
 	w.run(20 * ms)
-	gap := w.gapOf(func() { old.kill(); other.cut = false })
+	gap := w.gapOf(func() {
+		old.kill()
+		other.cut = false
+		w.until("it leads", behind.core.leading)
+		if !behind.core.View().Behind {
+			t.Error("it does not say that it is behind")
+		}
+	})
 	if w.leader() != other || w.leaders[other.core.state.Term-1] != behind.id || gap > 150*ms {
 		t.Errorf("commits stopped for %v, and the leaders were %v", gap, w.leaders)
 	}

@@ -54,5 +54,8 @@ func (c *Core) pursue(heartbeat *Message) {
 }
 
 func (c *Core) behind() bool {
-	return !c.leading() && (!c.pursuit.close || c.pursuit.term != c.state.Term)
+	if c.leading() {
+		return c.log.term(c.applier.applied) < c.state.Term
+	}
+	return !c.pursuit.close || c.pursuit.term != c.state.Term
 }

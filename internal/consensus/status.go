@@ -75,7 +75,7 @@ func (c *Core) problem() string {
 	case c.leading() && c.behindItsTerm():
 		return fmt.Sprintf("it has yet to apply %d MiB of the log", c.unapplied()>>20)
 	case c.behind():
-		return "it has not caught up with the leader"
+		return "it has not caught up with what is committed"
 	}
 	return ""
 }
