@@ -24,7 +24,11 @@ Examples:
     driftproof status --wait --timeout 1m`
 }
 
-const statusEvery = 50 * time.Millisecond
+const (
+	statusEvery = 50 * time.Millisecond
+	// A cluster is not called down for an election, which takes less than this.
+	electionPatience = 500 * time.Millisecond
+)
 
 func (c statusCmd) Run(a *app) error {
 	status, err := a.status(c.Wait)
@@ -45,17 +49,23 @@ func (c statusCmd) Run(a *app) error {
 	return err
 }
 
-// status asks once, or with wait until the cluster is healthy or the timeout has passed.
+// status asks until no election can explain the answer, or with wait until the cluster is healthy or
+// the timeout has passed.
 func (a *app) status(wait bool) (status driftproof.Status, err error) {
-	patience, cancel := clock.WithTimeout(a.ctx, a.clock, a.connection.Timeout)
+	limit := a.connection.Timeout
+	if !wait {
+		limit = min(limit, electionPatience)
+	}
+	patience, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
 	defer cancel()
 	for {
 		err = a.call(func(ctx context.Context, client *driftproof.Client) (err error) {
 			status, err = client.Admin().Status(ctx)
 			return err
 		})
-		hopeful := unreachable(err) || (err == nil && status.Health != driftproof.Healthy)
-		if !wait || !hopeful || clock.Sleep(patience, a.clock, statusEvery) != nil {
+		hopeful := err == nil && status.Health == driftproof.Down ||
+			wait && (unreachable(err) || err == nil && status.Health != driftproof.Healthy)
+		if !hopeful || clock.Sleep(patience, a.clock, statusEvery) != nil {
 			return status, err
 		}
 	}
