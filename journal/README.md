@@ -26,9 +26,11 @@ describe the product.
 | **Clients and operators** | |
 | [client-api](client-api.md) | The Go client's API and core |
 | [choosing-a-door](choosing-a-door.md) | When a client leaves its door |
+| [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing |
 | [connections](connections.md) | A goroutine for each connection, or an event loop |
 | [other-languages](other-languages.md) | HTTP/JSON and gRPC |
 | [command-line](command-line.md) | The `driftproof` command |
+| [caught-up](caught-up.md) | When a server may say that it is healthy and ready |
 | [monitoring](monitoring.md) | Metrics and alerts |
 | **Speed** | |
 | [failover](failover.md) | Carrying leases over a failover, or granting them all again |

@@ -38,3 +38,17 @@ None of the others was kept.
 
 Each event is written twice within a second, to the log and to a level 0 run. A design that kept the log as level 0, with an index beside it, would take 40% off the bytes. It would make the log part
 of history, so that repair, catch-up and snapshots could no longer deal in runs alone. With a disk for each server the need is 550 MB/s, so we did not build it.
+
+## Small events meet it too
+
+Ten times the peers' peak is 2.8 to 4.1 million events/s. At 3 to 3.5 million the three servers write 1.8 to 2.3 GB/s to the one disk. A scratch build logged every slow step there.
+The p99 was set by stretches of about half a second in which each write to the log took 30 to 40 ms, on all three servers in step. And after some tens of GB without a pause, the host slows the disk:
+`dd` wrote 26 GB at over 3 GB/s, and then got 0.3 to 0.6 GB/s for ten seconds.
+
+| p99, ms, in the peers' driver | 3 million/s | 3.5 million/s | 4 million/s |
+| --- | --- | --- | --- |
+| On the disk | 25, 69 | 16, 11 | |
+| In memory | 1,225, 4.0, 5.6, 4.6 | 201, 28, 9.0, 13 | 98, 23, 2,212, 1,573 |
+
+The first run in memory touched pages that the host had yet to supply. So without the disk the limit is about 3.5 million, where 26 cores are busy: 17 in the servers and 9 in the driver. Of all 32, compression and
+its undoing take 5.3, and clearing fresh pages 2.7. Half of these runs kept six spare arenas for 128 windows, which made no difference that we could tell.

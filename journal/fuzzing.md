@@ -43,5 +43,7 @@ These ran for ten minutes each too, with one worker at low priority on a shared 
 All four failures were in the test tools, which had trusted their own files. `FuzzIdentity` also failed once by its own mistake: it took two escapings of
 one path for different names. It now compares the decoded parts.
 
+`FuzzMessage` and `FuzzStripes` ran for another ten minutes each after their formats changed, with 3,826,147 and 4,259,584 executions and no failure.
+
 `FuzzUndoLog` reads steps and does not undo them, since that would act on any path that an input names. Formats that a library parses (protobuf, JSON, gob) have
 no target, nor have the readers in `audit/` and `bench/`.

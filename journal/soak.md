@@ -33,7 +33,7 @@ kept the most that they had ever needed, and the warm-up has no backlog.
 | The tail kept a second spare window after one burst | 72 MiB | Freed after 16 windows that did not need it |
 | The log kept the buffer of its largest write | 24 MB of live heap | Freed after 1,000 small writes |
 | The fault injector read all that a truncation cut off into memory, for its undo log | Over 200 MB at a time | Copied in pieces |
-| A gateway kept 64 answered bundles, each as large as it had ever been | About 37 of its 65 MB of live heap | In a `sync.Pool` |
+| A gateway kept 64 answered bundles, each as large as it had ever been | About 37 of its 65 MB of live heap | In a `sync.Pool`, which [did not help](#it-failed-and-why) |
 
 The last was found during the run below, which therefore lacks its fix. These are likely to be the growth at 80,000/s too, but that run was not repeated.
 
@@ -74,10 +74,37 @@ At aa71759, on the same VMs, the soak passed: 200,014 events a second, 369,020,3
 and the longest takeover 19.0 s. Servers grew by 28 to 144 MiB and gateways by 86 and 140, which is more than before. So the gateway's fix did not help this figure. We did not find out
 whether huge pages, which round memory up, or a late backlog account for the rest.
 
+## It failed, and why
+
+At a51066c the soak missed its bound: two servers grew by 249 and 237 MiB, and a gateway by 187. The servers were still gaining 1 MiB a second in the calm last minute.
+No heap profile was taken, and we suspected what was new: the copies that a follower gathers, eight stripes' buffers, four spare arenas. None of those was it.
+
+A seven-minute cut of the file, with the runtime's figures every 10 s and a heap profile every 30, showed four things.
+
+| Seen | Cause | Fix |
+| --- | --- | --- |
+| Resident memory less all that Go knew of rose by 1 MiB a second, even after the load had ended | We had asked for huge pages on the Go heap. The runtime gives memory back in small pages, and the kernel's `khugepaged` fills each 2 MiB up again. It had done so 330 times on each server, and once on the fleet's host | Huge pages only outside the heap. The tail's hash tables moved there |
+| A former leader kept 28 MB of Raft's entries for good | The array of outgoing messages is reused, and its far end still pointed at the largest burst | It is cleared |
+| A leader with a member away held each entry twice | Raft copies what is proposed, and the note of a spread bundle kept the original | The note takes Raft's copy |
+| A gateway kept 36 MB of answered bundles | The `sync.Pool` above is emptied by collections, and a door makes so little garbage that minutes pass between two | A stack, of which half of what a second did not use is dropped |
+
+The first also explains why the run at aa71759 had grown more than the one before it. Huge pages on the heap had been measured only together with another change. Alone, in runs of 12 s in turn:
+
+| p99, ms | With | Without |
+| --- | --- | --- |
+| `triple` | 3.9, 3.7 | 4.2, 3.8 |
+| `harborline` | 40, 26, 26 | 28, 27, 27 |
+
+The full soak at 09c54ed then passed, with servers growing by 22 to 60 MiB and gateways by 29 at most. [The docs](../docs/performance.md#failures) have the latest run.
+
+The failed run also reported a takeover of 31.8 s. That was the checker's mistake: the lease had been granted after a pause and was ended by a revocation, which it blamed on the pause.
+Such a lease no longer counts, and an independent review found the checker otherwise as strict. The run at 09c54ed had 19.7 s.
+
 ## Open
 
 - Faults end nodes in the first half, so the oldest process had run for 19 minutes. A leak of a few MiB a minute could hide under the bound.
 - A backlog takes a server up to 1,213 MiB, and it comes back down within about a minute. A run that ended just after a fault would miss the bound.
 - The bound on the disk is for each host. It is easier with one server on a host than with five.
 - Three wiped servers caught up in 6.5, 6.7 and 17.7 s. The fourth was stopped by another fault after 21 s, before it was seen to have caught up.
-- The longest takeover, 19.8 s, was not looked into.
+- The longest takeover, about 20 s in each run, was not looked into.
+- A kernel with huge pages set to `always` refills any Go program's heap in the same way, up to the most that it ever had.

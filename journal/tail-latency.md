@@ -68,7 +68,7 @@ kernel's socket calls had 9.5, sealing and merging 3.3, and the rest was spread 
 
 The fleet of `thousand-nodes` went from 13.6 to 10.7 cores, probably through the shared timer.
 
-Go has no switch for huge pages. `internal/hugepages` advises 2 GiB of untouched heap at the start and frees it, and the advice stays.
+Go has no switch for huge pages. We advised 2 GiB of untouched heap at the start and freed it, and the advice stayed. That made memory creep, and [was removed](soak.md#it-failed-and-why).
 
 What did not help, against 48 to 53 ms:
 

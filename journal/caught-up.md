@@ -1,0 +1,26 @@
+# When a server has caught up
+
+## Problem
+
+A rolling restart waits for `status --wait` or `/readyz`, and then stops the next server. If the last one is still far behind, the majority now needs it, and appends wait until it has
+caught up. The audit saw `status --wait` say healthy while a rebuilt follower lacked 4,892 entries. The limit was 10,000, from when entries were small. `/readyz` did not look at lag at all.
+
+## Options
+
+| Option | What went wrong |
+| --- | --- |
+| A lower count of entries | An entry holds one event or thousands, so no count suits two loads |
+| The door compares the servers' service times | Right for the status, but a server's own `/readyz` would need the same rule again |
+| The follower times the leader's commit index, on its own age | Built first. A review found that age stands still in a pause, so a follower that woke 30 s behind was well for a second. And a steady lag of 0.5 to 1 s made it flap |
+| **The same, counted in the leader's beats** (09c54ed) | Chosen. A server is behind after a second, and well again once an entry takes under half of that |
+
+A heartbeat's own commit index is capped at what the follower has, so the leader's true one travels in a field that was free. A server starts as behind, and is so again in each new term
+until it has shown otherwise, which takes a beat. The door keeps its count of entries for the moment in which a server has woken and has not yet read a heartbeat.
+
+We had assumed that a leader is never behind. The audit's new `ready` check showed otherwise in its first runs: a restarted server won an election with 131 MiB of log to replay, and was ready for
+the 0.1 s until it handed over. A leader is now behind until it has applied an entry of its own term (f92067c).
+
+## A status across an election
+
+The door asks each server how it sees itself, and the answers are from different moments. A test caught one from just before an election beside one from just after, and `status` exited with 1
+during a failover of 30 ms. The door could ask again, but then a door with a frozen clock would never answer. So the command does, for half a second (23dafd4).
