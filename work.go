@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,17 +49,23 @@ func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) err
 	defer context.AfterFunc(c.closing, cancel)()
 
 	w := &worker{client: c, pool: pool, handler: handler, backOff: map[string]time.Duration{}}
-	defer w.handlers.Wait()
+	running, stopped := context.WithCancel(context.Background())
+	defer stopped()
+	defer context.AfterFunc(ctx, func() { w.giveUpIfCutOff(running) })()
 	for ctx.Err() == nil && err == nil {
 		if err = w.serve(ctx); errors.Is(err, ErrSessionEnded) {
 			c.config.Logger.Warn("driftproof: the session has ended, and its leases are lost", "pool", pool)
 			err = nil
 		}
 	}
+	w.handlers.Wait()
 	c.lock()
 	defer c.unlock()
 	if refusal := c.refusal(); refusal != nil && !errors.Is(refusal, ErrClosed) {
 		return refusal
+	}
+	if w.gaveUp {
+		return errGaveUp
 	}
 	return err
 }
@@ -68,6 +75,10 @@ type worker struct {
 	pool     string
 	handler  func(*Lease) error
 	handlers sync.WaitGroup
+
+	// The client's lock guards these.
+	sessions []*Session // the newest last, after those that ended with appends unanswered
+	gaveUp   bool
 
 	mu       sync.Mutex
 	stopping bool                     // no handler starts any more
@@ -83,6 +94,9 @@ func (w *worker) serve(ctx context.Context) error {
 		}
 		return err
 	}
+	w.client.lock()
+	w.sessions = append(slices.DeleteFunc(w.sessions, (*Session).finished), s)
+	w.client.unlock()
 	if err := s.Join(ctx, w.pool); err != nil && ctx.Err() == nil {
 		s.abandon()
 		return err
@@ -96,6 +110,33 @@ func (w *worker) serve(ctx context.Context) error {
 }
 
 var errGaveUp = fmt.Errorf("%w: the worker stopped without handing its shards on, and they are free once its lease has run out", ErrUnavailable)
+
+// giveUpIfCutOff runs while the worker stops. Appends wait out any outage, so it might never do so.
+func (w *worker) giveUpIfCutOff(running context.Context) {
+	c := w.client
+	c.lock()
+	open := slices.ContainsFunc(w.sessions, func(s *Session) bool { return s.core.Err() == nil })
+	c.unlock()
+	clock.Every(running, c.clock, c.config.Lease, func() {
+		c.lock()
+		defer c.unlock()
+		if len(w.sessions) == 0 {
+			return
+		}
+		switch newest := w.sessions[len(w.sessions)-1]; {
+		case open && newest.core.Err() != nil:
+			open = false // the cluster said so within this lease, and may yet answer the appends
+		case newest.core.Remaining() == 0:
+			for _, s := range w.sessions {
+				w.gaveUp = w.gaveUp || !s.finished()
+				s.core.Abort(errGaveUp)
+			}
+		}
+	})
+}
+
+// finished needs the client's lock.
+func (s *Session) finished() bool { return s.core.Err() != nil && !s.core.Pending() }
 
 func (w *worker) stop(s *Session) error {
 	// The leave is queued before any release, so no shard that is handed on comes back.
@@ -111,19 +152,8 @@ func (w *worker) stop(s *Session) error {
 		l.Owner.(*Lease).drain(ErrClosed)
 	}
 	c.unlock()
-
-	// Appends wait out any outage, so a worker that is cut off would never stop.
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go clock.Every(ctx, c.clock, c.config.Lease, func() {
-		c.lock()
-		defer c.unlock()
-		if s.core.Remaining() == 0 {
-			s.core.Abort(errGaveUp)
-		}
-	})
 	w.handlers.Wait()
-	_ = s.Close(ctx) // ctx does not end
+	_ = s.Close(context.Background()) // the context does not end
 	if err := s.Err(); !errors.Is(err, ErrClosed) {
 		return err
 	}

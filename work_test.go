@@ -1,9 +1,11 @@
 package driftproof_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
@@ -13,6 +15,8 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // counter is a worker whose source counts on from the cursor, so each stream must read 1, 2, 3, ...
@@ -156,6 +160,72 @@ func TestAWorkerThatIsCutOffCanStop(t *testing.T) {
 	network.Cut()
 	wantError(t, w.stop(), driftproof.ErrUnavailable)
 	network.Heal()
+}
+
+// partlyHeard loses a client's appends and its questions about them, and at times its renewals.
+type partlyHeard struct {
+	net.Conn
+	losing, silent *atomic.Bool
+}
+
+func (c partlyHeard) Write(p []byte) (int, error) {
+	var kept []byte
+	for frames := wire.NewReader(bytes.NewReader(p)); ; {
+		kind, body, err := frames.Next()
+		if err != nil {
+			break
+		}
+		var r pb.Request
+		if kind == wire.TypeRequest {
+			_, coded, _ := wire.SplitID(body)
+			_ = wire.ParseMessage(coded, &r)
+		}
+		lost := c.losing.Load() && (kind == wire.TypeAppends || r.GetSettle() != nil) || c.silent.Load() && r.GetRenew() != nil
+		if !lost {
+			kept = wire.AppendFrame(kept, kind, body)
+		}
+	}
+	_, err := c.Conn.Write(kept)
+	return len(p), err
+}
+
+func TestAWorkerSaysThatItGaveUpOnTheAppendsOfAnEndedSession(t *testing.T) {
+	for name, stopsFirst := range map[string]bool{"while it stops": true, "before it stops": false} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cluster := start(t, oneServer)
+			var losing, silent atomic.Bool
+			c := cluster.Client(shortLease, quiet, func(config *driftproof.Config) {
+				config.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
+					conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+					return partlyHeard{conn, &losing, &silent}, err
+				}
+			})
+			defer losing.Store(false)
+			defer silent.Store(false)
+			putPool(ctx, t, c, 1)
+			working, stop := context.WithCancel(ctx)
+			defer stop()
+			var appended error
+			err := c.Work(working, "p", func(l *driftproof.Lease) error {
+				if losing.Swap(true) {
+					<-l.Draining().Done()
+					return nil
+				}
+				check(t, l.TrySend(0, nil, event(1)))
+				silent.Store(true)
+				time.Sleep(2 * time.Second) // the session ends, and the next renewal tells the client
+				if silent.Store(false); !stopsFirst {
+					<-l.Draining().Done()
+					silent.Store(true)
+				}
+				stop()
+				_, appended = l.Flush(ctx)
+				return nil
+			})
+			wantError(t, appended, driftproof.ErrOutcomeUnknown)
+			wantError(t, err, driftproof.ErrUnavailable)
+		})
+	}
 }
 
 func TestAFailingHandlerBacksOff(t *testing.T) {

@@ -86,6 +86,9 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 // Err returns why the session ended, or nil if it has not. After Close, that is ErrClosed.
 func (s *Session) Err() error { return s.err }
 
+// Pending reports whether any of its appends is unanswered, also under leases that were lost.
+func (s *Session) Pending() bool { return s.pending > 0 }
+
 // Leases returns those that are held, suspended or still being flushed, by shard id.
 func (s *Session) Leases() []*Lease {
 	leases := make([]*Lease, 0, len(s.leases))
