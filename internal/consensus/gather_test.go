@@ -169,3 +169,19 @@ func TestAppendsWaitForALogThatIsFarBehindTheCommits(t *testing.T) {
 		t.Error("they wait for a log that is synced")
 	}
 }
+
+func TestALostRequestIsGivenUpOnWhileLaterOnesAreAnswered(t *testing.T) {
+	p := newSpreadPair(t)
+	p.commit = 1 << 20
+	_, first := bundle(1, 0, 'a')
+	p.append(0, first)
+	clear(p.wants)
+	for i := range uint64(giveUpAfter) {
+		_, later := bundle(1, 1+i, 'b')
+		p.append(1+i, later)
+		p.stir(1)
+	}
+	if n := len(p.hold.messages); n > 0 {
+		t.Errorf("%d messages are still held behind one whose body never comes", n)
+	}
+}

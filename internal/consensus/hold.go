@@ -22,7 +22,7 @@ func (c *Core) backlogged() bool {
 type hold struct {
 	messages []Message
 	term     uint64 // of the last message
-	stuck    int    // stirs since an entry was last restored
+	stuck    int    // stirs since the first message last gained a body
 	gather
 }
 
@@ -39,12 +39,26 @@ func (h *hold) add(s *spread, m *Message) {
 
 // take puts in the bodies that a server has sent, if this hold asked for them.
 func (h *hold) take(s *spread, a *arrival) {
+	lacked := h.firstLacks()
 	switch asked, whole := h.answered(a); {
-	case whole:
-		h.stuck = 0
-	case asked && a.From == h.leader:
+	case asked && !whole && a.From == h.leader:
 		h.clear(s)
+	case h.firstLacks() < lacked:
+		h.stuck = 0
 	}
+}
+
+// firstLacks counts the bodies that hold up the rest. Only their coming is progress: a request for
+// them may have been lost, while those for later messages are answered for ever.
+func (h *hold) firstLacks() (n int) {
+	if len(h.messages) > 0 {
+		for _, e := range h.messages[0].Entries {
+			if isAbridged(e) {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // release passes on the messages that can be made whole, for as long as step takes them.
