@@ -26,7 +26,7 @@ const (
 // Work has a session of its own, and opens another if that one ends. When ctx ends or the client
 // shuts down, it leaves the pool, drains every lease, waits for the handlers, hands the shards on
 // and returns nil. If the cluster is out of reach for a whole lease then, it gives up with
-// ErrUnavailable. It also returns an error if there is no such pool or the key is refused.
+// ErrUnavailable, after two leases at most. It also returns an error if there is no such pool or the key is refused.
 func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) error) error {
 	if err := checkNames(pool); err != nil {
 		return err
@@ -61,6 +61,7 @@ func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) err
 	w.handlers.Wait()
 	c.lock()
 	defer c.unlock()
+	w.sessions = nil // what is still unanswered is left to Shutdown, and not given up unreported
 	if refusal := c.refusal(); refusal != nil && !errors.Is(refusal, ErrClosed) {
 		return refusal
 	}
