@@ -68,6 +68,7 @@ func TestReads(t *testing.T) {
 
 	c.Servers[0].Kill()
 	s.pipe("", "status").exits(0, "degraded", "unreachable")
+	s.pipe("", "status", "--wait", "--timeout", "2s").exits(1, "degraded")
 	c.Servers[1].Kill()
 	eventually(t, "status to fail", func() bool { return !s.succeeds("status") })
 	s.pipe("", "status", "--json").exits(1, `"health":"down"`)

@@ -16,7 +16,7 @@ type statusCmd struct {
 }
 
 func (statusCmd) Help() string {
-	return `The cluster is healthy, degraded or down. The exit code is 0 only if it can take appends, which a degraded one can. Lag is in log entries.
+	return `The cluster is healthy, degraded or down. The exit code is 0 only if it can take appends, which a degraded one can; with --wait, only if it is healthy. Lag is in log entries.
 
 Examples:
 
@@ -43,7 +43,7 @@ func (c statusCmd) Run(a *app) error {
 	default:
 		err = printStatus(a.out, status)
 	}
-	if err == nil && status.Health != driftproof.Healthy && status.Health != driftproof.Degraded {
+	if err == nil && status.Health != driftproof.Healthy && (c.Wait || status.Health != driftproof.Degraded) {
 		return &exitError{code: exitFailure}
 	}
 	return err
