@@ -170,7 +170,7 @@ func TestAppendsWaitForALogThatIsFarBehindTheCommits(t *testing.T) {
 	}
 }
 
-func TestALostRequestIsGivenUpOnWhileLaterOnesAreAnswered(t *testing.T) {
+func TestALostRequestIsRepeatedWhileLaterOnesAreAnswered(t *testing.T) {
 	p := newSpreadPair(t)
 	p.commit = 1 << 20
 	_, first := bundle(1, 0, 'a')
@@ -181,7 +181,7 @@ func TestALostRequestIsGivenUpOnWhileLaterOnesAreAnswered(t *testing.T) {
 		p.append(1+i, later)
 		p.stir(1)
 	}
-	if n := len(p.hold.messages); n > 0 {
-		t.Errorf("%d messages are still held behind one whose body never comes", n)
+	if n := len(p.whole); n != 1+giveUpAfter {
+		t.Errorf("%d messages came out, and %d are still held", n, len(p.hold.messages))
 	}
 }

@@ -22,7 +22,8 @@ func (c *Core) backlogged() bool {
 type hold struct {
 	messages []Message
 	term     uint64 // of the last message
-	stuck    int    // stirs since the first message last gained a body
+	stuck    int    // stirs since an entry was last restored
+	blocked  int    // and since one of the first message was
 	gather
 }
 
@@ -41,15 +42,18 @@ func (h *hold) add(s *spread, m *Message) {
 func (h *hold) take(s *spread, a *arrival) {
 	lacked := h.firstLacks()
 	switch asked, whole := h.answered(a); {
-	case asked && !whole && a.From == h.leader:
-		h.clear(s)
-	case h.firstLacks() < lacked:
+	case whole:
 		h.stuck = 0
+	case asked && a.From == h.leader:
+		h.clear(s)
+	}
+	if h.firstLacks() < lacked {
+		h.blocked = 0
 	}
 }
 
-// firstLacks counts the bodies that hold up the rest. Only their coming is progress: a request for
-// them may have been lost, while those for later messages are answered for ever.
+// firstLacks counts the bodies that hold up the rest. The request for them may have been lost,
+// while those for later messages are answered for ever.
 func (h *hold) firstLacks() (n int) {
 	if len(h.messages) > 0 {
 		for _, e := range h.messages[0].Entries {
@@ -76,7 +80,7 @@ func (h *hold) drop(s *spread, n int) {
 	if n == 0 {
 		return
 	}
-	h.messages, h.stuck = slices.Delete(h.messages, 0, n), 0
+	h.messages, h.stuck, h.blocked = slices.Delete(h.messages, 0, n), 0, 0
 	s.held.Add(int64(-n))
 	if len(h.messages) == 0 {
 		h.forget()
@@ -100,6 +104,10 @@ func (h *hold) restore(s *spread, entries []*raftpb.Entry) bool {
 func (h *hold) stir(s *spread) {
 	if h.age(); len(h.messages) == 0 {
 		return
+	}
+	if h.blocked++; h.blocked == giveUpAfter {
+		h.blocked = 0
+		h.excuse(h.source(h.leader))
 	}
 	switch h.stuck++; h.stuck {
 	case askAfter:
