@@ -230,3 +230,14 @@ func TestStripedBytesArriveInOrder(t *testing.T) {
 	}
 	<-ended
 }
+
+func TestAStripedConnectionEndsWithAnyStripe(t *testing.T) {
+	server, addr := serve(t, Config{Cluster: "c", Self: 1})
+	server.Handle(RaftBulk, Striped(func(conn net.Conn, _ uint64) { _ = conn.(*stripedReader).all[stripes-1].Close() }))
+	dialler, _ := serve(t, Config{Cluster: "c", Self: 2})
+	conn := must(dialler.DialStriped(t.Context(), addr, RaftBulk))
+	defer conn.Close()
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("the read ended with %v", err)
+	}
+}

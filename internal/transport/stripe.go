@@ -115,6 +115,14 @@ func (n *Network) DialStriped(ctx context.Context, addr string, svc Service) (ne
 		return nil, err
 	}
 	s.Conn = s.all[0]
+	// A latecomer from an earlier dial can make the other end drop some stripes, and wait for them for
+	// ever. Light traffic would never meet the closed ones.
+	for _, c := range s.all[1:] {
+		go func() {
+			_, _ = c.Read(make([]byte, 1))
+			_ = s.Close()
+		}()
+	}
 	return s, nil
 }
 
