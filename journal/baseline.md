@@ -72,3 +72,23 @@ The same method and kind of VM, with seeds 8501 to 8503. Every run confirmed eve
 | aa71759 | 23 | 3.3 | 9.2 | 13.0 | 11.2 | 6.5 | 1.5 | 4.4 | 11.6 | 5.5 |
 
 Three earlier pairs, with 767a59a, had p99s of 19.3, 20.1 and 34.8 ms against 9.6, 13.3 and 8.6.
+
+## Beside commits 09c54ed and 23dafd4
+
+The same method. The first six runs were on a separate VM whose host was so short of CPU that four of them say little, except that the baseline then lost 24,550 healthy leases and the later commit none.
+The last six were on the VM of the main figures. No run broke a promise.
+
+| Commit | Seed | Host wait, s | p50 | p99 | p99.9 | Leader, cores | All servers | Fleet |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 1301 | 121 | 9.1 | 23 | 32 | 4.0 | 11.1 | 10.5 |
+| 09c54ed | 1301 | 42 | 3.7 | 8.5 | 14 | 2.4 | 10.9 | 5.1 |
+| baseline | 1302 | 1,206 | 2,851 | 25,035 | 25,887 | 1.9 | 5.7 | 6.8 |
+| 09c54ed | 1302 | 650 | 263 | 5,243 | 5,767 | 2.2 | 8.5 | 5.2 |
+| baseline | 1303 | 773 | 333 | 9,929 | 11,076 | 2.7 | 7.4 | 9.0 |
+| 09c54ed | 1303 | 548 | 67 | 688 | 1,184 | 2.5 | 9.6 | 5.7 |
+| baseline | 1411 | 36 | 6.3 | 23.9 | 38.5 | 4.6 | 11.6 | 11.2 |
+| 23dafd4 | 1411 | 73 | 5.4 | 12.2 | 17.2 | 2.4 | 11.4 | 6.0 |
+| baseline | 1412 | 39 | 6.6 | 22.2 | 30.4 | 4.2 | 11.7 | 11.2 |
+| 23dafd4 | 1412 | 26 | 3.5 | 8.0 | 10.8 | 2.5 | 11.8 | 5.6 |
+| baseline | 1413 | 10 | 5.2 | 16.6 | 23.4 | 3.9 | 12.1 | 11.1 |
+| 23dafd4 | 1413 | 4 | 3.0 | 6.0 | 8.4 | 2.6 | 11.6 | 5.3 |

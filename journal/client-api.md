@@ -63,3 +63,11 @@ left no goroutine.
 - A test expected a pool's count of held shards to be 0 as soon as the last session had closed, and once
   saw 4. The shards were free, but the count follows the sweep, which keeps the end of a session cheap.
   The test now asks each shard at once, and waits only for the count.
+
+## When `Work` gives up
+
+Appends wait out any outage, so a worker that is told to stop gives up after a lease without the cluster. The audit caught it returning nil with 14 outcomes unknown: the session had ended 26 ms before, and
+that error, which `Work` takes as routine, hid the giving up. Looking for more of the kind showed that a worker cut off between two sessions never stopped, since only the newest session had the timer.
+
+The timer now belongs to `Work` and covers every session with appends unanswered (3e924b1). If the cluster has just said that the session is over, it gets one more lease to settle them. Waiting for as long as
+the cluster answers anything would have had no bound, because a cluster with no leader still answers stale reads.

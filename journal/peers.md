@@ -240,3 +240,82 @@ peak/s         1160580@16  270774@12  24820@8
 It had a p99 of 13, 18 and 288 ms at 500,000/s.
 
 On the quieter machine of tail-latency, Driftproof alone at 8a0b7ff had a p99 of 6.7 ms at 1.5 million/s, 8.4 at 2 million, 11.7 at 2.5 million and 46 at 3 million. It kept up with 3.4 million.
+
+## Three runs of commit 09c54ed
+
+On the VM of the main figures, with no steal time, though its host grew slower from run to run. The last is in the chart.
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 1201, 32 cores (AMD EPYC), sync 0.19 ms
+offered/s      driftproof  nats        etcd
+3000           1.50@16     2.15@12     2.18@8
+10000          1.81@16     3.94@12     3.98@8
+30000          1.80@16     8.00@12     9.47@8
+100000         2.17@16     23.81@12    882.69@8
+250000         2.30@16     31.04@12    behind
+500000         2.50@16     1265.66@12  -
+1000000        2.58@16     behind      -
+1500000        3.28@16     -           -
+2000000        3.86@16     -           -
+2500000        21.44@16    -           -
+3000000        12.45@16    -           -
+3500000        15.90@16    -           -
+4000000        behind      -           -
+p99<=10 up to  2000000     30000       30000
+peak/s         3771775@16  410807@12   74386@8
+ its p99       57          616         162
+ server cores  18.5        18.2        4.7
+ server GiB    3.8         13.0        11.2
+ driver cores  6.9         1.2         0.5
+```
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 1202, 32 cores (AMD EPYC), sync 0.24 ms
+offered/s      driftproof  nats       etcd
+3000           2.14@16     2.74@12    3.90@8
+10000          2.43@16     4.75@12    5.23@8
+30000          2.45@16     8.86@12    28.54@8
+100000         2.78@16     66.30@12   behind
+250000         3.13@16     68.10@12   -
+500000         3.47@16     behind     -
+1000000        4.13@16     -          -
+1500000        5.49@16     -          -
+2000000        24.77@16    -          -
+2500000        42.88@16    -          -
+3000000        109.06@16   -          -
+3500000        1409.02@16  -          -
+4000000        behind      -          -
+p99<=10 up to  1500000     30000      10000
+peak/s         2951426@16  328551@12  48270@8
+ its p99       59          1006       245
+ server cores  17.0        16.2       4.0
+ server GiB    3.5         10.7       7.6
+ driver cores  6.8         1.5        0.6
+```
+
+```
+p99 in ms @connections. 2000000 shards, 3 s a run, seed 1203, 32 cores (AMD EPYC), sync 0.21 ms
+offered/s      driftproof  nats       etcd
+3000           2.09@16     3.27@12    3.73@8
+10000          2.36@16     5.71@12    5.18@8
+30000          2.49@16     12.64@12   30.66@8
+100000         2.73@16     30.85@12   behind
+250000         3.37@16     79.62@12   -
+500000         3.51@16     behind     -
+1000000        4.59@16     -          -
+1500000        7.57@16     -          -
+2000000        38.14@16    -          -
+2500000        163.33@16   -          -
+3000000        722.94@16   -          -
+3500000        1806.34@16  -          -
+4000000        behind      -          -
+p99<=10 up to  1500000     10000      10000
+peak/s         2438297@16  275664@12  45095@8
+ its p99       74          1122       271
+ server cores  14.2        16.7       4.1
+ server GiB    3.5         10.7       7.3
+ driver cores  6.2         1.4        0.6
+```
+
+**Still missed:** 4.9, 4.6 and 5.4 times. A quieter host lifts NATS's peak as much as ours, so the ratio hardly moves. A run just before, of nearly the same code, had 2 million against
+a peak of 365,000, and our own peak was 4.3 million. [disk-limit](disk-limit.md#small-events-meet-it-too) has what stands in the way.

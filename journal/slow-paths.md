@@ -76,3 +76,15 @@ An idle echo at the end had a p50 of 8 ms and a p99 of 31, so it was no use as a
 - A busy leader's snapshots still slow its applying.
 - Raft clones each proposal under the node's lock, after the replica has cloned it. The two are three quarters of the leader's garbage.
 - A door whose links to the followers lag behind its link to the leader seems to hold up every door's commits. It was seen only with a full link.
+
+## Two ways in which a new server never caught up
+
+The audit's changes of membership found both, in about one run in four. Neither gave a wrong answer, but the cluster stayed one failure from stopping.
+
+- **A lost request.** The leader is never excused from what it owes, since a hold that makes no progress is given up instead. But each of the leader's probes added a message, other servers supplied
+  its bodies, and that counted as progress. Our first guess, a reply from an old term confusing Raft, took longer than logging the hold's state. Counting only the first message's progress also threw away
+  slow catch-ups that were getting on, which a test showed. So the leader is now asked again when the first message has gained nothing for two to four seconds (a8d87d1).
+- **Half a striped connection.** After that fix one run in eight still failed, with a server that had heard heartbeats and never an entry. By reading, a stripe from an abandoned dial that arrives late makes the receiver
+  drop part of the new group, and the dialler watched only its first stripe. It now watches all. We did not catch this one in the act.
+
+Neither the simulation nor the consensus tests' world has holds or stripes, which is why 100,000 seeds had passed.

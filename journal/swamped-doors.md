@@ -40,7 +40,14 @@ The first 32 s of the file, on a host too slow for it. The gateway dies at 25 s.
 | The outer lock | 80, 137, 19, 140 | 322,148 in the third, and 7,244 in the fourth |
 | And no trading of doors | 86, 105, 118, 156 | 11,243 and 5,054 in the last two |
 
-In `harborline` on that host, the p99 was 251 and 351 ms, against 342 and 893.
+In `harborline` on that host, the p99 was 251 and 351 ms, against 342 and 893. On another VM, in runs of 10 s in turn:
+
+| p99, ms | 09c54ed | With both changes |
+| --- | --- | --- |
+| `harborline` | 406, 123, 140 | 139, 104, 93 |
+| `triple` | 9,961, 18.5, 29 | 20, 13, 13 |
+
+The host was much busier for the first run of 09c54ed than for the rest. The whole of `thousand-nodes` still misses its bounds on a busy host.
 
 ## Left
 
