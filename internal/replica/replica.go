@@ -70,6 +70,7 @@ type Replica struct {
 	free              atomic.Uint64 // bytes on the disk
 	fillRate          atomic.Int64  // bytes a second by which free has lately shrunk
 	backups           atomic.Uint64 // sent in full
+	replayed          atomic.Uint64 // the commit index that the disk had at the start
 	beats, freshUntil atomic.Int64  // the second is the beat until which the last barrier counts as recent
 	reading           chan struct{} // a slot for each read that is working, not waiting
 }
@@ -97,6 +98,7 @@ func Start(cfg Config) (*Replica, error) {
 		_ = r.store.Close()
 		return nil, err
 	}
+	r.replayed.Store(r.node.Status().Commit)
 	close(r.started)
 	cfg.Net.Handle(transport.Link, r.serveLink)
 	cfg.Net.Handle(transport.Query, r.serveQueries)
