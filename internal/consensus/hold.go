@@ -95,7 +95,7 @@ func (h *hold) restore(s *spread, entries []*raftpb.Entry) bool {
 		if !s.restoreFromCopy(e) {
 			return false
 		}
-		h.stuck = 0
+		h.stuck, h.blocked = 0, 0
 	}
 	return true
 }
@@ -105,14 +105,14 @@ func (h *hold) stir(s *spread) {
 	if h.age(); len(h.messages) == 0 {
 		return
 	}
-	if h.blocked++; h.blocked == giveUpAfter {
-		h.blocked = 0
-		h.excuse(h.source(h.leader))
-	}
-	switch h.stuck++; h.stuck {
+	switch h.blocked++; h.blocked {
 	case askAfter:
 		h.stopWaiting(s)
 	case giveUpAfter:
+		h.blocked = 0
+		h.excuse(h.source(h.leader))
+	}
+	if h.stuck++; h.stuck == giveUpAfter {
 		h.clear(s)
 	}
 }
