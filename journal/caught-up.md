@@ -24,3 +24,9 @@ the 0.1 s until it handed over. A leader is now behind until it has applied an e
 
 The door asks each server how it sees itself, and the answers are from different moments. A test caught one from just before an election beside one from just after, and `status` exited with 1
 during a failover of 30 ms. The door could ask again, but then a door with a frozen clock would never answer. So the command does, for half a second (23dafd4).
+
+## A stale read during a restart
+
+The audit read with a revoked key, once in 9,493 tries of one run, from a server that had just restarted. A stale read needs only a sure disk, and so could come from halfway through the replay of the log, between the
+key's creation and its revocation. It now waits until the server has applied what its disk had as committed (c0f455c). A server that has not heard of a revocation cannot refuse the key and also answer with no quorum,
+so the docs now name that exception.

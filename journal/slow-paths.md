@@ -85,6 +85,6 @@ The audit's changes of membership found both, in about one run in four. Neither 
   its bodies, and that counted as progress. Our first guess, a reply from an old term confusing Raft, took longer than logging the hold's state. Counting only the first message's progress also threw away
   slow catch-ups that were getting on, which a test showed. So the leader is now asked again when the first message has gained nothing for two to four seconds (a8d87d1).
 - **Half a striped connection.** After that fix one run in eight still failed, with a server that had heard heartbeats and never an entry. By reading, a stripe from an abandoned dial that arrives late makes the receiver
-  drop part of the new group, and the dialler watched only its first stripe. It now watches all. We did not catch this one in the act.
+  drop part of the new group, and the dialler watched only its first stripe. It now watches all. We did not catch this one in the act. Afterward, 29 runs of 29 passed.
 
 Neither the simulation nor the consensus tests' world has holds or stripes, which is why 100,000 seeds had passed.
