@@ -185,3 +185,19 @@ func TestALostRequestIsRepeatedWhileLaterOnesAreAnswered(t *testing.T) {
 		t.Errorf("%d messages came out, and %d are still held", n, len(p.hold.messages))
 	}
 }
+
+func TestALostCopyIsAskedForWhileLaterBodiesArrive(t *testing.T) {
+	p := newSpreadPair(t)
+	_, first := bundle(1, 0, 'a')
+	p.leader.propose(first, []uint64{2})
+	p.append(0, first)
+	p.commit = 1 << 20
+	for i := range uint64(askAfter) {
+		_, later := bundle(2, 1+i, 'b')
+		p.append(1+i, later)
+		p.stir(1)
+	}
+	if n := len(p.whole); n != 1+askAfter {
+		t.Errorf("%d messages came out, and %d are still held", n, len(p.hold.messages))
+	}
+}
