@@ -40,6 +40,7 @@ const (
 	Code_CODE_UNAUTHENTICATED Code = 7
 	Code_CODE_DENIED          Code = 8
 	// The events asked for were deleted. Error.first is the first one kept.
+	// To an append: its token stored those numbers, but what they held can no longer be compared with it.
 	Code_CODE_TRIMMED Code = 9
 	// The caller belongs to another cluster, such as the one that this one was restored from.
 	Code_CODE_WRONG_CLUSTER Code = 10
@@ -48,7 +49,7 @@ const (
 	Code_CODE_INTERNAL            Code = 12
 	// The append's token is not the shard's live grant. An earlier copy may have been stored: settle.
 	Code_CODE_FENCED Code = 13
-	// The append's numbers belong to other bytes.
+	// The append's numbers belong to other bytes, or to another cursor.
 	Code_CODE_CONFLICT Code = 14
 )
 
@@ -2249,7 +2250,7 @@ type ReadResponse struct {
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Where the next page starts.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	// One past the stream's last event.
+	// One past the stream's last event. A page may end inside a batch, but `end` is never inside one.
 	End           uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2310,12 +2311,16 @@ type FeedRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// From an earlier page, on any server. Empty starts at the oldest kept event, or with from_now at the newest.
+	// A position is refused with another prefix, part or parts than it was given out for.
 	Position []byte `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	FromNow  bool   `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// Take share `part` (from 0) of `parts`. A stream always belongs to one share.
-	Part          uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
-	Parts         uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Part   uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
+	Parts  uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
+	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Go on past events that were trimmed before the feed reached them, and list their streams in `missed`.
+	// Without it, such a page is refused with CODE_TRIMMED.
+	SkipTrimmed   bool `protobuf:"varint,7,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2392,6 +2397,13 @@ func (x *FeedRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *FeedRequest) GetSkipTrimmed() bool {
+	if x != nil {
+		return x.SkipTrimmed
+	}
+	return false
+}
+
 // StreamEvents are consecutive events of one stream.
 type StreamEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2450,11 +2462,11 @@ type FeedResponse struct {
 	// A page may be empty before the feed has caught up.
 	Streams  []*StreamEvents `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	Position []byte          `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	// The page reached every append confirmed before the request began.
+	// The page reached every append confirmed before the request began, and does not end inside a batch.
 	CaughtUp bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// How far the position is behind, in service time.
 	LagMs uint64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	// Streams with events that were trimmed before the feed reached them. Only these can have a gap.
+	// With skip_trimmed: streams with events that were trimmed before the feed reached them. Only these can have a gap.
 	Missed        []*MissedEvents `protobuf:"bytes,5,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3766,14 +3778,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fReadResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.driftproof.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\x9f\x01\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\xc2\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x19\n" +
 	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\rR\x06waitMs\"R\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12!\n" +
+	"\fskip_trimmed\x18\a \x01(\bR\vskipTrimmed\"R\n" +
 	"\fStreamEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\xca\x01\n" +
