@@ -51,6 +51,8 @@ const (
 	Code_CODE_FENCED Code = 13
 	// The append's numbers belong to other bytes, or to another cursor.
 	Code_CODE_CONFLICT Code = 14
+	// The request is sound, but unsafe or impossible as the cluster stands. The message says what to mend first.
+	Code_CODE_REFUSED Code = 15
 )
 
 // Enum value maps for Code.
@@ -71,6 +73,7 @@ var (
 		12: "CODE_INTERNAL",
 		13: "CODE_FENCED",
 		14: "CODE_CONFLICT",
+		15: "CODE_REFUSED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":         0,
@@ -88,6 +91,7 @@ var (
 		"CODE_INTERNAL":            12,
 		"CODE_FENCED":              13,
 		"CODE_CONFLICT":            14,
+		"CODE_REFUSED":             15,
 	}
 )
 
@@ -3401,6 +3405,9 @@ type ClusterStatus struct {
 	Shards        uint64          `protobuf:"varint,9,opt,name=shards,proto3" json:"shards,omitempty"`
 	Events        uint64          `protobuf:"varint,10,opt,name=events,proto3" json:"events,omitempty"`
 	ServiceTimeMs uint64          `protobuf:"varint,11,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
+	// Where sessions, shards, events and service_time_ms come from. "current": the leader. "last_known":
+	// the server that has applied the most, as no leader can say. "unknown": no server can say, and they are 0.
+	Totals        string `protobuf:"bytes,12,opt,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3510,6 +3517,13 @@ func (x *ClusterStatus) GetServiceTimeMs() uint64 {
 		return x.ServiceTimeMs
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetTotals() string {
+	if x != nil {
+		return x.Totals
+	}
+	return ""
 }
 
 type ActivityResponse_HotShard struct {
@@ -3866,7 +3880,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\t \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\xce\x02\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\xe6\x02\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -3879,7 +3893,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06shards\x18\t \x01(\x04R\x06shards\x12\x16\n" +
 	"\x06events\x18\n" +
 	" \x01(\x04R\x06events\x12&\n" +
-	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs*\xca\x02\n" +
+	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs\x12\x16\n" +
+	"\x06totals\x18\f \x01(\tR\x06totals*\xdc\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +
@@ -3896,7 +3911,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x18CODE_UNSUPPORTED_VERSION\x10\v\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\f\x12\x0f\n" +
 	"\vCODE_FENCED\x10\r\x12\x11\n" +
-	"\rCODE_CONFLICT\x10\x0e*K\n" +
+	"\rCODE_CONFLICT\x10\x0e\x12\x10\n" +
+	"\fCODE_REFUSED\x10\x0f*K\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_READ\x10\x01\x12\x0e\n" +

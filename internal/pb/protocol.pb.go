@@ -199,6 +199,7 @@ type Request struct {
 	//	*Request_Activity
 	//	*Request_Authenticate
 	//	*Request_MemberStatus
+	//	*Request_CheckAdmin
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -534,6 +535,15 @@ func (x *Request) GetMemberStatus() *StatusRequest {
 	return nil
 }
 
+func (x *Request) GetCheckAdmin() *Done {
+	if x != nil {
+		if x, ok := x.Body.(*Request_CheckAdmin); ok {
+			return x.CheckAdmin
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -666,6 +676,10 @@ type Request_MemberStatus struct {
 	MemberStatus *StatusRequest `protobuf:"bytes,51,opt,name=member_status,json=memberStatus,proto3,oneof"` // status, as that one server sees it
 }
 
+type Request_CheckAdmin struct {
+	CheckAdmin *Done `protobuf:"bytes,55,opt,name=check_admin,json=checkAdmin,proto3,oneof"` // verdict
+}
+
 func (*Request_OpenSession) isRequest_Body() {}
 
 func (*Request_Renew) isRequest_Body() {}
@@ -728,6 +742,8 @@ func (*Request_Authenticate) isRequest_Body() {}
 
 func (*Request_MemberStatus) isRequest_Body() {}
 
+func (*Request_CheckAdmin) isRequest_Body() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -746,6 +762,7 @@ type Response struct {
 	//	*Response_Status
 	//	*Response_Digest
 	//	*Response_Activity
+	//	*Response_Verdict
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -914,6 +931,15 @@ func (x *Response) GetActivity() *ActivityResponse {
 	return nil
 }
 
+func (x *Response) GetVerdict() *KeyVerdict {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Verdict); ok {
+			return x.Verdict
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -974,6 +1000,10 @@ type Response_Activity struct {
 	Activity *ActivityResponse `protobuf:"bytes,25,opt,name=activity,proto3,oneof"`
 }
 
+type Response_Verdict struct {
+	Verdict *KeyVerdict `protobuf:"bytes,30,opt,name=verdict,proto3,oneof"`
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Update) isResponse_Body() {}
@@ -1001,6 +1031,8 @@ func (*Response_Status) isResponse_Body() {}
 func (*Response_Digest) isResponse_Body() {}
 
 func (*Response_Activity) isResponse_Body() {}
+
+func (*Response_Verdict) isResponse_Body() {}
 
 // Commands is the body of a log entry of kind Renewals or Commands.
 type Commands struct {
@@ -1137,6 +1169,61 @@ func (x *AuthenticateRequest) GetHash() []byte {
 	return nil
 }
 
+// KeyVerdict says whether a request's key is an admin's, by one server's state as it is.
+type KeyVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last log entry in that state.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Left out if the key is an admin's.
+	Refusal       *Error `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyVerdict) Reset() {
+	*x = KeyVerdict{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyVerdict) ProtoMessage() {}
+
+func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
+func (*KeyVerdict) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyVerdict) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *KeyVerdict) GetRefusal() *Error {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 // TrimMany applies what the leader worked out from the retention rules.
 type TrimMany struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1148,7 +1235,7 @@ type TrimMany struct {
 
 func (x *TrimMany) Reset() {
 	*x = TrimMany{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1247,7 @@ func (x *TrimMany) String() string {
 func (*TrimMany) ProtoMessage() {}
 
 func (x *TrimMany) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1260,7 @@ func (x *TrimMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimMany.ProtoReflect.Descriptor instead.
 func (*TrimMany) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TrimMany) GetShardIds() []uint32 {
@@ -1202,7 +1289,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1301,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1314,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -1254,7 +1341,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1353,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1366,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -1307,7 +1394,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1406,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1419,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -1351,7 +1438,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1450,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1463,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -1390,7 +1477,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1489,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1502,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -1451,7 +1538,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1550,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1563,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1541,7 +1628,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1640,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1653,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -1594,7 +1681,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1693,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1706,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -1643,14 +1730,16 @@ type Topology struct {
 	// The sender's disk has only its reserve left.
 	DiskFull bool `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The sender has lately been slow to apply the log, so another server would answer sooner.
-	Lagging       bool `protobuf:"varint,8,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging bool `protobuf:"varint,8,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The committed log entry that set `members`, or 0 if they are only the sender's seeds.
+	MembersIndex  uint64 `protobuf:"varint,12,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1751,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1764,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Topology) GetServer() uint64 {
@@ -1734,6 +1823,13 @@ func (x *Topology) GetLagging() bool {
 	return false
 }
 
+func (x *Topology) GetMembersIndex() uint64 {
+	if x != nil {
+		return x.MembersIndex
+	}
+	return 0
+}
+
 // Membership is the whole list of members, as one log entry set it.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1749,7 +1845,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1857,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1870,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1810,7 +1906,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1918,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1931,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -1865,7 +1961,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xb2\x0f\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xea\x0f\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12F\n" +
@@ -1904,8 +2000,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
 	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
-	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatusB\x06\n" +
-	"\x04body\"\x93\x06\n" +
+	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x126\n" +
+	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
+	"checkAdminB\x06\n" +
+	"\x04body\"\xd0\x06\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -1921,14 +2019,19 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04keys\x18\v \x01(\v2\x1f.driftproof.v1.ListKeysResponseH\x00R\x04keys\x126\n" +
 	"\x06status\x18\f \x01(\v2\x1c.driftproof.v1.ClusterStatusH\x00R\x06status\x125\n" +
 	"\x06digest\x18\x13 \x01(\v2\x1b.driftproof.internal.DigestH\x00R\x06digest\x12=\n" +
-	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivityB\x06\n" +
+	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivity\x12;\n" +
+	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdictB\x06\n" +
 	"\x04body\"D\n" +
 	"\bCommands\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.driftproof.internal.RequestR\brequests\"H\n" +
 	"\tResponses\x12;\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1d.driftproof.internal.ResponseR\tresponses\")\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"?\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\"R\n" +
+	"\n" +
+	"KeyVerdict\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
+	"\arefusal\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\arefusal\"?\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\"5\n" +
@@ -1957,7 +2060,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xee\x01\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\x93\x02\n" +
 	"\bTopology\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1966,7 +2069,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bgateways\x18\x05 \x03(\tR\bgateways\x12\x18\n" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1b\n" +
 	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12\x18\n" +
-	"\alagging\x18\b \x01(\bR\alagging\"g\n" +
+	"\alagging\x18\b \x01(\bR\alagging\x12#\n" +
+	"\rmembers_index\x18\f \x01(\x04R\fmembersIndex\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1988,7 +2092,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -1997,114 +2101,119 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Commands)(nil),              // 4: driftproof.internal.Commands
 	(*Responses)(nil),             // 5: driftproof.internal.Responses
 	(*AuthenticateRequest)(nil),   // 6: driftproof.internal.AuthenticateRequest
-	(*TrimMany)(nil),              // 7: driftproof.internal.TrimMany
-	(*ArchivedRun)(nil),           // 8: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 9: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 10: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 11: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 12: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 13: driftproof.internal.Digest
-	(*Genesis)(nil),               // 14: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 15: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 16: driftproof.internal.Topology
-	(*Membership)(nil),            // 17: driftproof.internal.Membership
-	(*Memberships)(nil),           // 18: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 19: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 20: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 21: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 22: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 23: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 24: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 25: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 26: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 27: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 28: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 29: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 30: driftproof.v1.RevokeKeyRequest
-	(*ChangesRequest)(nil),        // 31: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 32: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 33: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 34: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 35: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 36: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 37: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 38: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 39: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 40: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 41: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 42: driftproof.v1.ActivityRequest
-	(*Error)(nil),                 // 43: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 44: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 45: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 46: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 47: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 48: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 49: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 50: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 51: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 52: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 53: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 54: driftproof.v1.ActivityResponse
-	(*Member)(nil),                // 55: driftproof.v1.Member
+	(*KeyVerdict)(nil),            // 7: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),              // 8: driftproof.internal.TrimMany
+	(*ArchivedRun)(nil),           // 9: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),         // 10: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),            // 11: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),         // 12: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 13: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 14: driftproof.internal.Digest
+	(*Genesis)(nil),               // 15: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 16: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 17: driftproof.internal.Topology
+	(*Membership)(nil),            // 18: driftproof.internal.Membership
+	(*Memberships)(nil),           // 19: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 20: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 21: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 22: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 23: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 24: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 25: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 26: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 27: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 28: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 29: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 30: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 31: driftproof.v1.RevokeKeyRequest
+	(*ChangesRequest)(nil),        // 32: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 33: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 34: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 35: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 36: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 37: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 38: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 39: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 40: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 41: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 42: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 43: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 44: driftproof.v1.Done
+	(*Error)(nil),                 // 45: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 46: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 47: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 48: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 49: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 50: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 51: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 52: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 53: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 54: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 55: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 56: driftproof.v1.ActivityResponse
+	(*Member)(nil),                // 57: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	19, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	20, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	21, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	22, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	23, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	24, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	25, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	26, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	27, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	28, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	29, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	30, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	10, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	11, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	7,  // 14: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	9,  // 15: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	31, // 16: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	32, // 17: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	33, // 18: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	34, // 19: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	35, // 20: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	36, // 21: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	37, // 22: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	38, // 23: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	39, // 24: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	40, // 25: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	41, // 26: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	12, // 27: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	42, // 28: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	20, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	21, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	22, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	23, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	24, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	25, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	26, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	27, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	28, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	29, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	30, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	31, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	11, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	12, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	8,  // 14: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	10, // 15: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	32, // 16: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	33, // 17: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	34, // 18: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	35, // 19: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	36, // 20: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	37, // 21: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	38, // 22: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	39, // 23: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	40, // 24: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	41, // 25: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	42, // 26: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	13, // 27: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	43, // 28: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
 	6,  // 29: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	40, // 30: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	43, // 31: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	44, // 32: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	45, // 33: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	46, // 34: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	47, // 35: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	48, // 36: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	49, // 37: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	50, // 38: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	51, // 39: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	29, // 40: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	52, // 41: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	53, // 42: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	13, // 43: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	54, // 44: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	2,  // 45: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 46: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	8,  // 47: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	29, // 48: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	55, // 49: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	55, // 50: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	17, // 51: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	41, // 30: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	44, // 31: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	45, // 32: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	46, // 33: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	47, // 34: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	48, // 35: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	49, // 36: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	50, // 37: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	51, // 38: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	52, // 39: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	53, // 40: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	30, // 41: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	54, // 42: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	55, // 43: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	14, // 44: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	56, // 45: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	7,  // 46: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	2,  // 47: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 48: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	45, // 49: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	9,  // 50: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	30, // 51: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	57, // 52: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	57, // 53: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	18, // 54: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2145,6 +2254,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Activity)(nil),
 		(*Request_Authenticate)(nil),
 		(*Request_MemberStatus)(nil),
+		(*Request_CheckAdmin)(nil),
 	}
 	file_driftproof_internal_protocol_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -2161,6 +2271,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Status)(nil),
 		(*Response_Digest)(nil),
 		(*Response_Activity)(nil),
+		(*Response_Verdict)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2168,7 +2279,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
