@@ -11,7 +11,7 @@ import (
 // FS is a tree of files. Names are relative to its root, with forward slashes. A missing file
 // gives an error that matches fs.ErrNotExist, and a full disk one that matches syscall.ENOSPC.
 type FS interface {
-	// Create opens an empty file for reading and writing, replacing any old one.
+	// Create opens an empty file for reading and writing, replacing any old one, whose content stays as it is.
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
@@ -32,6 +32,8 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Size() (int64, error)
+	// Links returns how many names the file has, in this tree and outside it.
+	Links() (int, error)
 	Truncate(size int64) error
 	// Sync makes earlier writes durable. After a failure their fate is unknown for good.
 	Sync() error

@@ -161,6 +161,19 @@ func (h *memFile) Size() (size int64, err error) {
 	return size, err
 }
 
+// Links is at most 1, since a Mem has no hard links.
+func (h *memFile) Links() (links int, err error) {
+	err = h.use(false, func(f *inode) error {
+		for _, named := range h.disk.names {
+			if named == f {
+				links = 1
+			}
+		}
+		return nil
+	})
+	return links, err
+}
+
 func (h *memFile) Close() error {
 	return h.use(false, func(*inode) error {
 		h.closed = true

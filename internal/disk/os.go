@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,8 +32,18 @@ func quotaIsFull(err error) error {
 	return err
 }
 
-// Create implements FS.
-func (d Dir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+// Create implements FS. It does not truncate an old file, which may have another hard link.
+func (d Dir) Create(name string) (File, error) {
+	for {
+		f, err := d.open(name, os.O_CREATE|os.O_EXCL)
+		if !errors.Is(err, fs.ErrExist) {
+			return f, err
+		}
+		if err := unix.Unlink(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, &fs.PathError{Op: "replace", Path: d.path(name), Err: err}
+		}
+	}
+}
 
 // Open implements FS.
 func (d Dir) Open(name string) (File, error) { return d.open(name, 0) }
@@ -102,4 +113,12 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) statLinks() (int, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return int(info.Sys().(*syscall.Stat_t).Nlink), nil
 }

@@ -21,6 +21,16 @@ func (f osFile) WriteBack(offset, length int64) error {
 	})
 }
 
+// Links asks for nothing else. Once a file's times have been read, newer kernels make its next write update them.
+func (f osFile) Links() (int, error) {
+	var st unix.Statx_t
+	err := f.call("statx", func(fd int) error { return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &st) })
+	if err != nil || st.Mask&unix.STATX_NLINK == 0 { // old kernels and some sandboxes
+		return f.statLinks()
+	}
+	return int(st.Nlink), nil
+}
+
 func (f osFile) call(name string, call func(fd int) error) error {
 	raw, err := f.SyscallConn()
 	if err != nil {
@@ -34,7 +44,10 @@ func (f osFile) call(name string, call func(fd int) error) error {
 	}); closed != nil {
 		return &os.PathError{Op: name, Path: f.Name(), Err: os.ErrClosed}
 	}
-	return os.NewSyscallError(name+" "+f.Name(), err)
+	if err != nil {
+		return os.NewSyscallError(name+" "+f.Name(), err)
+	}
+	return nil
 }
 
 // freeBytes counts in fragments. Bsize is only the best size for a transfer, which on FUSE and NFS may be far more.

@@ -24,7 +24,7 @@ const (
 
 // Recycler is an FS that writes new files over the blocks of removed ones, in the folders given.
 // Freeing blocks and taking fresh ones makes the disk stall the log's syncs for 10 ms at a time,
-// and overwriting does not.
+// and overwriting does not. A file that has another hard link is only ever unlinked.
 //
 // It is for files that are written once from their start, under a temporary name. A created file
 // has its true size on the disk only after Close.
@@ -88,11 +88,22 @@ func (r *Recycler) Create(name string) (File, error) {
 	if err := r.rename(s.name, name); err != nil {
 		return r.track(name, r.FS.Create)
 	}
-	f, err := r.track(name, r.FS.Open)
+	return r.track(name, r.reuse)
+}
+
+// reuse opens a spare to be written over. One that has gained a link gives way to a new file.
+func (r *Recycler) reuse(name string) (File, error) {
+	f, err := r.FS.Open(name)
 	if err != nil {
 		return nil, err
 	}
-	return &reused{File: f}, nil
+	if !Shared(f) {
+		return &reused{File: f}, nil
+	}
+	if err := f.Close(); err != nil {
+		return nil, err
+	}
+	return r.FS.Create(name)
 }
 
 // Open implements FS.
@@ -142,7 +153,10 @@ func (r *Recycler) release(u *usage) (free bool) {
 // free removes a file that was set aside. If that fails, the next start does it.
 func (r *Recycler) free(name string) {
 	if f, err := r.FS.Open(name); err == nil {
-		_ = errors.Join(shrink(f, 0), f.Close())
+		if !Shared(f) {
+			_ = shrink(f, 0)
+		}
+		_ = f.Close()
 	}
 	_ = r.FS.Remove(name)
 }
@@ -190,7 +204,8 @@ func (r *Recycler) Remove(name string) error {
 	return r.FS.Remove(name)
 }
 
-// setAside moves a file to the spares' folder, unless it is small or room is short.
+// setAside moves a file to the spares' folder, unless it is small or room is short. A shared one
+// keeps a name there while it is read, or the server that has the other link would take it for its own.
 func (r *Recycler) setAside(name string, p *pool) (moved bool, _ error) {
 	f, err := r.Open(name)
 	if err != nil {
@@ -198,7 +213,8 @@ func (r *Recycler) setAside(name string, p *pool) (moved bool, _ error) {
 	}
 	defer f.Close()
 	size, err := f.Size()
-	if free, _ := r.Free(); err != nil || size < minSpare || free < roomForSpares {
+	shared := Shared(f)
+	if free, _ := r.Free(); err != nil || size < minSpare || free < roomForSpares && !shared {
 		return false, nil
 	}
 	r.mu.Lock()
@@ -216,7 +232,7 @@ func (r *Recycler) setAside(name string, p *pool) (moved bool, _ error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	u.removed, u.size = true, size
-	if size <= maxSpare && p.bytes+size <= maxSpareBytes {
+	if !shared && size <= maxSpare && p.bytes+size <= maxSpareBytes {
 		u.keptIn, p.bytes = p, p.bytes+size
 	}
 	return true, nil

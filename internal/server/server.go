@@ -104,7 +104,7 @@ func Start(c Config) (_ *Server, err error) {
 		return nil, err
 	}
 
-	files, err := disk.Recycle(c.Faults.FS(folder.dir), catalog.Dir, wal.SnapshotDir)
+	files, err := disk.Recycle(disk.CopyOnWrite(c.Faults.FS(folder.dir)), catalog.Dir, wal.SnapshotDir)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (c *Config) witness() (disk.FS, error) {
 	if fs := new(unix.Statfs_t); runtime.GOOS == "linux" && unix.Statfs(dir, fs) == nil && fs.Type != tmpfsMagic {
 		c.Logger.Warn("the witness folder is not on tmpfs, so it cannot tell if the machine's disks go back together", "dir", dir)
 	}
-	return disk.Dir(dir), nil
+	return disk.CopyOnWrite(disk.Dir(dir)), nil
 }
 
 // Stop hands over leadership, if the server has it, and shuts down.

@@ -108,6 +108,9 @@ func (l *Log) Maintain() error {
 	if next != nil {
 		return nil
 	}
+	if err := l.dropShared(size); err != nil {
+		return err
+	}
 	if l.reusableAt(size) < 0 {
 		if whole, err := l.extendBlank(size); !whole {
 			return err
@@ -120,6 +123,25 @@ func (l *Log) Maintain() error {
 // from a log's start just stay: freeing their blocks would stall the disk.
 func (l *Log) reusableAt(size int64) int {
 	return slices.IndexFunc(l.free, func(f freeSegment) bool { return f.size >= size })
+}
+
+// dropShared removes free segments until the next one to be used has no other hard link. A write to
+// a shared one would have to wait for a copy of it: see disk.CopyOnWrite.
+func (l *Log) dropShared(size int64) error {
+	for i := l.reusableAt(size); i >= 0; i = l.reusableAt(size) {
+		name := l.free[i].name
+		if file, err := l.fs.Open(name); err == nil {
+			shared := disk.Shared(file)
+			if err := file.Close(); err != nil || !shared {
+				return err
+			}
+		}
+		l.free = slices.Delete(l.free, i, i+1)
+		if err := l.fs.Remove(name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recycle makes a free segment the next one, unless a write has just had to make its own.
