@@ -8,9 +8,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// shareBlock adjacent shard ids go to one share of the feed, so that a share can skip whole blocks of a run.
-const shareBlock = 4096
-
 func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 	if req.GetPart() >= max(req.GetParts(), 1) {
 		return pb.Errorf(pb.Code_CODE_INVALID, "the feed has no part %d of %d: parts count from 0", req.GetPart(), req.GetParts())
@@ -38,7 +35,8 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 	}
 	var current wire.ShardID
 	result, err := a.store.Feed(a.ctx, store.FeedQuery{
-		Position: req.GetPosition(), FromNow: req.GetFromNow(), Match: a.matcher(req),
+		Position: req.GetPosition(), FromNow: req.GetFromNow(),
+		Selection: store.Selection{Prefix: req.GetPrefix(), Share: req.GetPart(), Shares: req.GetParts()}, HasPrefix: a.hasPrefix(req.GetPrefix()),
 		Wait: min(time.Duration(req.GetWaitMs())*time.Millisecond, wire.MaxWait),
 	}, func(shard wire.ShardID, e store.Event) {
 		if len(p.stream) == 0 || shard != current {
@@ -77,17 +75,19 @@ func (r *Replica) appendName(b []byte, id wire.ShardID) []byte {
 	return r.machine.AppendName(b, id)
 }
 
-func (r *Replica) matcher(req *pb.FeedRequest) func(wire.ShardID) bool {
-	prefix, part, parts := req.GetPrefix(), req.GetPart(), max(req.GetParts(), 1)
+func (r *Replica) hasPrefix(prefix string) func(wire.ShardID) bool {
+	if prefix == "" {
+		return nil
+	}
 	var name []byte
 	return func(id wire.ShardID) bool {
-		if uint32(id)/shareBlock%parts != part {
-			return false
-		}
-		if prefix == "" {
-			return true
-		}
 		name = r.appendName(name[:0], id)
 		return len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix
 	}
+}
+
+func (r *Replica) lastTrimOf(id wire.ShardID) uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.LastTrimOf(id)
 }

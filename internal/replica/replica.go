@@ -85,7 +85,7 @@ func Start(cfg Config) (*Replica, error) {
 	var err error
 	r.store, err = store.Open(store.Config{Cluster: cfg.Cluster, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net,
 		Peers: r.peers, Leading: func() bool { return r.standing.Load().Leading },
-		Bounds: r.bounds, LastAppend: r.lastAppend, LastTrim: r.lastTrim.Load, Options: cfg.Store})
+		Bounds: r.bounds, LastAppend: r.lastAppend, LastTrim: r.lastTrim.Load, LastTrimOf: r.lastTrimOf, Options: cfg.Store})
 	if err != nil {
 		r.fail(err)
 		return nil, err

@@ -56,7 +56,9 @@ type Machine struct {
 	rules   []*pb.RetentionRule // sorted by compareRules; the messages are immutable
 	archive []*pb.ArchivedRun   // sorted by name; the messages are immutable
 
-	lastTrim uint64 // see LastTrim; snapshots leave it out
+	// Snapshots leave these out: see LastTrim.
+	lastTrim  uint64
+	trimmedAt table[uint64] // by shard
 
 	snapshots []*Snapshot
 	hasWork   bool

@@ -93,7 +93,7 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	sh, last := m.editShard(id), d.count()
 	sh.token, sh.last, sh.before, sh.trimmed = token, wire.Seq(last), wire.Seq(d.upTo(last)), wire.Seq(d.upTo(last))
 	if sh.trimmed > 0 {
-		m.lastTrim = m.index
+		m.noteTrim(id)
 	}
 	sh.holder, sh.pos, sh.granted = slot(d.uint32()), d.uint32(), d.uint32()
 	*m.appended.at(uint32(id)) = d.count()

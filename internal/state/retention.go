@@ -38,13 +38,20 @@ func (m *Machine) trimMany(r *pb.TrimMany) error {
 func (m *Machine) trim(id wire.ShardID, before wire.Seq) {
 	if first, next := m.Bounds(id); first < before && before <= next {
 		m.editShard(id).trimmed = before - 1
-		m.lastTrim = m.index
+		m.noteTrim(id)
 	}
+}
+
+func (m *Machine) noteTrim(id wire.ShardID) {
+	m.lastTrim, *m.trimmedAt.at(uint32(id)) = m.index, m.index
 }
 
 // LastTrim returns the log index of the last trim, or zero if there never was one. After Load it
 // may be too high: the snapshot's index stands in for it.
 func (m *Machine) LastTrim() uint64 { return m.lastTrim }
+
+// LastTrimOf is LastTrim for one stream.
+func (m *Machine) LastTrimOf(id wire.ShardID) uint64 { return *m.trimmedAt.peek(uint32(id)) }
 
 // Rules returns the retention rules. The caller must not change them.
 func (m *Machine) Rules() []*pb.RetentionRule { return slices.Clone(m.rules) }

@@ -74,6 +74,9 @@ func (m *Machine) Bounds(id wire.ShardID) (first, next wire.Seq) {
 	return sh.trimmed + 1, sh.last + 1
 }
 
+// Cursor returns the cursor of a stream's last append. It is valid until the next entry is applied.
+func (m *Machine) Cursor(id wire.ShardID) []byte { return m.cursors.get(m.shard(id)) }
+
 // LastAppend returns the log index of a stream's last event, or 0 if it never had one.
 func (m *Machine) LastAppend(id wire.ShardID) uint64 { return *m.appended.peek(uint32(id)) }
 

@@ -26,8 +26,10 @@ type FeedQuery struct {
 	// kept event, or with FromNow after the newest.
 	Position []byte
 	FromNow  bool
-	// Match picks the streams. Nil picks all.
-	Match func(wire.ShardID) bool
+	// Selection must be the one that Position was given out for.
+	Selection
+	// HasPrefix reports whether a stream's name has the selection's prefix. Nil says that all do.
+	HasPrefix func(wire.ShardID) bool
 	// Wait is how long to wait if there is nothing to deliver.
 	Wait time.Duration
 }
@@ -35,12 +37,12 @@ type FeedQuery struct {
 // FeedPage says where a page of the feed ended.
 type FeedPage struct {
 	Position []byte
-	// CaughtUp says that the page reached all that was visible when the call began.
+	// CaughtUp says that the page reached all that was visible when the call began, and does not end inside a batch.
 	CaughtUp bool
 	// Lag is how far Position is behind, in service time.
 	Lag time.Duration
-	// Missed lists the streams with events that were trimmed before the feed reached them. Those that
-	// were gone before the feed began are left out as long as nothing has been trimmed since.
+	// Missed lists the streams with events that were trimmed before the feed reached them. Events that
+	// were gone before the feed began do not count.
 	Missed []Missed
 }
 
@@ -55,28 +57,26 @@ type Missed struct {
 // A consumer that keeps up gets the tail's entries as they were logged. One that is behind gets a
 // run at a time in the run's own order, so that it reads each block once.
 func (s *Store) Feed(ctx context.Context, q FeedQuery, yield func(wire.ShardID, Event)) (FeedPage, error) {
-	f := feed{Store: s, ctx: ctx, match: q.Match, yield: yield, at: oldestPosition(s.cfg.Cluster)}
 	visible := s.visible.index.Load()
+	f := feed{Store: s, ctx: ctx, hasPrefix: q.HasPrefix, yield: yield, at: oldestPosition(s.cfg.Cluster, q.Selection), goal: visible}
+	f.at.Began = visible
 	if len(q.Position) > 0 {
 		var err error
-		if f.at, err = parsePosition(q.Position, s.cfg.Cluster); err != nil {
+		if f.at, err = parsePosition(q.Position, s.cfg.Cluster, q.Selection); err != nil {
 			return FeedPage{}, err
 		}
 		if max(f.at.After, f.at.Through) > visible {
 			return FeedPage{}, unavailable(errors.New("it has not reached the feed's position yet"))
 		}
 	} else if q.FromNow {
-		f.at.Fresh = false
 		f.at.pass(max(visible, f.at.After), s.serviceMilli.Load())
-	}
-	if f.at.Fresh {
-		f.at.Began = visible
 	}
 	err := s.serve(ctx, f.advance)
 	if err == nil && f.idle() && q.Wait > 0 {
 		patience, cancel := clock.WithTimeout(ctx, s.cfg.Clock, q.Wait)
 		defer cancel()
 		for err == nil && f.idle() && patience.Err() == nil && s.WaitVisible(patience, f.at.After+1) == nil {
+			f.goal = s.visible.index.Load()
 			err = s.serve(ctx, f.advance)
 		}
 	}
@@ -84,7 +84,7 @@ func (s *Store) Feed(ctx context.Context, q FeedQuery, yield func(wire.ShardID, 
 	if err != nil && f.bytes == 0 {
 		return FeedPage{}, err
 	}
-	page := FeedPage{Position: f.at.encode(), CaughtUp: f.at.After >= visible, Missed: f.missed}
+	page := FeedPage{Position: f.at.encode(), CaughtUp: f.at.After >= visible && f.at.Through == 0, Missed: f.missed}
 	if !page.CaughtUp {
 		page.Lag = time.Duration(max(s.serviceMilli.Load()-f.at.Milli, 0)) * time.Millisecond
 	}
@@ -94,13 +94,15 @@ func (s *Store) Feed(ctx context.Context, q FeedQuery, yield func(wire.ShardID, 
 // feed is one page being filled.
 type feed struct {
 	*Store
-	ctx   context.Context
-	match func(wire.ShardID) bool
-	yield func(wire.ShardID, Event)
+	ctx       context.Context
+	hasPrefix func(wire.ShardID) bool
+	yield     func(wire.ShardID, Event)
 
 	at          position // always exactly after what has been yielded
+	goal        uint64   // the log index to reach, which is visible
 	bytes, work int
 	missed      []Missed
+	missedAt    map[wire.ShardID]int // where each stream is in missed
 
 	// What is known of the stream looked at last.
 	shard          wire.ShardID
@@ -119,7 +121,7 @@ func (f *feed) look(shard wire.ShardID) bool {
 	f.work++
 	if !f.known || shard != f.shard {
 		f.shard, f.known, f.named = shard, true, false
-		if f.matches = f.match == nil || f.match(shard); f.matches {
+		if f.matches = f.at.inShare(shard) && (f.hasPrefix == nil || f.hasPrefix(shard)); f.matches {
 			f.kept = f.first(shard)
 		}
 	}
@@ -130,29 +132,36 @@ func (f *feed) deliver(e Event) {
 	if !f.named {
 		f.named, f.bytes = true, f.bytes+nameCost
 	}
-	f.bytes, f.at.Fresh = f.bytes+len(e.Data)+eventCost, false
+	f.bytes += len(e.Data) + eventCost
 	f.yield(f.shard, e)
 }
 
 // miss notes that the current stream's events below a number are passed over.
+//
+// If the stream has been trimmed since the feed began, that trim took either these events or later
+// ones, and the feed has delivered neither. If it has not, they were gone before.
 func (f *feed) miss(before wire.Seq) {
-	if f.at.Fresh || before <= f.kept && f.cfg.LastTrim() <= f.at.Began {
+	if before <= f.kept && f.cfg.LastTrimOf(f.shard) <= f.at.Began {
 		return
 	}
-	if n := len(f.missed) - 1; n >= 0 && f.missed[n].Shard == f.shard {
-		f.missed[n].Before = before
+	before = max(before, f.kept)
+	if i, listed := f.missedAt[f.shard]; listed {
+		f.missed[i].Before = max(f.missed[i].Before, before)
 		return
 	}
+	if f.missedAt == nil {
+		f.missedAt = map[wire.ShardID]int{}
+	}
+	f.missedAt[f.shard] = len(f.missed)
 	f.missed, f.bytes = append(f.missed, Missed{f.shard, before}), f.bytes+eventCost+nameCost
 }
 
-// advance goes on until the page is full or has reached what is visible.
+// advance goes on until the page is full or has reached its goal.
 func (f *feed) advance() error {
-	visible := f.visible.index.Load()
-	for f.at.After < visible && !f.full() {
+	for f.at.After < f.goal && !f.full() {
 		if f.at.Through == 0 {
 			if windows := f.tail.Hold(f.at.After, f.at.After+1); len(windows) > 0 {
-				f.inLogOrder(windows[0], min(visible, windows[0].Through()))
+				f.inLogOrder(windows[0], min(f.goal, windows[0].Through()))
 				tail.Release(windows)
 				continue
 			}
@@ -160,7 +169,7 @@ func (f *feed) advance() error {
 			if !ok {
 				return errMissing(f.at.After + 1)
 			}
-			f.at.Through = min(r.Through, visible)
+			f.at.Through = min(r.Through, f.goal)
 		}
 		if err := f.inRunOrder(); err != nil {
 			return err

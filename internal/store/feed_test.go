@@ -110,7 +110,7 @@ func TestFeedTellsOfTrimmedEventsThatItNeverDelivered(t *testing.T) {
 
 func TestFeedRefusesForeignPositions(t *testing.T) {
 	n := newNode(t, newHistory(5, 1), newMem(1), small)
-	other, ahead, own := oldestPosition("other"), oldestPosition("test"), oldestPosition("test")
+	other, ahead, own := oldestPosition("other", Selection{}), oldestPosition("test", Selection{}), oldestPosition("test", Selection{})
 	ahead.After = 99
 	flipped := own.encode()
 	flipped[7] ^= 1

@@ -37,6 +37,7 @@ type history struct {
 type modelStream struct {
 	events     []Event
 	first      wire.Seq
+	trimmed    uint64 // the index of its last trim
 	token      wire.Token
 	tokenFirst wire.Seq
 	ended      map[wire.Token]wire.Seq // 0 if it stored nothing
@@ -76,8 +77,10 @@ func (h *history) trim(id wire.ShardID, before wire.Seq) {
 	defer h.mu.Unlock()
 	s := &h.streams[id]
 	h.add(Batch{})
-	s.first, h.trimmed = max(s.first, min(before, s.next())), h.last()
+	s.first, s.trimmed, h.trimmed = max(s.first, min(before, s.next())), h.last(), h.last()
 }
+
+func (h *history) lastTrimOf(id wire.ShardID) uint64 { return h.stream(id).trimmed }
 
 func (h *history) lastTrim() uint64 {
 	h.mu.RLock()
@@ -211,7 +214,7 @@ func (n *node) open() {
 	peers := n.peers
 	n.Store, err = Open(Config{Cluster: "test", FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net,
 		Peers: func() []*pb.Member { return peers }, Leading: n.leading.Load,
-		Bounds: n.history.bounds, LastAppend: n.history.lastAppend, LastTrim: n.history.lastTrim, Options: n.options})
+		Bounds: n.history.bounds, LastAppend: n.history.lastAppend, LastTrim: n.history.lastTrim, LastTrimOf: n.history.lastTrimOf, Options: n.options})
 	must(n.t, err)
 	n.resume(n.snapshot)
 }
@@ -335,7 +338,7 @@ func (c *consumer) page(n *node, wait time.Duration) (FeedPage, error) {
 	}
 	var got []delivered
 	size := 0
-	page, err := n.Feed(n.t.Context(), FeedQuery{Position: c.position, Match: c.match, Wait: wait}, func(id wire.ShardID, e Event) {
+	page, err := n.Feed(n.t.Context(), FeedQuery{Position: c.position, HasPrefix: c.match, Wait: wait}, func(id wire.ShardID, e Event) {
 		if !sameEvent(e, c.history.stream(id).events[e.Seq-1]) || c.match != nil && !c.match(id) {
 			n.t.Errorf("the feed gave stream %d the event %+v", id, e)
 		}

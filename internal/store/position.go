@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
 
@@ -9,9 +10,15 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// position is a place in the feed. It names no run, so it means the same on every server, however
-// far each has merged. It is coded field by field, with a CRC-32 after it.
+// position is a place in the feed. It is coded field by field, with a CRC-32 after it.
+// Version 1 is a place alone, and version 2 has the binding too.
 type position struct {
+	place
+	binding
+}
+
+// place names no run, so it means the same on every server, however far each has merged.
+type place struct {
 	Version uint8
 	Cluster uint32 // the CRC-32 of its id
 	// Every event through log index After has been passed. Milli is about the service time there.
@@ -22,16 +29,27 @@ type position struct {
 	Through uint64
 	Shard   wire.ShardID
 	Seq     wire.Seq
-	// Fresh says that the feed began at the oldest kept event and has delivered nothing yet.
-	Fresh bool
-	// Began is the log index at which it stopped being fresh. What was trimmed by then, it never missed.
+	_       uint8 // in version 1, whether the feed had delivered nothing
+	// Began is the log index at which the feed began. What was trimmed by then, it never missed.
 	Began uint64
 }
 
-const positionVersion = 1
+// binding says which streams a place is for. The feed has passed over the events of all others.
+type binding struct {
+	Prefix        [8]byte // the start of its SHA-256
+	Share, Shares uint32
+	// InBlocks says that the position descends from one of version 1, and so keeps that version's split.
+	InBlocks bool
+}
 
-func oldestPosition(cluster string) position {
-	return position{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)), After: catalog.Origin, Fresh: true}
+const positionVersion = 2
+
+func oldestPosition(cluster string, s Selection) position {
+	prefix := sha256.Sum256([]byte(s.Prefix))
+	return position{
+		place{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)), After: catalog.Origin},
+		binding{Prefix: [8]byte(prefix[:]), Share: s.Share, Shares: max(s.Shares, 1)},
+	}
 }
 
 func (p *position) encode() []byte {
@@ -39,17 +57,39 @@ func (p *position) encode() []byte {
 	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
-func parsePosition(b []byte, cluster string) (p position, _ error) {
-	n, err := binary.Decode(b, binary.LittleEndian, &p)
-	switch {
-	case err != nil, len(b) != n+4, binary.LittleEndian.Uint32(b[n:]) != crc32.ChecksumIEEE(b[:n]),
-		p.After < catalog.Origin, p.Through != 0 && p.Through <= p.After:
-		return p, pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
-	case p.Version != positionVersion:
-		return p, pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "the feed's position has version %d, and this server reads version %d", p.Version, positionVersion)
-	case p.Cluster != oldestPosition(cluster).Cluster:
-		return p, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s: start the feed again", cluster)
+var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
+
+// parsePosition binds a position of version 1, which does not say what it was for, to the selection.
+func parsePosition(b []byte, cluster string, s Selection) (position, error) {
+	want := oldestPosition(cluster, s)
+	p, size := want, len(b)-crc32.Size
+	if size < 1 || binary.LittleEndian.Uint32(b[size:]) != crc32.ChecksumIEEE(b[:size]) {
+		return p, errNoPosition
 	}
+	var fields any
+	switch b[0] {
+	case 1:
+		fields, p.InBlocks = &p.place, true
+	case positionVersion:
+		fields = &p
+	default:
+		return p, pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "the feed's position has version %d, and this server reads versions 1 to %d", b[0], positionVersion)
+	}
+	n, err := binary.Decode(b[:size], binary.LittleEndian, fields)
+	switch {
+	case err != nil, n != size, p.After < catalog.Origin, p.Through != 0 && p.Through <= p.After:
+		return p, errNoPosition
+	case p.Cluster != want.Cluster:
+		return p, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s: start the feed again", cluster)
+	case p.Prefix != want.Prefix:
+		return p, pb.Errorf(pb.Code_CODE_INVALID,
+			"the feed's position is for another prefix than %q, and would skip events: give the prefix that it was saved with, or start a new feed", s.Prefix)
+	case p.Share != want.Share || p.Shares != want.Shares:
+		return p, pb.Errorf(pb.Code_CODE_INVALID,
+			"the feed's position is for share %d of %d, and would skip events of share %d of %d: give the share that it was saved with, or start a new feed",
+			p.Share, p.Shares, want.Share, want.Shares)
+	}
+	p.Version = positionVersion
 	return p, nil
 }
 

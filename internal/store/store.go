@@ -50,6 +50,8 @@ type Config struct {
 	LastAppend func(wire.ShardID) uint64
 	// LastTrim returns a log index at or after the last trim that Bounds shows, or zero if there never was one.
 	LastTrim func() uint64
+	// LastTrimOf is LastTrim for one stream.
+	LastTrimOf func(wire.ShardID) uint64
 	Options
 }
 

@@ -121,14 +121,14 @@ type Status uint8
 const (
 	// Stored means that this batch, and so every earlier one of its token, is durable.
 	Stored Status = 1 + iota
-	// Repeated means that the numbers were stored before, under this token. No client hears it: the
-	// server compares the bytes and answers Stored or Conflict, or the door knows that they are the same.
+	// Repeated means that the numbers were stored before, under this token. For a Go client the door makes it Stored.
+	// For others the server compares and answers Stored or Conflict, unless what it would compare with is gone.
 	Repeated
 	// OutOfOrder means that an earlier batch is missing. Send again, in order.
 	OutOfOrder
 	// Fenced means that the token is not the shard's live grant. An earlier copy may have been stored: settle.
 	Fenced
-	// Conflict means that the numbers belong to other bytes.
+	// Conflict means that the numbers belong to other bytes, or to another cursor.
 	Conflict
 	// CursorRequired means that the stream has a cursor and the append has none.
 	CursorRequired
