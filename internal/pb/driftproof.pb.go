@@ -51,6 +51,9 @@ const (
 	Code_CODE_FENCED Code = 13
 	// The append's numbers belong to other bytes, or to another cursor.
 	Code_CODE_CONFLICT Code = 14
+	// This copy of an administrative command came too late, and changed nothing. If the command is still
+	// wanted, send it with a new stamp.
+	Code_CODE_SUPERSEDED Code = 16
 	// The request is sound, but unsafe or impossible as the cluster stands. The message says what to mend first.
 	Code_CODE_REFUSED Code = 15
 )
@@ -73,6 +76,7 @@ var (
 		12: "CODE_INTERNAL",
 		13: "CODE_FENCED",
 		14: "CODE_CONFLICT",
+		16: "CODE_SUPERSEDED",
 		15: "CODE_REFUSED",
 	}
 	Code_value = map[string]int32{
@@ -91,6 +95,7 @@ var (
 		"CODE_INTERNAL":            12,
 		"CODE_FENCED":              13,
 		"CODE_CONFLICT":            14,
+		"CODE_SUPERSEDED":          16,
 		"CODE_REFUSED":             15,
 	}
 )
@@ -293,7 +298,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Error struct {
@@ -1823,6 +1828,87 @@ func (x *ListShardsResponse) GetNextPage() []byte {
 	return nil
 }
 
+type StampRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampRequest) Reset() {
+	*x = StampRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampRequest) ProtoMessage() {}
+
+func (x *StampRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
+func (*StampRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+}
+
+type StampResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Higher than every earlier one. It serves one command.
+	Stamp         uint64 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampResponse) Reset() {
+	*x = StampResponse{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampResponse) ProtoMessage() {}
+
+func (x *StampResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
+func (*StampResponse) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StampResponse) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // PoolSpec creates a pool, or grows one. Sending it twice changes nothing.
 type PoolSpec struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1840,7 +1926,7 @@ type PoolSpec struct {
 
 func (x *PoolSpec) Reset() {
 	*x = PoolSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1938,7 @@ func (x *PoolSpec) String() string {
 func (*PoolSpec) ProtoMessage() {}
 
 func (x *PoolSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1951,7 @@ func (x *PoolSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSpec.ProtoReflect.Descriptor instead.
 func (*PoolSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PoolSpec) GetName() string {
@@ -1913,7 +1999,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2011,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2024,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -1963,7 +2049,7 @@ type PoolInfo struct {
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2061,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2074,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -2049,7 +2135,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2147,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2160,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -2097,7 +2183,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2195,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2208,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -2172,7 +2258,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2270,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2283,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -2262,7 +2348,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2360,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2373,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -2331,7 +2417,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2429,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2442,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -2419,7 +2505,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2517,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2530,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -2478,7 +2564,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2576,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2589,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -2552,7 +2638,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2650,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2663,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -2605,7 +2691,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2703,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2716,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -2662,7 +2748,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2760,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2773,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -2726,7 +2812,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2824,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2837,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 type ListRetentionResponse struct {
@@ -2763,7 +2849,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2861,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2874,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -2814,7 +2900,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2912,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2925,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Key) GetId() uint64 {
@@ -2886,7 +2972,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2984,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2997,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -2929,7 +3015,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3027,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3040,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 type ListKeysResponse struct {
@@ -2966,7 +3052,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3064,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3077,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3013,7 +3099,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3111,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3124,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Member) GetId() uint64 {
@@ -3079,7 +3165,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3177,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3190,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -3129,7 +3215,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3227,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3240,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 type ActivityRequest struct {
@@ -3165,7 +3251,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3263,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3276,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -3208,7 +3294,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3306,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3319,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -3286,7 +3372,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3384,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3397,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -3414,7 +3500,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3512,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3525,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -3537,7 +3623,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3635,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3648,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -3590,7 +3676,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3688,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3701,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -3756,7 +3842,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"c\n" +
 	"\x12ListShardsResponse\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.driftproof.v1.ShardInfoR\x06shards\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xa0\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
+	"\fStampRequest\"%\n" +
+	"\rStampResponse\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xa0\x01\n" +
 	"\bPoolSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x14\n" +
@@ -3894,7 +3983,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06events\x18\n" +
 	" \x01(\x04R\x06events\x12&\n" +
 	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs\x12\x16\n" +
-	"\x06totals\x18\f \x01(\tR\x06totals*\xdc\x02\n" +
+	"\x06totals\x18\f \x01(\tR\x06totals*\xf1\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +
@@ -3911,7 +4000,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x18CODE_UNSUPPORTED_VERSION\x10\v\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\f\x12\x0f\n" +
 	"\vCODE_FENCED\x10\r\x12\x11\n" +
-	"\rCODE_CONFLICT\x10\x0e\x12\x10\n" +
+	"\rCODE_CONFLICT\x10\x0e\x12\x13\n" +
+	"\x0fCODE_SUPERSEDED\x10\x10\x12\x10\n" +
 	"\fCODE_REFUSED\x10\x0f*K\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
@@ -3919,7 +4009,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xbc\f\n" +
+	"ROLE_ADMIN\x10\x032\x80\r\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -3939,7 +4029,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"ListShards\x12 .driftproof.v1.ListShardsRequest\x1a!.driftproof.v1.ListShardsResponse\x12N\n" +
 	"\tListPools\x12\x1f.driftproof.v1.ListPoolsRequest\x1a .driftproof.v1.ListPoolsResponse\x12D\n" +
 	"\x06Status\x12\x1c.driftproof.v1.StatusRequest\x1a\x1c.driftproof.v1.ClusterStatus\x12K\n" +
-	"\bActivity\x12\x1e.driftproof.v1.ActivityRequest\x1a\x1f.driftproof.v1.ActivityResponse\x12D\n" +
+	"\bActivity\x12\x1e.driftproof.v1.ActivityRequest\x1a\x1f.driftproof.v1.ActivityResponse\x12B\n" +
+	"\x05Stamp\x12\x1b.driftproof.v1.StampRequest\x1a\x1c.driftproof.v1.StampResponse\x12D\n" +
 	"\aPutPool\x12\x17.driftproof.v1.PoolSpec\x1a .driftproof.v1.ListPoolsResponse\x12;\n" +
 	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
 	"\x04Trim\x12\x1a.driftproof.v1.TrimRequest\x1a\x18.driftproof.v1.ShardInfo\x12A\n" +
@@ -3959,7 +4050,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(Role)(0),                         // 1: driftproof.v1.Role
@@ -3988,34 +4079,36 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ShardInfo)(nil),                 // 24: driftproof.v1.ShardInfo
 	(*ListShardsRequest)(nil),         // 25: driftproof.v1.ListShardsRequest
 	(*ListShardsResponse)(nil),        // 26: driftproof.v1.ListShardsResponse
-	(*PoolSpec)(nil),                  // 27: driftproof.v1.PoolSpec
-	(*ListPoolsRequest)(nil),          // 28: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),                  // 29: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 30: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 31: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 32: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 33: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 34: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 35: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 36: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 37: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 38: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 39: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 40: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 41: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 42: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 43: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 44: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 45: driftproof.v1.ListKeysResponse
-	(*Member)(nil),                    // 46: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 47: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),             // 48: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 49: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 50: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 51: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 52: driftproof.v1.ClusterStatus
-	(*ActivityResponse_HotShard)(nil), // 53: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 54: driftproof.v1.ActivityResponse.OddClock
+	(*StampRequest)(nil),              // 27: driftproof.v1.StampRequest
+	(*StampResponse)(nil),             // 28: driftproof.v1.StampResponse
+	(*PoolSpec)(nil),                  // 29: driftproof.v1.PoolSpec
+	(*ListPoolsRequest)(nil),          // 30: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),                  // 31: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 32: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 33: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 34: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 35: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 36: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 37: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 38: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 39: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 40: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 41: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 42: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 43: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 44: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 45: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 46: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 47: driftproof.v1.ListKeysResponse
+	(*Member)(nil),                    // 48: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 49: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),             // 50: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 51: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 52: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 53: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 54: driftproof.v1.ClusterStatus
+	(*ActivityResponse_HotShard)(nil), // 55: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 56: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -4034,21 +4127,21 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	11, // 13: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
 	20, // 14: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
 	24, // 15: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	27, // 16: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	29, // 17: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	31, // 18: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	31, // 19: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	35, // 20: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	37, // 21: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	39, // 22: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	29, // 16: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	31, // 17: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	33, // 18: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	33, // 19: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	37, // 20: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	39, // 21: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	41, // 22: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
 	1,  // 23: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	42, // 24: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	44, // 24: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
 	3,  // 25: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	46, // 26: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	53, // 27: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	54, // 28: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	46, // 29: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	51, // 30: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	48, // 26: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	55, // 27: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	56, // 28: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	48, // 29: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	53, // 30: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
 	7,  // 31: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
 	8,  // 32: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
 	9,  // 33: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
@@ -4058,43 +4151,45 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	14, // 37: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
 	17, // 38: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
 	19, // 39: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	32, // 40: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	32, // 41: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	34, // 42: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	34, // 40: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	34, // 41: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	36, // 42: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
 	23, // 43: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
 	25, // 44: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	28, // 45: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	48, // 46: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	49, // 47: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	27, // 48: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	22, // 49: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	38, // 50: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	39, // 51: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	40, // 52: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	16, // 53: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	16, // 54: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	5,  // 55: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	16, // 56: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	16, // 57: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	16, // 58: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	16, // 59: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	18, // 60: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	21, // 61: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	33, // 62: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	33, // 63: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	36, // 64: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	24, // 65: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	26, // 66: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	30, // 67: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	52, // 68: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	50, // 69: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	30, // 70: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	5,  // 71: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	24, // 72: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	5,  // 73: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	41, // 74: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	53, // [53:75] is the sub-list for method output_type
-	31, // [31:53] is the sub-list for method input_type
+	30, // 45: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	50, // 46: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	51, // 47: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	27, // 48: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	29, // 49: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	22, // 50: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	40, // 51: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	41, // 52: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	42, // 53: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	16, // 54: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	16, // 55: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	5,  // 56: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	16, // 57: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	16, // 58: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	16, // 59: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	16, // 60: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	18, // 61: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	21, // 62: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	35, // 63: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	35, // 64: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	38, // 65: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	24, // 66: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	26, // 67: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	32, // 68: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	54, // 69: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	52, // 70: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	28, // 71: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	32, // 72: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	5,  // 73: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	24, // 74: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	5,  // 75: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	43, // 76: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	54, // [54:77] is the sub-list for method output_type
+	31, // [31:54] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -4112,7 +4207,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -166,6 +166,9 @@ type Request struct {
 	KeyId uint64 `protobuf:"varint,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// Only the door's own server may answer this query.
 	Local bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
+	// An administrative command's place in their order, from take_stamp; for a vouch, the server's incarnation.
+	// The door fills it in if the client has not.
+	Stamp uint64 `protobuf:"varint,60,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_OpenSession
@@ -182,8 +185,10 @@ type Request struct {
 	//	*Request_RevokeKey
 	//	*Request_Cut
 	//	*Request_Verify
+	//	*Request_TakeStamp
 	//	*Request_TrimMany
 	//	*Request_Archive
+	//	*Request_MemberTurn
 	//	*Request_Changes
 	//	*Request_Settle
 	//	*Request_Describe
@@ -197,6 +202,7 @@ type Request struct {
 	//	*Request_Member
 	//	*Request_Digest
 	//	*Request_Activity
+	//	*Request_Incarnation
 	//	*Request_Authenticate
 	//	*Request_MemberStatus
 	//	*Request_CheckAdmin
@@ -247,6 +253,13 @@ func (x *Request) GetLocal() bool {
 		return x.Local
 	}
 	return false
+}
+
+func (x *Request) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -382,6 +395,15 @@ func (x *Request) GetVerify() *VerifyRequest {
 	return nil
 }
 
+func (x *Request) GetTakeStamp() *StampRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_TakeStamp); ok {
+			return x.TakeStamp
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTrimMany() *TrimMany {
 	if x != nil {
 		if x, ok := x.Body.(*Request_TrimMany); ok {
@@ -395,6 +417,15 @@ func (x *Request) GetArchive() *ArchiveChange {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Archive); ok {
 			return x.Archive
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetMemberTurn() *MemberTurn {
+	if x != nil {
+		if x, ok := x.Body.(*Request_MemberTurn); ok {
+			return x.MemberTurn
 		}
 	}
 	return nil
@@ -517,6 +548,15 @@ func (x *Request) GetActivity() *ActivityRequest {
 	return nil
 }
 
+func (x *Request) GetIncarnation() *IncarnationRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Incarnation); ok {
+			return x.Incarnation
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAuthenticate() *AuthenticateRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Authenticate); ok {
@@ -605,6 +645,10 @@ type Request_Verify struct {
 	Verify *VerifyRequest `protobuf:"bytes,19,opt,name=verify,proto3,oneof"` // digest, with only its index
 }
 
+type Request_TakeStamp struct {
+	TakeStamp *StampRequest `protobuf:"bytes,61,opt,name=take_stamp,json=takeStamp,proto3,oneof"` // stamp
+}
+
 type Request_TrimMany struct {
 	// Commands that only a server proposes.
 	TrimMany *TrimMany `protobuf:"bytes,20,opt,name=trim_many,json=trimMany,proto3,oneof"` // no body
@@ -612,6 +656,10 @@ type Request_TrimMany struct {
 
 type Request_Archive struct {
 	Archive *ArchiveChange `protobuf:"bytes,21,opt,name=archive,proto3,oneof"` // no body
+}
+
+type Request_MemberTurn struct {
+	MemberTurn *MemberTurn `protobuf:"bytes,62,opt,name=member_turn,json=memberTurn,proto3,oneof"` // no body
 }
 
 type Request_Changes struct {
@@ -667,6 +715,10 @@ type Request_Activity struct {
 	Activity *ActivityRequest `protobuf:"bytes,45,opt,name=activity,proto3,oneof"` // activity
 }
 
+type Request_Incarnation struct {
+	Incarnation *IncarnationRequest `protobuf:"bytes,63,opt,name=incarnation,proto3,oneof"` // stamp
+}
+
 type Request_Authenticate struct {
 	// Queries that only a node sends.
 	Authenticate *AuthenticateRequest `protobuf:"bytes,50,opt,name=authenticate,proto3,oneof"` // key
@@ -708,9 +760,13 @@ func (*Request_Cut) isRequest_Body() {}
 
 func (*Request_Verify) isRequest_Body() {}
 
+func (*Request_TakeStamp) isRequest_Body() {}
+
 func (*Request_TrimMany) isRequest_Body() {}
 
 func (*Request_Archive) isRequest_Body() {}
+
+func (*Request_MemberTurn) isRequest_Body() {}
 
 func (*Request_Changes) isRequest_Body() {}
 
@@ -738,6 +794,8 @@ func (*Request_Digest) isRequest_Body() {}
 
 func (*Request_Activity) isRequest_Body() {}
 
+func (*Request_Incarnation) isRequest_Body() {}
+
 func (*Request_Authenticate) isRequest_Body() {}
 
 func (*Request_MemberStatus) isRequest_Body() {}
@@ -762,6 +820,7 @@ type Response struct {
 	//	*Response_Status
 	//	*Response_Digest
 	//	*Response_Activity
+	//	*Response_Stamp
 	//	*Response_Verdict
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -931,6 +990,15 @@ func (x *Response) GetActivity() *ActivityResponse {
 	return nil
 }
 
+func (x *Response) GetStamp() *StampResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Stamp); ok {
+			return x.Stamp
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetVerdict() *KeyVerdict {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Verdict); ok {
@@ -1000,6 +1068,10 @@ type Response_Activity struct {
 	Activity *ActivityResponse `protobuf:"bytes,25,opt,name=activity,proto3,oneof"`
 }
 
+type Response_Stamp struct {
+	Stamp *StampResponse `protobuf:"bytes,60,opt,name=stamp,proto3,oneof"`
+}
+
 type Response_Verdict struct {
 	Verdict *KeyVerdict `protobuf:"bytes,30,opt,name=verdict,proto3,oneof"`
 }
@@ -1031,6 +1103,8 @@ func (*Response_Status) isResponse_Body() {}
 func (*Response_Digest) isResponse_Body() {}
 
 func (*Response_Activity) isResponse_Body() {}
+
+func (*Response_Stamp) isResponse_Body() {}
 
 func (*Response_Verdict) isResponse_Body() {}
 
@@ -1226,9 +1300,11 @@ func (x *KeyVerdict) GetRefusal() *Error {
 
 // TrimMany applies what the leader worked out from the retention rules.
 type TrimMany struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardIds      []uint32               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
-	Before        []uint64               `protobuf:"varint,2,rep,packed,name=before,proto3" json:"before,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ShardIds []uint32               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	Before   []uint64               `protobuf:"varint,2,rep,packed,name=before,proto3" json:"before,omitempty"`
+	// The version of the rules that it worked from. The trims are refused if the rules have changed since.
+	RulesVersion  *uint64 `protobuf:"varint,3,opt,name=rules_version,json=rulesVersion,proto3,oneof" json:"rules_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1353,167 @@ func (x *TrimMany) GetBefore() []uint64 {
 	return nil
 }
 
+func (x *TrimMany) GetRulesVersion() uint64 {
+	if x != nil && x.RulesVersion != nil {
+		return *x.RulesVersion
+	}
+	return 0
+}
+
+// MemberTurn asks whether the leader may act on the member request that has this key and stamp.
+type MemberTurn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request has had its answer, so that no other copy of it may be acted on.
+	Over          bool `protobuf:"varint,1,opt,name=over,proto3" json:"over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberTurn) Reset() {
+	*x = MemberTurn{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberTurn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberTurn) ProtoMessage() {}
+
+func (x *MemberTurn) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
+func (*MemberTurn) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MemberTurn) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
+// IncarnationRequest asks a server for a number that is new each time that it starts.
+type IncarnationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        uint64                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncarnationRequest) Reset() {
+	*x = IncarnationRequest{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncarnationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncarnationRequest) ProtoMessage() {}
+
+func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
+func (*IncarnationRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *IncarnationRequest) GetServer() uint64 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
+// Stamps records, in a snapshot, the latest administrative commands about one thing.
+type Stamps struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of what they were about, such as a pool or a retention rule.
+	Subject uint64 `protobuf:"fixed64,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The highest stamp that was accepted or refused, and the highest that was accepted.
+	Decided       uint64 `protobuf:"varint,2,opt,name=decided,proto3" json:"decided,omitempty"`
+	Accepted      uint64 `protobuf:"varint,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamps) Reset() {
+	*x = Stamps{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamps) ProtoMessage() {}
+
+func (x *Stamps) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
+func (*Stamps) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Stamps) GetSubject() uint64 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *Stamps) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
+}
+
+func (x *Stamps) GetAccepted() uint64 {
+	if x != nil {
+		return x.Accepted
+	}
+	return 0
+}
+
 // ArchivedRun is a run whose upload to object storage was verified.
 type ArchivedRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1289,7 +1526,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1538,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1551,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -1341,7 +1578,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1590,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1603,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -1394,7 +1631,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1643,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1656,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -1438,7 +1675,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1687,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1700,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -1477,7 +1714,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1726,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1739,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -1538,7 +1775,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1787,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1800,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1628,7 +1865,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1877,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1890,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -1681,7 +1918,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1930,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1943,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -1739,7 +1976,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1988,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2001,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Topology) GetServer() uint64 {
@@ -1845,7 +2082,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2094,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2107,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1906,7 +2143,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2155,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2168,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -1961,10 +2198,11 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xea\x0f\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xcf\x11\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\x12F\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
+	"\x05stamp\x18< \x01(\x04R\x05stamp\x12F\n" +
 	"\fopen_session\x18\x03 \x01(\v2!.driftproof.v1.OpenSessionRequestH\x00R\vopenSession\x123\n" +
 	"\x05renew\x18\x04 \x01(\v2\x1b.driftproof.v1.RenewRequestH\x00R\x05renew\x12I\n" +
 	"\rclose_session\x18\x05 \x01(\v2\".driftproof.v1.CloseSessionRequestH\x00R\fcloseSession\x129\n" +
@@ -1982,8 +2220,12 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"revoke_key\x18\x0e \x01(\v2\x1f.driftproof.v1.RevokeKeyRequestH\x00R\trevokeKey\x123\n" +
 	"\x03cut\x18\x12 \x01(\v2\x1f.driftproof.internal.CutRequestH\x00R\x03cut\x12<\n" +
 	"\x06verify\x18\x13 \x01(\v2\".driftproof.internal.VerifyRequestH\x00R\x06verify\x12<\n" +
+	"\n" +
+	"take_stamp\x18= \x01(\v2\x1b.driftproof.v1.StampRequestH\x00R\ttakeStamp\x12<\n" +
 	"\ttrim_many\x18\x14 \x01(\v2\x1d.driftproof.internal.TrimManyH\x00R\btrimMany\x12>\n" +
-	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x129\n" +
+	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12B\n" +
+	"\vmember_turn\x18> \x01(\v2\x1f.driftproof.internal.MemberTurnH\x00R\n" +
+	"memberTurn\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
 	"\bdescribe\x18  \x01(\v2\x1e.driftproof.v1.DescribeRequestH\x00R\bdescribe\x12C\n" +
@@ -1998,12 +2240,13 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06status\x18' \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\x06status\x126\n" +
 	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12<\n" +
 	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
-	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12N\n" +
+	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12K\n" +
+	"\vincarnation\x18? \x01(\v2'.driftproof.internal.IncarnationRequestH\x00R\vincarnation\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x126\n" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
 	"checkAdminB\x06\n" +
-	"\x04body\"\xd0\x06\n" +
+	"\x04body\"\x86\a\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -2019,7 +2262,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04keys\x18\v \x01(\v2\x1f.driftproof.v1.ListKeysResponseH\x00R\x04keys\x126\n" +
 	"\x06status\x18\f \x01(\v2\x1c.driftproof.v1.ClusterStatusH\x00R\x06status\x125\n" +
 	"\x06digest\x18\x13 \x01(\v2\x1b.driftproof.internal.DigestH\x00R\x06digest\x12=\n" +
-	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivity\x12;\n" +
+	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivity\x124\n" +
+	"\x05stamp\x18< \x01(\v2\x1c.driftproof.v1.StampResponseH\x00R\x05stamp\x12;\n" +
 	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdictB\x06\n" +
 	"\x04body\"D\n" +
 	"\bCommands\x128\n" +
@@ -2031,10 +2275,21 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"KeyVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
-	"\arefusal\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\arefusal\"?\n" +
+	"\arefusal\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\arefusal\"{\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
-	"\x06before\x18\x02 \x03(\x04R\x06before\"5\n" +
+	"\x06before\x18\x02 \x03(\x04R\x06before\x12(\n" +
+	"\rrules_version\x18\x03 \x01(\x04H\x00R\frulesVersion\x88\x01\x01B\x10\n" +
+	"\x0e_rules_version\" \n" +
+	"\n" +
+	"MemberTurn\x12\x12\n" +
+	"\x04over\x18\x01 \x01(\bR\x04over\",\n" +
+	"\x12IncarnationRequest\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\x04R\x06server\"X\n" +
+	"\x06Stamps\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x18\n" +
+	"\adecided\x18\x02 \x01(\x04R\adecided\x12\x1a\n" +
+	"\baccepted\x18\x03 \x01(\x04R\baccepted\"5\n" +
 	"\vArchivedRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04meta\x18\x02 \x01(\fR\x04meta\"[\n" +
@@ -2092,7 +2347,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -2103,117 +2358,126 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*AuthenticateRequest)(nil),   // 6: driftproof.internal.AuthenticateRequest
 	(*KeyVerdict)(nil),            // 7: driftproof.internal.KeyVerdict
 	(*TrimMany)(nil),              // 8: driftproof.internal.TrimMany
-	(*ArchivedRun)(nil),           // 9: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 10: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 11: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 12: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 13: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 14: driftproof.internal.Digest
-	(*Genesis)(nil),               // 15: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 16: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 17: driftproof.internal.Topology
-	(*Membership)(nil),            // 18: driftproof.internal.Membership
-	(*Memberships)(nil),           // 19: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 20: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 21: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 22: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 23: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 24: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 25: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 26: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 27: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 28: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 29: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 30: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 31: driftproof.v1.RevokeKeyRequest
-	(*ChangesRequest)(nil),        // 32: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 33: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 34: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 35: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 36: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 37: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 38: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 39: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 40: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 41: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 42: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 43: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 44: driftproof.v1.Done
-	(*Error)(nil),                 // 45: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 46: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 47: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 48: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 49: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 50: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 51: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 52: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 53: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 54: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 55: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 56: driftproof.v1.ActivityResponse
-	(*Member)(nil),                // 57: driftproof.v1.Member
+	(*MemberTurn)(nil),            // 9: driftproof.internal.MemberTurn
+	(*IncarnationRequest)(nil),    // 10: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                // 11: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),           // 12: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),         // 13: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),            // 14: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),         // 15: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 16: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 17: driftproof.internal.Digest
+	(*Genesis)(nil),               // 18: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 19: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 20: driftproof.internal.Topology
+	(*Membership)(nil),            // 21: driftproof.internal.Membership
+	(*Memberships)(nil),           // 22: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 23: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 24: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 25: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 26: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 27: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 28: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 29: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 30: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 31: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 32: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 33: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 34: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 35: driftproof.v1.StampRequest
+	(*ChangesRequest)(nil),        // 36: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 37: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 38: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 39: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 40: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 41: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 42: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 43: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 44: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 45: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 46: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 47: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 48: driftproof.v1.Done
+	(*Error)(nil),                 // 49: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 50: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 51: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 52: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 53: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 54: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 55: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 56: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 57: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 58: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 59: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 60: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 61: driftproof.v1.StampResponse
+	(*Member)(nil),                // 62: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	20, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	21, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	22, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	23, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	24, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	25, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	26, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	27, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	28, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	29, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	30, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	31, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	11, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	12, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	8,  // 14: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	10, // 15: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	32, // 16: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	33, // 17: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	34, // 18: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	35, // 19: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	36, // 20: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	37, // 21: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	38, // 22: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	39, // 23: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	40, // 24: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	41, // 25: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	42, // 26: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	13, // 27: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	43, // 28: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	6,  // 29: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	41, // 30: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	44, // 31: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	45, // 32: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	46, // 33: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	47, // 34: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	48, // 35: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	49, // 36: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	50, // 37: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	51, // 38: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	52, // 39: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	53, // 40: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	30, // 41: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	54, // 42: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	55, // 43: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	14, // 44: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	56, // 45: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	7,  // 46: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	2,  // 47: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 48: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	45, // 49: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	9,  // 50: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	30, // 51: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	57, // 52: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	57, // 53: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	18, // 54: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	23, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	24, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	25, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	26, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	27, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	28, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	29, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	30, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	31, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	32, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	33, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	34, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	14, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	15, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	35, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	8,  // 15: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	13, // 16: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	9,  // 17: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	36, // 18: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	37, // 19: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	38, // 20: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	39, // 21: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	40, // 22: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	41, // 23: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	42, // 24: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	43, // 25: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	44, // 26: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	45, // 27: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	46, // 28: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	16, // 29: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	47, // 30: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	10, // 31: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 32: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	45, // 33: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	48, // 34: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	49, // 35: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	50, // 36: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	51, // 37: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	52, // 38: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	53, // 39: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	54, // 40: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	55, // 41: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	56, // 42: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	57, // 43: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	33, // 44: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	58, // 45: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	59, // 46: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	17, // 47: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	60, // 48: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	61, // 49: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	7,  // 50: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	2,  // 51: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 52: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	49, // 53: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	12, // 54: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	33, // 55: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	62, // 56: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	62, // 57: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	21, // 58: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2237,8 +2501,10 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_RevokeKey)(nil),
 		(*Request_Cut)(nil),
 		(*Request_Verify)(nil),
+		(*Request_TakeStamp)(nil),
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
+		(*Request_MemberTurn)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
 		(*Request_Describe)(nil),
@@ -2252,6 +2518,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Member)(nil),
 		(*Request_Digest)(nil),
 		(*Request_Activity)(nil),
+		(*Request_Incarnation)(nil),
 		(*Request_Authenticate)(nil),
 		(*Request_MemberStatus)(nil),
 		(*Request_CheckAdmin)(nil),
@@ -2271,15 +2538,17 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Status)(nil),
 		(*Response_Digest)(nil),
 		(*Response_Activity)(nil),
+		(*Response_Stamp)(nil),
 		(*Response_Verdict)(nil),
 	}
+	file_driftproof_internal_protocol_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -175,6 +175,10 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Cluster
 	return call(ctx, s, &pb.Request{Body: &pb.Request_Status{Status: req}}, (*pb.Response).GetStatus)
 }
 
+func (s service) Stamp(ctx context.Context, req *pb.StampRequest) (*pb.StampResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: req}}, (*pb.Response).GetStamp)
+}
+
 func (s service) PutPool(ctx context.Context, req *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
 	return call(ctx, s, &pb.Request{Body: &pb.Request_PutPool{PutPool: req}}, (*pb.Response).GetPools)
 }

@@ -68,6 +68,8 @@ const (
 	DriftproofStatusProcedure = "/driftproof.v1.Driftproof/Status"
 	// DriftproofActivityProcedure is the fully-qualified name of the Driftproof's Activity RPC.
 	DriftproofActivityProcedure = "/driftproof.v1.Driftproof/Activity"
+	// DriftproofStampProcedure is the fully-qualified name of the Driftproof's Stamp RPC.
+	DriftproofStampProcedure = "/driftproof.v1.Driftproof/Stamp"
 	// DriftproofPutPoolProcedure is the fully-qualified name of the Driftproof's PutPool RPC.
 	DriftproofPutPoolProcedure = "/driftproof.v1.Driftproof/PutPool"
 	// DriftproofRevokeProcedure is the fully-qualified name of the Driftproof's Revoke RPC.
@@ -101,6 +103,9 @@ type DriftproofClient interface {
 	ListPools(context.Context, *pb.ListPoolsRequest) (*pb.ListPoolsResponse, error)
 	Status(context.Context, *pb.StatusRequest) (*pb.ClusterStatus, error)
 	Activity(context.Context, *pb.ActivityRequest) (*pb.ActivityResponse, error)
+	// Stamp gives an administrative command its place in the order of such commands. Send the number in the
+	// Driftproof-Stamp header of every copy of the command, and no copy can undo a later command.
+	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error)
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
@@ -221,6 +226,12 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("Activity")),
 			connect.WithClientOptions(opts...),
 		),
+		stamp: connect.NewClient[pb.StampRequest, pb.StampResponse](
+			httpClient,
+			baseURL+DriftproofStampProcedure,
+			connect.WithSchema(driftproofMethods.ByName("Stamp")),
+			connect.WithClientOptions(opts...),
+		),
 		putPool: connect.NewClient[pb.PoolSpec, pb.ListPoolsResponse](
 			httpClient,
 			baseURL+DriftproofPutPoolProcedure,
@@ -273,6 +284,7 @@ type driftproofClient struct {
 	listPools     *connect.Client[pb.ListPoolsRequest, pb.ListPoolsResponse]
 	status        *connect.Client[pb.StatusRequest, pb.ClusterStatus]
 	activity      *connect.Client[pb.ActivityRequest, pb.ActivityResponse]
+	stamp         *connect.Client[pb.StampRequest, pb.StampResponse]
 	putPool       *connect.Client[pb.PoolSpec, pb.ListPoolsResponse]
 	revoke        *connect.Client[pb.RevokeRequest, pb.Done]
 	trim          *connect.Client[pb.TrimRequest, pb.ShardInfo]
@@ -429,6 +441,15 @@ func (c *driftproofClient) Activity(ctx context.Context, req *pb.ActivityRequest
 	return nil, err
 }
 
+// Stamp calls driftproof.v1.Driftproof.Stamp.
+func (c *driftproofClient) Stamp(ctx context.Context, req *pb.StampRequest) (*pb.StampResponse, error) {
+	response, err := c.stamp.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PutPool calls driftproof.v1.Driftproof.PutPool.
 func (c *driftproofClient) PutPool(ctx context.Context, req *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
 	response, err := c.putPool.CallUnary(ctx, connect.NewRequest(req))
@@ -494,6 +515,9 @@ type DriftproofHandler interface {
 	ListPools(context.Context, *pb.ListPoolsRequest) (*pb.ListPoolsResponse, error)
 	Status(context.Context, *pb.StatusRequest) (*pb.ClusterStatus, error)
 	Activity(context.Context, *pb.ActivityRequest) (*pb.ActivityResponse, error)
+	// Stamp gives an administrative command its place in the order of such commands. Send the number in the
+	// Driftproof-Stamp header of every copy of the command, and no copy can undo a later command.
+	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error)
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
@@ -610,6 +634,12 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("Activity")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofStampHandler := connect.NewUnaryHandlerSimple(
+		DriftproofStampProcedure,
+		svc.Stamp,
+		connect.WithSchema(driftproofMethods.ByName("Stamp")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftproofPutPoolHandler := connect.NewUnaryHandlerSimple(
 		DriftproofPutPoolProcedure,
 		svc.PutPool,
@@ -676,6 +706,8 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofStatusHandler.ServeHTTP(w, r)
 		case DriftproofActivityProcedure:
 			driftproofActivityHandler.ServeHTTP(w, r)
+		case DriftproofStampProcedure:
+			driftproofStampHandler.ServeHTTP(w, r)
 		case DriftproofPutPoolProcedure:
 			driftproofPutPoolHandler.ServeHTTP(w, r)
 		case DriftproofRevokeProcedure:
@@ -761,6 +793,10 @@ func (UnimplementedDriftproofHandler) Status(context.Context, *pb.StatusRequest)
 
 func (UnimplementedDriftproofHandler) Activity(context.Context, *pb.ActivityRequest) (*pb.ActivityResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Activity is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Stamp is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
