@@ -38,6 +38,8 @@ type View struct {
 	Behind bool
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member
+	// MembersIndex is the committed entry that set Members, or 0 while they are only the seeds.
+	MembersIndex uint64
 }
 
 // Status is a View with what an operator wants to know besides.

@@ -57,6 +57,7 @@ type Core struct {
 	census   census
 	repair   repair
 	reads    reads
+	receipt  receipt
 	// commitBefore is the leader's commit index one round of chores ago.
 	commitBefore uint64
 
@@ -125,6 +126,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	case KindCensus:
 		c.answerCensus(&m)
 	case KindReport:
+		c.learnCommit(&m)
 		c.takeReport(&m)
 	case KindWant:
 		c.supply(&m)

@@ -107,7 +107,7 @@ func (c *Core) Transfer(id uint64) error {
 	case m.Learner:
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is still a learner: wait until it has caught up and votes", id)
 	case !c.present(id) || c.peer(id).unsure:
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d cannot lead now: it is %s", id, c.absence(id))
+		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot lead now: it is %s", id, c.absence(id))
 	case c.handover.to != id:
 		c.startHandover(id)
 	}

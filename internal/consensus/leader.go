@@ -39,6 +39,7 @@ func (c *Core) beginLeading() {
 		p.follower = follower{countedAt: c.time.age, probedAt: never}
 	}
 	c.election.beatAt, c.commitBefore, c.woken = never, c.log.last().index, true
+	c.receipt = receipt{}
 }
 
 // endLeading tells the others, unless this was a handover. That saves them their wait for silence,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -173,7 +174,7 @@ func (c *Core) AddMember(m *pb.Member) (done bool, err error) {
 	for _, old := range members {
 		switch {
 		case old.Id == m.Id && old.PeerAddr == m.PeerAddr && old.DoorAddr == m.DoorAddr:
-			return true, nil
+			return c.membersRecorded(), nil
 		case old.Id == m.Id || old.PeerAddr == m.PeerAddr:
 			return false, pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "server %d at %s is a member: remove it first, or choose another id and address", old.Id, old.PeerAddr)
 		}
@@ -185,25 +186,43 @@ func (c *Core) AddMember(m *pb.Member) (done bool, err error) {
 	return false, nil
 }
 
-// RemoveMember works toward a membership without a server, which may be the leader itself. Call it
-// again until it is done or fails.
+// RemoveMember works toward a membership without a server. Call it again until it is done or fails.
+// A leader that removes itself fails for no longer leading, and its successor finishes the job.
 func (c *Core) RemoveMember(id uint64) (done bool, err error) {
-	gone := c.members != nil && find(c.members.Members, id) == nil
-	if gone && (id == c.id || c.membersSettled()) {
-		return true, nil
-	}
 	if !c.membersSettled() {
 		return false, c.unlessLeading()
+	}
+	if find(c.members.Members, id) == nil {
+		return c.membersRecorded(), nil
 	}
 	rest := without(c.members.Members, func(m *pb.Member) bool { return m.Id == id })
 	if len(votersOf(rest)) == 0 {
 		return false, pb.Errorf(pb.Code_CODE_INVALID, "server %d is the last voter: add another first", id)
 	}
-	if !majority(rest, func(id uint64) bool { return id == c.id || c.present(id) && !c.peer(id).unsure }) {
-		return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "without server %d no majority would be up and sure: repair or remove the failed members first", id)
+	if !majority(rest, func(id uint64) bool { return c.hindrance(id) == "" }) {
+		var reasons []string
+		for _, m := range votersOf(rest) {
+			if why := c.hindrance(m.Id); why != "" {
+				reasons = append(reasons, fmt.Sprintf("server %d is %s", m.Id, why))
+			}
+		}
+		return false, pb.Errorf(pb.Code_CODE_REFUSED, "server %d was not removed, because the rest would have no working majority (%s): "+
+			"repair or remove the failed members first", id, strings.Join(reasons, ", "))
 	}
 	c.proposeMembers(rest)
 	return false, nil
+}
+
+// hindrance tells a leader why it cannot count on a voter for commits, or returns nothing.
+func (c *Core) hindrance(id uint64) string {
+	switch {
+	case id == c.id:
+	case !c.present(id) || c.peer(id).unsure:
+		return c.absence(id)
+	case c.match(id) < c.commitBefore:
+		return "not keeping up with the log"
+	}
+	return ""
 }
 
 func (c *Core) unlessLeading() error {

@@ -9,9 +9,12 @@ import (
 
 func (w *world) change(try func(*Core) (bool, error)) (err error) {
 	w.t.Helper()
-	core := w.leader().core
 	w.until("a change of membership ends", func() (done bool) {
-		done, err = try(core)
+		leader := w.leader() // as a door does, this follows a leader that removes itself to its successor
+		if leader == nil {
+			return false
+		}
+		done, err = try(leader.core)
 		return done || err != nil
 	})
 	return err
@@ -67,7 +70,8 @@ func TestBadChangesAreRefused(t *testing.T) {
 		pb.Code_CODE_INVALID:        {w.add(nil), w.add(member(0)), w.add(member(ghost)), w.add(&pb.Member{Id: 9, PeerAddr: "\xff"})},
 		pb.Code_CODE_ALREADY_EXISTS: {w.add(&pb.Member{Id: 1, PeerAddr: "elsewhere"}), w.add(&pb.Member{Id: 9, PeerAddr: "peer-1"})},
 		pb.Code_CODE_NOT_FOUND:      {w.leader().core.Transfer(9)},
-		pb.Code_CODE_UNAVAILABLE:    {notLeader, w.remove(up.id), w.leader().core.Transfer(down.id)},
+		pb.Code_CODE_UNAVAILABLE:    {notLeader},
+		pb.Code_CODE_REFUSED:        {w.remove(up.id), w.leader().core.Transfer(down.id)},
 	} {
 		for _, err := range errs {
 			if pb.CodeOf(err) != want {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/metrics"
@@ -228,6 +229,25 @@ func (n *Node) await(ctx context.Context, try func() (done bool, err error)) err
 	}
 }
 
+// refusalPatience is how long a refusal must hold before it is given, so that a member's hiccup or
+// restart does not fail an operator's command.
+const refusalPatience = 2 * time.Second
+
+// insist is like await, but tries on for a while if it is refused.
+func (n *Node) insist(ctx context.Context, try func() (done bool, err error)) error {
+	began := never
+	return n.await(ctx, func() (bool, error) {
+		if began == never {
+			began = n.core.time.age
+		}
+		done, err := try()
+		if pb.CodeOf(err) == pb.Code_CODE_REFUSED && n.core.since(began) < refusalPatience {
+			return false, nil
+		}
+		return done, err
+	})
+}
+
 // Wake has App.Propose called as soon as this server can propose, at best before it returns.
 func (n *Node) Wake() { n.run(func(clock.Instant) { n.core.Wake() }) }
 
@@ -289,14 +309,15 @@ func (n *Node) AddMember(ctx context.Context, m *pb.Member) error {
 	return n.await(ctx, func() (bool, error) { return n.core.AddMember(m) })
 }
 
-// RemoveMember returns once a server is no member. Only the leader can do this.
+// RemoveMember returns once a server is no member, and the others can do without it through any
+// crash. Only the leader can do this. If it removes itself, ask its successor again.
 func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
-	return n.await(ctx, func() (bool, error) { return n.core.RemoveMember(id) })
+	return n.insist(ctx, func() (bool, error) { return n.core.RemoveMember(id) })
 }
 
 // Transfer returns once a member leads. Only the leader can do this.
 func (n *Node) Transfer(ctx context.Context, id uint64) error {
-	if err := n.await(ctx, func() (bool, error) { return true, n.core.Transfer(id) }); err != nil {
+	if err := n.insist(ctx, func() (bool, error) { return true, n.core.Transfer(id) }); err != nil {
 		return err
 	}
 	return n.await(ctx, func() (bool, error) {
@@ -311,11 +332,15 @@ func (n *Node) Transfer(ctx context.Context, id uint64) error {
 // Vouch makes the server trust its disk on the operator's word. If the disk lacks entries that the
 // server once acknowledged, they may be lost and their numbers used again.
 func (n *Node) Vouch() error {
-	return n.await(n.ctx, func() (bool, error) {
-		if n.core.diskStuck() {
-			return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", n.core.problem())
+	return n.insist(n.ctx, func() (bool, error) {
+		switch c := n.core; {
+		case c.sure() || !c.diskStuck():
+			return c.sure(), c.Vouch()
+		case c.trust.pending:
+			return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", c.problem())
+		default:
+			return false, pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot record a vouch: %s", c.id, c.problem())
 		}
-		return n.core.sure(), n.core.Vouch()
 	})
 }
 

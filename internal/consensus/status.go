@@ -14,7 +14,7 @@ func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
 		Stalled: c.diskStuck() && c.state.Commit > c.writer.synced, Lagging: c.lagging(), Behind: c.behind(),
-		Members: c.knownMembers(),
+		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(),
 	}
 }
 

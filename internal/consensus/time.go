@@ -91,6 +91,7 @@ func (c *Core) pass(d time.Duration) {
 		c.time.choresAt = c.time.age
 		c.compact()
 		c.promote()
+		c.announceMembers()
 		c.calmDown()
 	}
 }
