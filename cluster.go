@@ -22,7 +22,7 @@ type MemberStatus struct {
 	// Role is leader, follower, candidate, learner, unsure or unreachable.
 	Role                          string
 	Term, LastIndex, AppliedIndex uint64
-	// Lag counts the log entries by which it is behind the leader.
+	// Lag counts the log entries by which it is behind the leader, or with no leader behind the server that has applied the most.
 	Lag uint64
 	// Problem says what is wrong, or what the server waits for. It is empty if the server is well.
 	Problem                                  string
@@ -40,6 +40,18 @@ const (
 	Down     Health = "down"
 )
 
+// Totals says how fresh the counts in a Status are.
+type Totals string
+
+const (
+	// TotalsCurrent are those of a working leader.
+	TotalsCurrent Totals = pb.TotalsCurrent
+	// TotalsLastKnown are those of the server that has applied the most. They may lack the latest changes.
+	TotalsLastKnown Totals = pb.TotalsLastKnown
+	// TotalsUnknown says that no server that answered has loaded its data. The counts are then 0.
+	TotalsUnknown Totals = pb.TotalsUnknown
+)
+
 // Status says how a cluster is doing.
 type Status struct {
 	Cluster string
@@ -53,6 +65,8 @@ type Status struct {
 	Sessions, Shards, Events uint64
 	// ServiceTime is the time that the cluster has had a leader. Leases expire by it.
 	ServiceTime time.Duration
+	// Totals says how fresh Sessions, Shards, Events and ServiceTime are.
+	Totals Totals
 }
 
 // Status asks how the cluster is doing. It needs no quorum.
@@ -62,7 +76,7 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 	status := Status{
 		Cluster: s.GetCluster(), Health: Health(s.GetHealth()), Reasons: s.GetReasons(), Leader: s.GetLeader(), Term: s.GetTerm(),
 		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(),
-		ServiceTime: millis(s.GetServiceTimeMs()),
+		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()),
 	}
 	for _, ms := range s.GetMembers() {
 		m := ms.GetMember()
@@ -83,12 +97,13 @@ func (a Admin) AddMember(ctx context.Context, m Member) error {
 	return a.member(ctx, pb.MemberRequest_ACTION_ADD, &pb.Member{Id: m.ID, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr})
 }
 
-// RemoveMember removes a server.
+// RemoveMember removes a server. Once it has returned nil, that server can be stopped for good. It
+// fails with ErrRefused if the rest would have no working majority.
 func (a Admin) RemoveMember(ctx context.Context, id uint64) error {
 	return a.member(ctx, pb.MemberRequest_ACTION_REMOVE, &pb.Member{Id: id})
 }
 
-// TransferLeadership makes a server the leader.
+// TransferLeadership makes a server the leader. It fails with ErrRefused if that server is down or unsure.
 func (a Admin) TransferLeadership(ctx context.Context, id uint64) error {
 	return a.member(ctx, pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP, &pb.Member{Id: id})
 }

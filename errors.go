@@ -46,6 +46,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrExists means that the name or id is taken.
 	ErrExists = errors.New("already exists")
+	// ErrRefused means that a change of members is unsafe or impossible as the cluster stands.
+	ErrRefused = errors.New("refused")
 	// ErrUnavailable means that no door answered Dial, or the cluster could not answer in time.
 	ErrUnavailable = errors.New("the cluster is unavailable")
 	// ErrUnauthenticated means that the key is missing, wrong or revoked.
@@ -109,6 +111,7 @@ var causeOfCode = map[pb.Code]error{
 	pb.Code_CODE_INVALID:             ErrInvalid,
 	pb.Code_CODE_NOT_FOUND:           ErrNotFound,
 	pb.Code_CODE_ALREADY_EXISTS:      ErrExists,
+	pb.Code_CODE_REFUSED:             ErrRefused,
 	pb.Code_CODE_SESSION_ENDED:       ErrSessionEnded,
 	pb.Code_CODE_UNAVAILABLE:         ErrUnavailable,
 	pb.Code_CODE_UNAUTHENTICATED:     ErrUnauthenticated,

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -16,7 +17,7 @@ type statusCmd struct {
 }
 
 func (statusCmd) Help() string {
-	return `The cluster is healthy, degraded or down. The exit code is 0 only if it can take appends, which a degraded one can; with --wait, only if it is healthy. Lag is in log entries.
+	return `The cluster is healthy, degraded or down. The exit code is 0 only if it can take appends, which a degraded one can; with --wait, only if it is healthy. Lag is in log entries. With no leader the totals are the last that a server knew, and in JSON they are null if none can say.
 
 Examples:
 
@@ -33,7 +34,7 @@ const (
 func (c statusCmd) Run(a *app) error {
 	status, err := a.status(c.Wait)
 	if unreachable(err) && c.JSON { // a monitor gets its object either way
-		_ = a.out.json(viewStatus(driftproof.Status{Health: driftproof.Down, Reasons: []string{err.Error()}}))
+		_ = a.out.json(viewStatus(driftproof.Status{Health: driftproof.Down, Reasons: []string{err.Error()}, Totals: driftproof.TotalsUnknown}))
 	}
 	switch {
 	case err != nil:
@@ -80,7 +81,14 @@ func printStatus(out *output, s driftproof.Status) error {
 	for _, reason := range s.Reasons {
 		out.printf("  - %s\n", reason)
 	}
-	out.printf("Term %d. Sessions: %d. Shards: %d. Events: %d.\n", s.Term, s.Sessions, s.Shards, s.Events)
+	totals := fmt.Sprintf("Sessions: %d. Shards: %d. Events: %d.", s.Sessions, s.Shards, s.Events)
+	switch s.Totals {
+	case driftproof.TotalsUnknown:
+		totals = "Sessions, shards and events are unknown, since no server that answers has loaded its data."
+	case driftproof.TotalsLastKnown:
+		totals = "Last known: " + totals
+	}
+	out.printf("Term %d. %s\n", s.Term, totals)
 	if len(s.Gateways) > 0 {
 		out.printf("Gateways: %s\n", strings.Join(s.Gateways, ", "))
 	}
@@ -96,18 +104,21 @@ type statusView struct {
 	Term          uint64            `json:"term"`
 	Members       []memberView      `json:"members"`
 	Gateways      []string          `json:"gateways"`
-	Sessions      uint64            `json:"sessions"`
-	Shards        uint64            `json:"shards"`
-	Events        uint64            `json:"events"`
-	ServiceTimeMs int64             `json:"service_time_ms"`
+	Sessions      *uint64           `json:"sessions"`
+	Shards        *uint64           `json:"shards"`
+	Events        *uint64           `json:"events"`
+	ServiceTimeMs *int64            `json:"service_time_ms"`
+	Totals        driftproof.Totals `json:"totals"`
 }
 
 // viewStatus gives lists that are empty, not null.
 func viewStatus(s driftproof.Status) statusView {
 	v := statusView{
 		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
-		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...),
-		Sessions: s.Sessions, Shards: s.Shards, Events: s.Events, ServiceTimeMs: s.ServiceTime.Milliseconds(),
+		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals,
+	}
+	if s.Totals != driftproof.TotalsUnknown {
+		v.Sessions, v.Shards, v.Events, v.ServiceTimeMs = &s.Sessions, &s.Shards, &s.Events, new(s.ServiceTime.Milliseconds())
 	}
 	for _, m := range s.Members {
 		v.Members = append(v.Members, viewMember(m))

@@ -2,6 +2,7 @@ package door
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +49,7 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	own := make([]*pb.MemberStatus, len(members))
 	status := new(pb.ClusterStatus)
 	var leader *pb.MemberStatus
+	var furthest uint64
 	for i, m := range members {
 		own[i] = &pb.MemberStatus{Role: "unreachable", Problem: "does not answer at " + m.GetPeerAddr()}
 		if len(views[i].GetMembers()) > 0 {
@@ -57,15 +59,20 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		if views[i].GetLeader() == m.GetId() && views[i].GetTerm() > leader.GetTerm() {
 			status, leader = views[i], own[i]
 		}
+		furthest = max(furthest, own[i].GetAppliedIndex())
 	}
+	if leader != nil {
+		furthest = leader.GetAppliedIndex()
+	}
+	fillIn(status, views)
 	status.Members, status.Health = own, "healthy"
 
 	voters, behindLeader := 0, 0
 	for i, m := range own {
-		if leader != nil && views[i] != nil {
-			m.Lag = leader.GetAppliedIndex() - min(m.GetAppliedIndex(), leader.GetAppliedIndex())
+		if views[i] != nil {
+			m.Lag = furthest - min(m.GetAppliedIndex(), furthest)
 		}
-		if m.GetProblem() == "" && m.GetLag() > laggingEntries {
+		if m.GetProblem() == "" && leader != nil && m.GetLag() > laggingEntries {
 			m.Problem = fmt.Sprintf("is %d entries behind the leader", m.GetLag())
 		}
 		if m.GetProblem() == "" && leader != nil && views[i].GetLeader() != status.GetLeader() {
@@ -88,6 +95,9 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		down = fmt.Sprintf("there is no leader: electing one takes %d of the %d voting servers", voters/2+1, voters)
 	case 2*behindLeader <= voters:
 		down = fmt.Sprintf("only %d of the %d voting servers are with the leader", behindLeader, voters)
+		if status.GetTotals() == pb.TotalsCurrent { // the others may have gone on under another
+			status.Totals = pb.TotalsLastKnown
+		}
 	case diskFull:
 		down = "appends are refused for lack of disk space: trim streams or add space"
 	default:
@@ -95,4 +105,28 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	}
 	status.Health, status.Reasons = "down", append([]string{down}, status.GetReasons()...)
 	return status
+}
+
+// fillIn takes from the other servers what no leader could say. The status is the leader's view, or empty.
+func fillIn(status *pb.ClusterStatus, views []*pb.ClusterStatus) {
+	if status.GetTotals() == pb.TotalsCurrent {
+		return
+	}
+	var best *pb.ClusterStatus
+	applied := func(v *pb.ClusterStatus) uint64 { return v.GetMembers()[0].GetAppliedIndex() }
+	for _, v := range views {
+		if status.GetLeader() == 0 {
+			status.Term = max(status.GetTerm(), v.GetTerm())
+			status.Gateways = append(status.Gateways, v.GetGateways()...)
+		}
+		if len(v.GetMembers()) > 0 && v.GetTotals() != pb.TotalsUnknown && (best == nil || applied(v) > applied(best)) {
+			best = v
+		}
+	}
+	slices.Sort(status.Gateways)
+	status.Gateways = slices.Compact(status.Gateways)
+	status.Sessions, status.Shards, status.Events, status.ServiceTimeMs = best.GetSessions(), best.GetShards(), best.GetEvents(), best.GetServiceTimeMs()
+	if status.Totals = pb.TotalsLastKnown; best == nil {
+		status.Totals = pb.TotalsUnknown
+	}
 }

@@ -17,14 +17,16 @@ type upstream struct {
 	numbers  atomic.Uint64
 	diskFull atomic.Bool
 
-	mu       crowdLock
-	links    []*link
-	members  []*pb.Member
-	term     uint64 // the highest in which a server has said that it leads
-	leader   *link  // nil if it has stepped down or its link is broken
-	sentTo   *link  // the last leader, even then
-	inFlight []sent // in the order sent
-	turn     int    // spreads queries over the servers
+	mu      crowdLock
+	links   []*link
+	members []*pb.Member
+	// membersIndex is the log entry that set members, or 0 while they are the seeds.
+	membersIndex uint64
+	term         uint64 // the highest in which a server has said that it leads
+	leader       *link  // nil if it has stepped down or its link is broken
+	sentTo       *link  // the last leader, even then
+	inFlight     []sent // in the order sent
+	turn         int    // spreads queries over the servers
 }
 
 // bundle is what waits for the results of an entry.
@@ -109,26 +111,39 @@ func (u *upstream) onTopology(l *link, t *pb.Topology) {
 	case u.leader == l:
 		u.leader = nil
 	}
-	// A server that follows a leader knows enough to lead a door with outdated seeds to it.
-	if u.leader == l || (u.leader == nil && t.GetServing() && t.GetTerm() > u.term) {
+	switch {
+	case u.leader == l || (u.leader == nil && t.GetServing() && t.GetTerm() > u.term):
 		u.setMembers(t.GetMembers())
+		u.membersIndex = t.GetMembersIndex()
 		u.door.announce(t.GetMembers(), t.GetGateways())
+	case u.leader == nil && t.GetMembersIndex() >= u.membersIndex:
+		// A server that lags or has no leader may know more than the door's seeds, or less. So the door
+		// also dials those whom it names, and hangs up on nobody until it hears a leader.
+		if t.GetMembersIndex() > u.membersIndex {
+			u.members, u.membersIndex = t.GetMembers(), t.GetMembersIndex()
+		}
+		u.addLinks(t.GetMembers())
 	}
 	u.checkDisks()
 }
 
 func (u *upstream) setMembers(members []*pb.Member) {
 	u.members = members
-	same := func(l *link, m *pb.Member) bool { return l.id == m.GetId() && l.addr == m.GetPeerAddr() }
 	u.links = slices.DeleteFunc(u.links, func(l *link) bool {
-		gone := !slices.ContainsFunc(members, func(m *pb.Member) bool { return same(l, m) })
+		gone := !slices.ContainsFunc(members, l.leadsTo)
 		if gone {
 			l.stop()
 		}
 		return gone
 	})
+	u.addLinks(members)
+}
+
+func (l *link) leadsTo(m *pb.Member) bool { return l.id == m.GetId() && l.addr == m.GetPeerAddr() }
+
+func (u *upstream) addLinks(members []*pb.Member) {
 	for _, m := range members {
-		if !slices.ContainsFunc(u.links, func(l *link) bool { return same(l, m) }) {
+		if !slices.ContainsFunc(u.links, func(l *link) bool { return l.leadsTo(m) }) {
 			u.links = append(u.links, startLink(u.door, m))
 		}
 	}

@@ -90,7 +90,7 @@ func (r *Replica) announce() {
 	defer r.doors.mu.Unlock()
 	s := r.standing.Load()
 	t := &pb.Topology{Server: r.cfg.ID, Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
-		Members: s.Members, Gateways: r.doors.gatewaysLocked()}
+		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked()}
 	for _, l := range r.doors.links {
 		l.out.SendMessage(wire.TypeTopology, t)
 	}

@@ -45,13 +45,22 @@ func (r *Replica) clockWarner() func() {
 	}
 }
 
-// totals is zero on a server that has no data yet.
-func (r *Replica) totals() (totals state.Stats) {
-	_, _ = r.view(func(m *state.Machine) error {
+// totals is zero where knownTotals has none.
+func (r *Replica) totals() state.Stats {
+	totals, _ := r.knownTotals()
+	return totals
+}
+
+// knownTotals has none on a server that has no data yet, or is still replaying its log.
+func (r *Replica) knownTotals() (totals state.Stats, known bool) {
+	index, err := r.view(func(m *state.Machine) error {
 		totals = m.Stats()
 		return nil
 	})
-	return totals
+	if err != nil || index < r.replayed.Load() {
+		return state.Stats{}, false
+	}
+	return totals, true
 }
 
 // Metrics reports on the server. The state machine's figures are the cluster's, and the same on each.
@@ -84,7 +93,10 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Gauge("disk_free_bytes", "Free space on the data folder's disk.", free)
 		m.Gauge("disk_until_full_seconds", "Time until appends are refused, at the rate of the last ten minutes.", untilFull)
 
-		t := r.totals()
+		t, known := r.knownTotals()
+		if !known { // a zero would read as an empty cluster, and as a reset of the counters
+			return
+		}
 		m.Counter("service_time_seconds_total", "Time counted toward the end of leases.", uint64(t.ServiceTime.Seconds()))
 		m.Flag("grace", "1 while nearly the whole fleet is silent and service time stands still.", t.InGrace)
 		m.Gauge("sessions", "Open sessions.", float64(t.Sessions))

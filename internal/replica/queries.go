@@ -95,7 +95,12 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 		return a.status(), nil
 	case *pb.Request_Activity:
 		return a.activity()
+	case *pb.Request_CheckAdmin:
+		return a.verdict()
 	case *pb.Request_Member:
+		if isVouch(req) {
+			return &pb.Response{}, a.vouch()
+		}
 		return &pb.Response{}, a.changeMembers(body.Member)
 	}
 	if err := a.barrier(); err != nil {
@@ -116,7 +121,8 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 // knowKey catches up if the state machine does not know the request's key. Clients take the refusal
 // of a key as final, so it must never come from a server that is only behind.
 func (a asked) knowKey(req *pb.Request) error {
-	if req.GetAuthenticate() != nil || req.GetMemberStatus() != nil || a.authorize(pb.Role_ROLE_UNSPECIFIED, "") == nil {
+	if req.GetAuthenticate() != nil || req.GetMemberStatus() != nil || req.GetCheckAdmin() != nil || isVouch(req) ||
+		a.authorize(pb.Role_ROLE_UNSPECIFIED, "") == nil {
 		return nil
 	}
 	return a.barrier()
@@ -282,8 +288,6 @@ func (a asked) changeMembers(req *pb.MemberRequest) error {
 		return a.node.RemoveMember(ctx, req.GetMember().GetId())
 	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
 		return a.node.Transfer(ctx, req.GetMember().GetId())
-	case pb.MemberRequest_ACTION_VOUCH:
-		return a.node.Vouch()
 	}
 	return pb.Errorf(pb.Code_CODE_INVALID, "a member request needs an action")
 }

@@ -10,7 +10,14 @@ import (
 
 // status tells a door how this server sees itself. The door merges all the servers' answers.
 func (r *Replica) status() *pb.Response {
-	totals := r.totals()
+	totals, known := r.knownTotals()
+	freshness := pb.TotalsLastKnown
+	switch s := r.standing.Load(); {
+	case !known:
+		freshness = pb.TotalsUnknown
+	case s.Leading && s.serving():
+		freshness = pb.TotalsCurrent
+	}
 	node, stored := r.node.Status(), r.store.Stats()
 	own := &pb.MemberStatus{
 		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,
@@ -25,6 +32,6 @@ func (r *Replica) status() *pb.Response {
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
 		Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
-		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()),
+		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness,
 	}}}
 }

@@ -5,7 +5,7 @@
  * @typedef {{member: {id: string, doorAddr: string}, role: string, lag: string, sealedBytes: string,
  *   diskFreeBytes: string, problem: string}} MemberStatus
  * @typedef {{cluster: string, health: string, reasons: string[], term: string, leader: string, members: MemberStatus[],
- *   gateways: string[], sessions: string, shards: string, events: string}} Status
+ *   gateways: string[], sessions: string, shards: string, events: string, totals: string}} Status
  * @typedef {{hotShards: {shard: string, share: number}[], oddClocks: {worker: string, rate: number}[],
  *   waitBoundsMs: number[], waitCounts: string[]}} Activity
  * @typedef {{held: boolean, worker: string, token: string, first: string, next: string, cursor: string, waiters: number}} Shard
@@ -80,12 +80,13 @@ function showStatus(status) {
   fill("members", status.members.map((m) => m.role === "unreachable"
     ? [m.member.id, m.member.doorAddr, m.role, "–", "–", "–", m.problem]
     : [m.member.id, m.member.doorAddr, m.role, count(m.lag), size(m.sealedBytes), size(m.diskFreeBytes), m.problem]));
-  if (status.leader === "0") {
-    showRate(0);
+  for (const [id, n] of [["sessions", status.sessions], ["shards", status.shards]]) {
+    show(id, status.totals === "unknown" ? "–" : count(n));
+  }
+  if (status.totals !== "current") { // the rate is measured only between two current totals
+    if (status.health === "down") showRate(0);
     return;
   }
-  show("sessions", count(status.sessions));
-  show("shards", count(status.shards));
   const total = { events: Number(status.events), at: performance.now() };
   if (lastTotal) showRate(Math.max(0, total.events - lastTotal.events) * 1000 / (total.at - lastTotal.at));
   lastTotal = total;

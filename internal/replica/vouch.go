@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// verdictTimeout is how long a vouch waits for another server to judge its key.
+const verdictTimeout = time.Second
+
+// vouch has the server trust its disk. That disk may be empty or old, and there is seldom a leader
+// then, so the key is judged by whichever member that answers has applied the most.
+func (a asked) vouch() error {
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, verdictTimeout)
+	defer cancel()
+	members := a.standing.Load().Members
+	verdicts := make([]*pb.KeyVerdict, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		if m.GetId() != a.cfg.ID {
+			asking.Go(func() { verdicts[i] = a.askVerdict(ctx, m) })
+		}
+	}
+	asking.Wait()
+	own, _ := a.verdict()
+	best := own.GetVerdict()
+	for _, v := range verdicts {
+		if v.GetIndex() > best.GetIndex() {
+			best = v
+		}
+	}
+	switch {
+	case best == nil:
+		return a.unavailable("cannot check the key, since neither it nor a server that answers has loaded any data")
+	case best.GetRefusal() != nil:
+		return best.GetRefusal()
+	}
+	return a.node.Vouch()
+}
+
+// verdict says whether the key is an admin's by this server's state, which needs no leader.
+func (a asked) verdict() (*pb.Response, error) {
+	v := new(pb.KeyVerdict)
+	index, err := a.view(func(m *state.Machine) error {
+		if err := m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""); err != nil {
+			v.Refusal = pb.Failure(err).GetError()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	v.Index = index
+	return &pb.Response{Body: &pb.Response_Verdict{Verdict: v}}, nil
+}
+
+// askVerdict returns another server's verdict, or nil if it gives none.
+func (a asked) askVerdict(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
+	conn, err := a.cfg.Net.Dial(ctx, m.GetPeerAddr(), transport.Query)
+	if err != nil {
+		return nil
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	req := &pb.Request{KeyId: a.key, Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}
+	if _, err := conn.Write(wire.AppendFrame(nil, wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, 1), req))); err != nil {
+		return nil
+	}
+	t, body, err := wire.NewReader(conn).Next()
+	if err != nil || t != wire.TypeReply {
+		return nil
+	}
+	var resp pb.Response
+	if _, body, err = wire.SplitID(body); err != nil || wire.ParseMessage(body, &resp) != nil {
+		return nil
+	}
+	return resp.GetVerdict()
+}
+
+func isVouch(req *pb.Request) bool {
+	return req.GetMember().GetAction() == pb.MemberRequest_ACTION_VOUCH
+}
