@@ -44,7 +44,7 @@ func (n *Node) fetch(job *Fetch) {
 }
 
 func (n *Node) receiveSnapshot(job *Fetch) error {
-	conn, err := n.config.Net.Dial(n.ctx, job.From.PeerAddr, transport.Repair)
+	conn, err := n.config.Net.Dial(n.ctx, job.From, transport.Repair)
 	if err != nil {
 		return err
 	}

@@ -270,7 +270,7 @@ func (l *link) run(ctx context.Context) {
 		end()
 		if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code != pb.Code_CODE_UNAVAILABLE && refusal.Message != refused {
 			refused = refusal.Message
-			l.node.config.Logger.Warn("a server refuses connections", "server", l.to, "err", err)
+			l.node.config.Logger.Warn("cannot connect to a server", "server", l.to, "err", err)
 		}
 
 		l.mu.Lock()
@@ -299,7 +299,7 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 	if l.service == transport.RaftBulk { // to catch up, a follower needs much more than the rate of appends
 		dial = n.config.Net.DialStriped
 	}
-	conn, err := dial(ctx, to.PeerAddr, l.service)
+	conn, err := dial(ctx, to, l.service)
 	if err != nil {
 		return err
 	}

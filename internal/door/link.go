@@ -2,7 +2,9 @@ package door
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -58,7 +60,11 @@ func startLink(d *Door, m *pb.Member) *link {
 		for {
 			if err := l.connect(ctx); ctx.Err() == nil && err.Error() != last {
 				last = err.Error()
-				d.cfg.Logger.Debug("the door has no link to a server", "server", l.id, "error", err)
+				level := slog.LevelDebug
+				if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code != pb.Code_CODE_UNAVAILABLE {
+					level = slog.LevelWarn // such as another server at the address, which waiting does not mend
+				}
+				d.cfg.Logger.Log(ctx, level, "the door has no link to a server", "server", l.id, "error", err)
 			}
 			if clock.Sleep(ctx, d.cfg.Clock, redialPause) != nil {
 				return
@@ -91,7 +97,7 @@ func (l *link) onBeat() {
 func (l *link) dial(ctx context.Context, service transport.Service) (net.Conn, error) {
 	dialing, cancel := clock.WithTimeout(ctx, l.door.cfg.Clock, dialTimeout)
 	defer cancel()
-	conn, err := l.door.cfg.Net.Dial(dialing, l.addr, service)
+	conn, err := l.door.cfg.Net.Dial(dialing, &pb.Member{Id: l.id, PeerAddr: l.addr}, service)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 	}

@@ -131,7 +131,7 @@ func TestManyReadsAtOnceDoNotOverflowASlowDoor(t *testing.T) {
 	r := startAlone(t)
 	r.append(r.acquire("a"), 1, strings.Repeat("x", pageBytes))
 	r.call(read("a"))
-	conn := must(r.cfg.Net.Dial(r.ctx, "self", transport.Query))
+	conn := must(r.cfg.Net.Dial(r.ctx, &pb.Member{Id: 1}, transport.Query))
 	defer conn.Close()
 	for _, req := range []*pb.Request{read("a"), feed(&pb.FeedRequest{})} {
 		const pages = 3 * maxDoorSend / pageBytes / 2

@@ -63,7 +63,7 @@ func (a asked) verdict() (*pb.Response, error) {
 
 // askVerdict returns another server's verdict, or nil if it gives none.
 func (a asked) askVerdict(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
-	conn, err := a.cfg.Net.Dial(ctx, m.GetPeerAddr(), transport.Query)
+	conn, err := a.cfg.Net.Dial(ctx, m, transport.Query)
 	if err != nil {
 		return nil
 	}

@@ -86,7 +86,7 @@ type order struct {
 func (s *Store) download(ctx context.Context, peer *pb.Member, o order) (*catalog.Draft, error) {
 	dialing, cancel := clock.WithTimeout(ctx, s.cfg.Clock, 2*time.Second)
 	defer cancel()
-	conn, err := s.cfg.Net.Dial(dialing, peer.GetPeerAddr(), transport.History)
+	conn, err := s.cfg.Net.Dial(dialing, peer, transport.History)
 	if err != nil {
 		return nil, err
 	}

@@ -14,25 +14,44 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// The node that dials sends a hello frame. The server answers with an empty frame of the same type,
-// or with an Error frame, which a client that came to the wrong port can read too.
+// The node that dials sends a hello frame, which names the server that it wants. That server answers
+// with a hello of its own. Any other answers with an Error frame, which a client that came to the
+// wrong port can read too.
 const (
-	typeHello    wire.Type = 255
+	typeHello    wire.Type = 254
 	maxHandshake           = 4 << 10
+	// typeFirstHello opens version 1 of the protocol between nodes, which names no receiver.
+	typeFirstHello wire.Type = 255
+	// protocolVersion covers the handshake and all services.
+	protocolVersion = 2
+	helloFixed      = 2 + 3*8
 )
 
-// A hello's body is: service u8, server id u64, cluster id.
+// A hello's body is: protocol version u8, service u8, the receiver's id u64, the sender's process u64
+// and id u64, cluster id.
 type hello struct {
 	service Service
+	to      uint64
+	process uint64
 	from    security.Identity
 }
 
 func (h hello) encode() []byte {
-	return append(binary.LittleEndian.AppendUint64([]byte{byte(h.service)}, h.from.Server), h.from.Cluster...)
+	b := []byte{protocolVersion, byte(h.service)}
+	for _, n := range [...]uint64{h.to, h.process, h.from.Server} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	return append(b, h.from.Cluster...)
+}
+
+func (n *Network) sayHello(conn net.Conn, svc Service, to uint64) error {
+	h := hello{svc, to, n.process, security.Identity{Cluster: n.config.Cluster, Server: n.config.Self}}
+	_, err := conn.Write(wire.AppendFrame(nil, typeHello, h.encode()))
+	return err
 }
 
 // greet is the dialling side of the handshake. It closes raw if it fails.
-func (n *Network) greet(raw net.Conn, svc Service) (_ net.Conn, err error) {
+func (n *Network) greet(raw net.Conn, to *pb.Member, svc Service) (_ net.Conn, err error) {
 	conn, certified, err := n.secure(raw, tls.Client)
 	if err != nil {
 		return nil, err
@@ -42,25 +61,49 @@ func (n *Network) greet(raw net.Conn, svc Service) (_ net.Conn, err error) {
 			_ = conn.Close()
 		}
 	}()
-	if certified != nil && certified.Server == 0 {
-		return nil, fmt.Errorf("it is %v, not a server", certified)
+	want := security.Identity{Cluster: n.config.Cluster, Server: to.GetId()}
+	if certified != nil && *certified != want {
+		return nil, wrongServer(want.Server, *certified)
 	}
-	h := hello{svc, security.Identity{Cluster: n.config.Cluster, Server: n.config.Self}}
-	if _, err := conn.Write(wire.AppendFrame(nil, typeHello, h.encode())); err != nil {
+	if err := n.sayHello(conn, svc, want.Server); err != nil {
 		return nil, err
 	}
 	t, body, err := readFrame(conn)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, fmt.Errorf("no answer to the handshake (is it a peer address, and do both nodes use TLS or neither?): %w", err)
-	case t == typeHello:
-		return conn, nil
 	}
+	if t != typeHello {
+		return nil, parseRefusal(t, body)
+	}
+	h, err := parseHello(body)
+	if err != nil {
+		return nil, err
+	}
+	if h.from != want {
+		return nil, wrongServer(want.Server, h.from)
+	}
+	n.reached(to, h.process)
+	return conn, nil
+}
+
+func wrongServer(want uint64, got security.Identity) error {
+	return pb.Errorf(pb.Code_CODE_DENIED, "the address of server %d leads to %v: check the member's address, its DNS name and any forwarded port", want, got)
+}
+
+func otherVersion(version byte) error {
+	return pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "one node speaks version %d of the protocol between nodes, and the other version %d: "+
+		"run the same release on all servers and gateways", protocolVersion, version)
+}
+
+func parseRefusal(t wire.Type, body []byte) error {
 	refusal := new(pb.Error)
-	if t != wire.TypeError || wire.ParseMessage(body, refusal) != nil {
-		return nil, errors.New("it is not the peer address of a server")
+	switch {
+	case t != wire.TypeError || wire.ParseMessage(body, refusal) != nil:
+		return errors.New("it is not the peer address of a server")
+	case refusal.Message == notForClients: // a server of version 1 takes any later hello for a client's
+		return otherVersion(1)
 	}
-	return nil, refusal
+	return refusal
 }
 
 // answer is the accepting side of the handshake. It closes raw if it fails.
@@ -76,10 +119,10 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 			far = fault.Clients
 		}
 		fault.Identify(raw, far)
-		err = n.admit(h, certified)
+		err = n.admit(h, certified, raw.RemoteAddr())
 	}
 	if err == nil {
-		_, err = conn.Write(wire.AppendFrame(nil, typeHello, nil))
+		err = n.sayHello(conn, h.service, h.from.Server)
 	} else if refusal, ok := errors.AsType[*pb.Error](err); ok {
 		_, _ = conn.Write(wire.AppendFrame(nil, wire.TypeError, wire.AppendMessage(nil, refusal)))
 	}
@@ -89,11 +132,13 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 	return conn, h, err
 }
 
-func (n *Network) admit(h hello, certified *security.Identity) error {
+func (n *Network) admit(h hello, certified *security.Identity, remote net.Addr) error {
 	switch {
 	case h.from.Cluster != n.config.Cluster:
 		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "%v reached server %d of cluster %q; check its cluster id and member addresses",
 			h.from, n.config.Self, n.config.Cluster)
+	case h.to != n.config.Self:
+		return wrongServer(h.to, security.Identity{Cluster: n.config.Cluster, Server: n.config.Self})
 	case certified != nil && *certified != h.from:
 		return pb.Errorf(pb.Code_CODE_DENIED, "a node claims to be %v, but has the certificate of %v", h.from, certified)
 	case h.from.Server == 0 && !h.service.openToGateways():
@@ -102,7 +147,7 @@ func (n *Network) admit(h hello, certified *security.Identity) error {
 	if _, err := n.handler(h.service); err != nil {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
 	}
-	return nil
+	return n.refuseClone(h, remote)
 }
 
 // secure starts TLS if the node has it, and then also says who is at the other end.
@@ -123,6 +168,8 @@ func (n *Network) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 	return conn, &id, nil
 }
 
+const notForClients = "this is a server's peer address, which is for other nodes; clients use its door address"
+
 func readHello(conn io.Reader) (hello, error) {
 	t, body, err := readFrame(conn)
 	switch {
@@ -132,10 +179,24 @@ func readHello(conn io.Reader) (hello, error) {
 		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 	case err != nil:
 		return hello{}, err
-	case t != typeHello || len(body) < 9:
-		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, "this is a server's peer address, which is for other nodes; clients use its door address")
+	case t == typeFirstHello:
+		return hello{}, otherVersion(1)
+	case t != typeHello:
+		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, notForClients)
 	}
-	return hello{Service(body[0]), security.Identity{Server: binary.LittleEndian.Uint64(body[1:]), Cluster: string(body[9:])}}, nil
+	return parseHello(body)
+}
+
+func parseHello(body []byte) (hello, error) {
+	switch {
+	case len(body) > 0 && body[0] != protocolVersion:
+		return hello{}, otherVersion(body[0])
+	case len(body) < helloFixed:
+		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, "a node's hello has %d bytes, and needs at least %d", len(body), helloFixed)
+	}
+	le := binary.LittleEndian
+	return hello{Service(body[1]), le.Uint64(body[2:]), le.Uint64(body[10:]),
+		security.Identity{Server: le.Uint64(body[18:]), Cluster: string(body[helloFixed:])}}, nil
 }
 
 // readFrame reads one frame and nothing beyond it, since the rest belongs to the service.

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{Raft, security.Identity{Cluster: "c", Server: 1}}.encode())
+	f.Add(hello{Raft, 2, 7, security.Identity{Cluster: "c", Server: 1}}.encode())
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = readHello(bytes.NewReader(data))

@@ -10,12 +10,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/socket"
 )
@@ -31,6 +33,8 @@ const (
 	History
 	Link
 	Query
+	// identify ends after the handshake, which says which process is at an address.
+	identify
 )
 
 func (s Service) openToGateways() bool { return s == Link || s == Query }
@@ -49,7 +53,7 @@ type Config struct {
 	Cluster string
 	// Self is the server's id, or 0 for a gateway.
 	Self uint64
-	// SelfAddr is the server's own peer address. Dialling it gives an in-memory connection.
+	// SelfAddr is the server's own peer address. If it is set, dialling Self gives an in-memory connection.
 	SelfAddr string
 	TLS      *security.Node
 	Clock    clock.Clock
@@ -62,6 +66,9 @@ type Network struct {
 	config Config
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
+	// process is random, and tells this node from another that claims the same id.
+	process uint64
+	clones  clones
 
 	mu       sync.Mutex
 	handlers map[Service]func(net.Conn, uint64)
@@ -77,8 +84,9 @@ func New(c Config) *Network {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	n := &Network{config: c, handlers: map[Service]func(net.Conn, uint64){}, open: map[io.Closer]struct{}{}}
+	n := &Network{config: c, process: rand.Uint64(), handlers: map[Service]func(net.Conn, uint64){}, open: map[io.Closer]struct{}{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.Handle(identify, func(conn net.Conn, _ uint64) { _ = conn.Close() })
 	return n
 }
 
@@ -137,11 +145,13 @@ func (n *Network) acceptAll(l net.Listener) {
 	}
 }
 
-// Dial connects to a service of the server at addr. The context bounds only the dialling.
-func (n *Network) Dial(ctx context.Context, addr string, svc Service) (net.Conn, error) {
-	if addr != "" && addr == n.config.SelfAddr {
+// Dial connects to a service of a server, and fails if any other answers at its peer address. The
+// context bounds only the dialling.
+func (n *Network) Dial(ctx context.Context, to *pb.Member, svc Service) (net.Conn, error) {
+	if to.GetId() == n.config.Self && n.config.SelfAddr != "" {
 		return n.dialSelf(svc)
 	}
+	addr := to.GetPeerAddr()
 	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
@@ -150,8 +160,9 @@ func (n *Network) Dial(ctx context.Context, addr string, svc Service) (net.Conn,
 		return nil, err
 	}
 	raw = socket.Wrap(raw)
-	conn, err := n.establish(ctx, raw, func() (net.Conn, error) { return n.greet(raw, svc) })
+	conn, err := n.establish(ctx, raw, func() (net.Conn, error) { return n.greet(raw, to, svc) })
 	if err != nil {
+		n.noteRefusal(err)
 		return nil, fmt.Errorf("connecting to %s: %w", addr, err)
 	}
 	return conn, nil

@@ -43,6 +43,8 @@ func serve(t testing.TB, c Config) (*Network, string) {
 	return n, c.SelfAddr
 }
 
+func at(id uint64, addr string) *pb.Member { return &pb.Member{Id: id, PeerAddr: addr} }
+
 func certified(t *testing.T, ca *security.Authority, id uint64) *security.Node {
 	dir, self := t.TempDir(), security.Identity{Cluster: "c", Server: id}
 	if err := ca.Issue(dir, self, nil, time.Now(), time.Hour); err != nil {
@@ -65,7 +67,7 @@ func TestBytesArriveAndCloseEndsConnections(t *testing.T) {
 				dialler, from = server, "1"
 			}
 			defer dialler.Close()
-			conn := must(dialler.Dial(t.Context(), addr, Raft))
+			conn := must(dialler.Dial(t.Context(), at(1, addr), Raft))
 			sent := make([]byte, 5*pipeBuffer+17)
 			_, _ = rand.Read(sent)
 			go func() { _, _ = conn.Write(sent) }()
@@ -77,7 +79,7 @@ func TestBytesArriveAndCloseEndsConnections(t *testing.T) {
 			if _, err := conn.Read(got); err == nil {
 				t.Error("a read succeeded after Close")
 			}
-			if _, err := dialler.Dial(t.Context(), addr, Raft); err == nil {
+			if _, err := dialler.Dial(t.Context(), at(1, addr), Raft); err == nil {
 				t.Error("a dial succeeded after Close")
 			}
 		})
@@ -104,10 +106,10 @@ func TestRefusals(t *testing.T) {
 		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 3)}, secure, Raft, "has the certificate of server 3"},
 		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 0)}, secure, Raft, "has the certificate of a gateway"},
 		{Config{Cluster: "c", TLS: certified(t, ca, 0)}, secure, Link, ""},
-		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 2)}, impostor, Raft, "not a server"},
+		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 2)}, impostor, Raft, "leads to a gateway"},
 	} {
 		n := New(c.from)
-		_, err := n.Dial(t.Context(), c.addr, c.svc)
+		_, err := n.Dial(t.Context(), at(1, c.addr), c.svc)
 		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%+v to service %d: got %v, want %q", c.from, c.svc, err, c.want)
 		}
@@ -117,7 +119,7 @@ func TestRefusals(t *testing.T) {
 	// A client has the CA's certificate, but none of its own.
 	client := must(tls.Dial("tcp", secure, &tls.Config{InsecureSkipVerify: true}))
 	defer client.Close()
-	_, _ = client.Write(wire.AppendFrame(nil, typeHello, hello{Link, security.Identity{Cluster: "c"}}.encode()))
+	_, _ = client.Write(wire.AppendFrame(nil, typeHello, hello{Link, 1, 7, security.Identity{Cluster: "c"}}.encode()))
 	if _, _, err := readFrame(client); err == nil {
 		t.Error("a client with no certificate got an answer")
 	}
@@ -127,6 +129,9 @@ func TestBadHellosGetAReason(t *testing.T) {
 	_, addr := serve(t, Config{Cluster: "c", Self: 1})
 	for want, sent := range map[string][]byte{
 		"clients use its door address": wire.AppendFrame(nil, wire.TypeHello, nil),
+		"and the other version 1":      wire.AppendFrame(nil, typeFirstHello, make([]byte, 10)),
+		"and the other version 3":      wire.AppendFrame(nil, typeHello, []byte{3}),
+		"needs at least":               wire.AppendFrame(nil, typeHello, []byte{protocolVersion}),
 		"unknown format version":       {9},
 		"checksum":                     {wire.Version, byte(typeHello), 0, 0, 0, 0, 1, 2, 3, 4},
 		"at most":                      {wire.Version, byte(typeHello), 0, 0, 0, 1, 0, 0, 0, 0},
@@ -155,7 +160,7 @@ func TestSilenceTimesOut(t *testing.T) {
 	}
 	deaf := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer deaf.Close()
-	if _, err := n.Dial(ctx, deaf.Addr().String(), Raft); err == nil {
+	if _, err := n.Dial(ctx, at(2, deaf.Addr().String()), Raft); err == nil {
 		t.Error("a dial to a silent port succeeded")
 	}
 }
@@ -204,9 +209,9 @@ func TestStripedBytesArriveInOrder(t *testing.T) {
 	}))
 	dialler, _ := serve(t, Config{Cluster: "c", Self: 2})
 	// The rest of an earlier dial, which broke off, must not spoil this one.
-	abandoned := must(dialler.Dial(t.Context(), addr, RaftBulk))
+	abandoned := must(dialler.Dial(t.Context(), at(1, addr), RaftBulk))
 	must(abandoned.Write(make([]byte, 9)))
-	second := must(dialler.Dial(t.Context(), addr, RaftBulk))
+	second := must(dialler.Dial(t.Context(), at(1, addr), RaftBulk))
 	must(second.Write(make([]byte, 9)))
 	ended := make(chan struct{}, 2)
 	for _, c := range []net.Conn{abandoned, second} {
@@ -217,7 +222,7 @@ func TestStripedBytesArriveInOrder(t *testing.T) {
 	}
 	<-ended // one has displaced the other, which now waits
 
-	conn := must(dialler.DialStriped(t.Context(), addr, RaftBulk))
+	conn := must(dialler.DialStriped(t.Context(), at(1, addr), RaftBulk))
 	var want []byte
 	for _, size := range []int{1, stripeChunk, stripeChunk - 1, 0, stripeChunk + 1, 2 * stripes * stripeChunk, 7} {
 		part := make([]byte, size)
@@ -235,7 +240,7 @@ func TestAStripedConnectionEndsWithAnyStripe(t *testing.T) {
 	server, addr := serve(t, Config{Cluster: "c", Self: 1})
 	server.Handle(RaftBulk, Striped(func(conn net.Conn, _ uint64) { _ = conn.(*stripedReader).all[stripes-1].Close() }))
 	dialler, _ := serve(t, Config{Cluster: "c", Self: 2})
-	conn := must(dialler.DialStriped(t.Context(), addr, RaftBulk))
+	conn := must(dialler.DialStriped(t.Context(), at(1, addr), RaftBulk))
 	defer conn.Close()
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("the read ended with %v", err)

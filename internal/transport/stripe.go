@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -99,12 +100,12 @@ func (s *stripedReader) Read(p []byte) (int, error) {
 }
 
 // DialStriped is Dial to a service whose handler is wrapped in Striped.
-func (n *Network) DialStriped(ctx context.Context, addr string, svc Service) (net.Conn, error) {
+func (n *Network) DialStriped(ctx context.Context, to *pb.Member, svc Service) (net.Conn, error) {
 	s, group := new(stripedWriter), rand.Uint64()
 	var dials errgroup.Group
 	for i := range byte(stripes) {
 		dials.Go(func() (err error) {
-			if s.all[i], err = n.Dial(ctx, addr, svc); err == nil {
+			if s.all[i], err = n.Dial(ctx, to, svc); err == nil {
 				_, err = s.all[i].Write(append(binary.LittleEndian.AppendUint64(nil, group), i))
 			}
 			return err
