@@ -68,7 +68,8 @@ func (o ReadOptions) request(shard string) (*pb.ReadRequest, error) {
 }
 
 // Read yields a stream's events in order, with no gap or repeat, including every append confirmed
-// before it began. A stream that was never written is empty. Read waits out failovers and outages
+// before it began. Without Follow it stops where the stream ended at its first page, which is never
+// inside a batch. A stream that was never written is empty. Read waits out failovers and outages
 // until ctx ends. An error is the last thing yielded.
 func (c *Client) Read(ctx context.Context, shard string, o ReadOptions) iter.Seq2[Event, error] {
 	return iterate(func(yield func(Event) bool) error {
@@ -88,11 +89,11 @@ func (c *Client) Read(ctx context.Context, shard string, o ReadOptions) iter.Seq
 				end = page.GetEnd()
 			}
 			for _, e := range page.GetEvents() {
-				if !yield(eventOf(shard, e)) {
+				if !o.Follow && e.Seq >= end || !yield(eventOf(shard, e)) {
 					return nil
 				}
 			}
-			if !o.Follow && page.GetNext() >= min(end, page.GetEnd()) {
+			if !o.Follow && page.GetNext() >= end {
 				return nil
 			}
 			// A stale server's end may lie before the position that another has reached.
@@ -109,8 +110,8 @@ func (c *Client) Read(ctx context.Context, shard string, o ReadOptions) iter.Seq
 type FeedOptions struct {
 	// Prefix selects streams by name. Empty selects all.
 	Prefix string
-	// Position resumes after the FeedPage that it came from. Without one, the feed starts at the
-	// oldest event that is kept, or with FromNow at the newest.
+	// Position resumes after the FeedPage that it came from, and is refused with another Prefix, Share
+	// or Shares. Without one, the feed starts at the oldest event that is kept, or with FromNow at the newest.
 	Position []byte
 	FromNow  bool
 	// Share, from 0, takes one of Shares equal parts of the streams, for consumers that work in
@@ -119,8 +120,8 @@ type FeedOptions struct {
 	// Follow waits for new events instead of stopping once the feed has caught up.
 	Follow bool
 	// SkipTrimmed goes on past events that were deleted before the feed reached them, and lists them
-	// in FeedPage.Missed. Without it, the feed then ends with a *TrimmedError. A feed that starts at
-	// the oldest event while retention is deleting needs it.
+	// in FeedPage.Missed. Without it, the feed then ends with a *TrimmedError. Events that were
+	// gone before the feed began do not count, but one that starts at the oldest while retention is deleting needs it.
 	SkipTrimmed bool
 }
 
@@ -138,7 +139,7 @@ type FeedPage struct {
 	Missed []Missed
 	// Position is valid on any server. Save it once the page's events are handled.
 	Position []byte
-	// CaughtUp says that the page reached every append confirmed before it was asked for.
+	// CaughtUp says that the page reached every append confirmed before it was asked for, and does not end inside a batch.
 	CaughtUp bool
 	// Lag is how far Position is behind.
 	Lag time.Duration
@@ -163,10 +164,10 @@ func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, er
 			if err != nil {
 				return err
 			}
-			page := feedPageOf(reply.GetFeed())
-			if len(page.Missed) > 0 && !o.SkipTrimmed {
-				return missed(page.Missed[0])
+			if gap := reply.GetFeed().Gap(); gap != nil && !o.SkipTrimmed {
+				return public(gap)
 			}
+			page := feedPageOf(reply.GetFeed())
 			position = append([]byte(nil), page.Position...) // the caller owns the page's copy
 			if !yield(page) || (page.CaughtUp && !o.Follow) {
 				return nil
@@ -177,11 +178,6 @@ func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, er
 			}
 		}
 	})
-}
-
-func missed(m Missed) error {
-	return &TrimmedError{First: m.Before, message: fmt.Sprintf(
-		"events of %q below %d were trimmed before the feed reached them: to go on without them, skip trimmed events", m.Shard, m.Before)}
 }
 
 func feedPageOf(r *pb.FeedResponse) FeedPage {

@@ -140,3 +140,97 @@ func TestRetentionRules(t *testing.T) {
 		t.Fatalf("got %+v", rules)
 	}
 }
+
+func TestAReadNeverEndsInsideABatch(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease)
+	l := must(c.Acquire(ctx, "s"))(t)
+	batch := func(events int) [][]byte { return slices.Repeat([][]byte{make([]byte, 400<<10)}, events) }
+	must(l.Append(nil, batch(5)...))(t)
+	var last driftproof.Seq
+	for e, err := range c.Read(ctx, "s", driftproof.ReadOptions{}) {
+		check(t, err)
+		if last = e.Seq; last == 1 {
+			must(l.Append(nil, batch(8)...))(t)
+		}
+	}
+	if last != 5 {
+		t.Fatalf("with batches 1 to 5 and 6 to 13, the read ended at %d", last)
+	}
+}
+
+// feedOnce returns the number of events up to the feed's end, and the position there.
+func feedOnce(ctx context.Context, t *testing.T, c *driftproof.Client, o driftproof.FeedOptions) (events int, position []byte) {
+	t.Helper()
+	for page, err := range c.Feed(ctx, o) {
+		check(t, err)
+		events, position = events+len(page.Events), page.Position
+	}
+	return events, position
+}
+
+func TestAFeedPositionIsGoodOnlyForItsSelection(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease)
+	own := driftproof.FeedOptions{Prefix: "a/", Share: 1, Shares: 3}
+	_, own.Position = feedOnce(ctx, t, c, own)
+	for _, o := range []driftproof.FeedOptions{
+		{Prefix: "b/", Share: 1, Shares: 3}, {Share: 1, Shares: 3}, {Prefix: "a/", Share: 2, Shares: 3}, {Prefix: "a/", Share: 1, Shares: 4}, {Prefix: "a/"},
+	} {
+		o.Position = own.Position
+		wantError(t, firstError(c.Feed(ctx, o)), driftproof.ErrInvalid)
+	}
+	feedOnce(ctx, t, c, own)
+	_, whole := feedOnce(ctx, t, c, driftproof.FeedOptions{})
+	feedOnce(ctx, t, c, driftproof.FeedOptions{Position: whole, Shares: 1})
+}
+
+func TestAFeedFailsOnATrimBeforeItsFirstEvent(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease)
+	_, position := feedOnce(ctx, t, c, driftproof.FeedOptions{})
+	must(must(c.Acquire(ctx, "s"))(t).Append(nil, event(1), event(2), event(3)))(t)
+	must(c.Admin().Trim(ctx, "s", 3))(t)
+	err := firstError(c.Feed(ctx, driftproof.FeedOptions{Position: position}))
+	if trimmed, ok := errors.AsType[*driftproof.TrimmedError](err); !ok || trimmed.First != 3 {
+		t.Fatalf("got %v", err)
+	}
+	if events, _ := feedOnce(ctx, t, c, driftproof.FeedOptions{}); events != 1 {
+		t.Fatalf("a feed that began after the trim gave %d events", events)
+	}
+}
+
+// It follows the steps in docs/storage.md.
+func TestChangingTheNumberOfSharesSkipsNothing(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease)
+	var shards []string
+	for i := range 12 {
+		shards = append(shards, fmt.Sprint("s", i))
+	}
+	leases := must(must(c.Session(ctx))(t).AcquireAll(ctx, shards...))(t)
+	write := func() {
+		for _, l := range leases {
+			must(l.Append(nil, event(1)))(t)
+		}
+	}
+	run := func(positions [][]byte, fromNow bool, each int) {
+		t.Helper()
+		for i := range positions {
+			var events int
+			events, positions[i] = feedOnce(ctx, t, c, driftproof.FeedOptions{Position: positions[i], FromNow: fromNow, Share: i, Shares: len(positions)})
+			if events != each {
+				t.Fatalf("share %d of %d got %d events, want %d", i, len(positions), events, each)
+			}
+		}
+	}
+	two, three := make([][]byte, 2), make([][]byte, 3)
+	write()
+	run(two, false, 6)
+	write()
+	run(three, true, 0)
+	write() // which both get
+	run(two, false, 12)
+	write()
+	run(three, false, 8)
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,5 +125,65 @@ func TestFeedRefusesForeignPositions(t *testing.T) {
 		if _, err := n.Feed(t.Context(), FeedQuery{Position: c.position}, nil); pb.CodeOf(err) != c.want {
 			t.Errorf("position %x: got %v, want %v", c.position, err, c.want)
 		}
+	}
+}
+
+func TestAFeedThatHasDeliveredNothingTellsOfTrims(t *testing.T) {
+	h := newHistory(6, 2)
+	n := newNode(t, h, newMem(1), small)
+	c := newConsumer(h)
+	c.drain(n)
+	h.grow(50)
+	h.trim(0, 4)
+	n.apply()
+	c.drain(n)
+	if c.checkDone(t); len(c.missed) != 1 || c.missed[0] != 4 {
+		t.Errorf("told of %v", c.missed)
+	}
+}
+
+func TestAFeedIsNotToldOfTrimsFromBeforeItBegan(t *testing.T) {
+	h := newHistory(7, 200)
+	n := newNode(t, h, newMem(1), Options{WindowBytes: 1 << 20})
+	h.growFat(200)
+	h.trimSome()
+	n.settle()
+	c := newConsumer(h)
+	c.match = func(id wire.ShardID) bool { return id != 0 }
+	if page, err := c.page(n, 0); err != nil || page.CaughtUp {
+		t.Fatalf("the first page is %+v: %v", page, err)
+	}
+	h.trim(0, 1<<40) // which is not one of the feed's
+	n.apply()
+	c.drain(n)
+	if c.checkDone(t); len(c.missed) != 0 {
+		t.Errorf("told of %v", c.missed)
+	}
+}
+
+func TestAPageThatEndsInsideABatchHasNotCaughtUp(t *testing.T) {
+	h := newHistory(8, 2)
+	n := newNode(t, h, newMem(1), Options{})
+	h.bundle(1, func() (wire.ShardID, [][]byte) { return 0, [][]byte{nil} })
+	n.apply()
+	// The feed looks at this event, which it does not want, after it has noted the log's end.
+	// It then waits, and finds a batch of several pages.
+	arrived, events := false, 0
+	q := FeedQuery{Wait: time.Minute}
+	q.HasPrefix = func(id wire.ShardID) bool {
+		if !arrived {
+			arrived = true
+			h.bundle(1, func() (wire.ShardID, [][]byte) { return 1, slices.Repeat([][]byte{make([]byte, 400<<10)}, 8) })
+			n.apply()
+		}
+		return id == 1
+	}
+	for page := (FeedPage{}); !page.CaughtUp; q.Position = page.Position {
+		var err error
+		page, err = n.Feed(t.Context(), q, func(wire.ShardID, Event) { events++ })
+		must(t, err)
+	}
+	if events != 8 {
+		t.Errorf("the feed had caught up after %d events of a batch of 8", events)
 	}
 }
