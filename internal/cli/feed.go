@@ -2,12 +2,14 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
+	"os"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -29,7 +31,7 @@ type feedCmd struct {
 func (feedCmd) Help() string {
 	return `Prints shard, number and payload with tabs between them. Each stream comes in order, with no gap or repeat. If events were deleted before the feed reached them, it fails, unless --skip-trimmed is given.
 
-The position is saved each second and at the end, and only after the events before it were written. After a crash up to a second's events come again, which their numbers show.
+The position is saved each second and at the end, and only after the events before it were synced to the output file, or taken by the reader of the pipe. After a crash up to a second's events come again, which their numbers show. A position is good only with the prefix and share that it was saved with.
 
 Examples:
 
@@ -46,21 +48,40 @@ func (c feedCmd) Run(a *app) error {
 	}
 	options := driftproof.FeedOptions{Prefix: c.Prefix, Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow,
 		SkipTrimmed: c.SkipTrimmed}
+	out := &delivery{out: a.out}
+	if c.PositionFile != "" {
+		if err := out.watch(os.Stdout); err != nil {
+			return err
+		}
+	}
+	// After an interrupt, the reader has one more timeout in which to take the page that it was given.
+	patience, giveUp := context.WithCancel(context.WithoutCancel(a.ctx))
+	defer giveUp()
+	defer context.AfterFunc(a.ctx, func() { a.clock.AfterFunc(a.connection.Timeout, giveUp) })()
+
 	printer := eventPrinter{out: a.out, format: c.format, labelled: true}
 	checkpoint := a.clock.Now().Add(-checkpointEvery)
+	var delivered []byte // the position after the last page that was handed over
 	err = a.withClient(func(client *driftproof.Client) error {
 		return each(a, c.Follow, func(ctx context.Context) iter.Seq2[driftproof.FeedPage, error] {
 			return client.Feed(ctx, options)
 		}, func(page driftproof.FeedPage) error {
-			for _, e := range page.Events {
+			for _, m := range page.Missed {
+				notef("skipped trimmed events of %s below %d", m.Shard, m.Before)
+			}
+			for i, e := range page.Events {
 				if err := printer.print(e); err != nil {
 					return err
 				}
+				// A reader takes far more at once than it has handled, so an empty pipe alone proves little.
+				// The last event goes by itself: a reader that comes back for it is done with the others.
+				if i >= len(page.Events)-2 {
+					if err := out.handOver(patience, a.clock); err != nil {
+						return err
+					}
+				}
 			}
-			if n := len(page.Missed); n > 0 {
-				notef("skipped trimmed events of %d streams, such as those of %s below %d", n, page.Missed[0].Shard, page.Missed[0].Before)
-			}
-			position = page.Position
+			delivered = page.Position
 			if a.clock.Now().Sub(checkpoint).Abs() < checkpointEvery {
 				return nil
 			}
@@ -68,13 +89,10 @@ func (c feedCmd) Run(a *app) error {
 			if c.Progress {
 				notef("the feed is %v behind", page.Lag)
 			}
-			return c.savePosition(a.out, position)
+			return c.savePosition(out, delivered)
 		})
 	})
-	if saveErr := c.savePosition(a.out, position); err == nil {
-		return saveErr
-	}
-	return err
+	return cmp.Or(err, c.savePosition(out, delivered))
 }
 
 func (c feedCmd) loadPosition() ([]byte, error) {
@@ -94,8 +112,11 @@ func (c feedCmd) loadPosition() ([]byte, error) {
 	return position, nil
 }
 
-func (c feedCmd) savePosition(out *output, position []byte) error {
-	if err := out.Flush(); err != nil || c.PositionFile == "" || position == nil {
+func (c feedCmd) savePosition(out *delivery, position []byte) error {
+	if c.PositionFile == "" || position == nil {
+		return nil
+	}
+	if err := out.sync(); err != nil {
 		return err
 	}
 	return security.WriteFile(c.PositionFile, append(base64.StdEncoding.AppendEncode(nil, position), '\n'))

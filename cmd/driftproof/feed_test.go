@@ -1,0 +1,42 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+// script runs a shell script, in which $0 is the program.
+func (s shell) script(text string) *command {
+	return s.startProgram("sh", "-c", text, must(os.Executable()))
+}
+
+func TestFeedSavesNoPositionPastWhatItsReaderHandled(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	const events = 100 // few enough for a reader to take at once
+	s.pipe(strings.Repeat("x\n", events), "append", "s").exits(0)
+	for _, reader := range []string{"head -n 1", "read -r line", "true"} {
+		s.script(`rm -f position; "$0" feed --position-file position | ` + reader).exits(0)
+		s.equal(strings.Count(s.ok("feed", "--position-file", "position"), "\n"), events)
+	}
+	s.script(`rm position; "$0" feed --position-file position | while read -r line; do :; done`).exits(0)
+	s.equal(s.ok("feed", "--position-file", "position"), "")
+
+	s.script(`"$0" feed --position-file other >out`).exits(0)
+	s.equal(strings.Count(s.script("cat out").exits(0), "\n"), events)
+	s.equal(s.ok("feed", "--position-file", "other"), "")
+}
+
+func TestFeedRefusesAPositionThatWouldSkipEvents(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s.ok("feed", "--position-file", "position")
+	s.pipe("", "feed", "a", "--position-file", "position").exits(1, `another prefix than "a"`)
+	s.pipe("", "feed", "--share=1", "--shares=2", "--position-file", "position").exits(1, "for share 0 of 1")
+
+	for _, shard := range []string{"a", "b"} {
+		s.pipe("gone\nkept\n", "append", shard).exits(0)
+		s.ok("trim", shard, "--before", "2")
+	}
+	s.pipe("", "feed", "--position-file", "position").exits(1, "trimmed before the feed reached them")
+	s.equal(s.pipe("", "feed", "--position-file", "position", "--skip-trimmed").exits(0, "of a below 2", "of b below 2"), "a\t2\tkept\nb\t2\tkept\n")
+}

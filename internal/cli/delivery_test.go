@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+func deliveryTo(t *testing.T, f *os.File) *delivery {
+	t.Helper()
+	t.Cleanup(func() { _ = f.Close() })
+	d := &delivery{out: newOutput(f)}
+	if err := d.watch(f); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func TestOutputIsHandedOverOnlyOnceItIsRead(t *testing.T) {
+	socketPair := func() (r, w *os.File, _ error) {
+		fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+		return os.NewFile(uintptr(fds[0]), "r"), os.NewFile(uintptr(fds[1]), "w"), err
+	}
+	for name, open := range map[string]func() (r, w *os.File, _ error){"pipe": os.Pipe, "socket": socketPair} {
+		r, w, err := open()
+		if err != nil {
+			t.Fatal(err)
+		}
+		d := deliveryTo(t, w)
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		want := func(ctx context.Context, want error) {
+			t.Helper()
+			if err := d.handOver(ctx, clock.System{}); !errors.Is(err, want) {
+				t.Errorf("%s: got %v, want %v", name, err, want)
+			}
+		}
+		d.out.printf("one\n")
+		want(ended, errInterrupted)
+		if _, err := io.ReadFull(r, make([]byte, 4)); err != nil {
+			t.Fatal(err)
+		}
+		want(t.Context(), nil)
+		d.out.printf("two\n")
+		want(ended, errInterrupted)
+		_ = r.Close()
+		want(t.Context(), errReaderGone)
+	}
+}
+
+func TestNoPositionIsSavedIfTheOutputCannotBeSynced(t *testing.T) {
+	dir := t.TempDir()
+	f, err := os.Create(filepath.Join(dir, "out"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	d, c := deliveryTo(t, f), feedCmd{PositionFile: filepath.Join(dir, "position")}
+	_ = f.Close()
+	if err := c.savePosition(d, []byte("p")); !errors.Is(err, os.ErrClosed) {
+		t.Errorf("saving gave %v", err)
+	}
+	if _, err := os.Stat(c.PositionFile); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("looking for the position gave %v", err)
+	}
+}
