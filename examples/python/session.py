@@ -50,11 +50,12 @@ class Lease:
         try:
             await doors.call("Append", batch, pb.AppendResponse)  # rule 7
         except RefusedError as refusal:
-            if refusal.code != "FENCED":
+            if refusal.code == "FENCED":
+                self.ended = True
+                if seq >= await self._settle():
+                    raise LostError from None
+            elif refusal.code != "TRIMMED":  # which says that an earlier copy was stored
                 raise
-            self.ended = True
-            if seq >= await self._settle():
-                raise LostError from None
         self._next += len(events)
         return seq
 

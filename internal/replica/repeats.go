@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"runtime"
@@ -25,6 +24,7 @@ const (
 // fleet repeats itself, and the events may by then be in runs or in object storage.
 type repeats struct {
 	read    func(context.Context, wire.ShardID, wire.Seq, wire.Seq, func(store.Event) bool) error
+	logged  func(index uint64) (data []byte, kept bool, _ error)
 	working chan struct{} // a slot for each bundle that is being compared
 	// lingering has a slot for each comparison that goes on after its bundle was answered. It leaves its
 	// verdict for the next try, or an append whose events are always slow to read would never get one.
@@ -37,16 +37,18 @@ type repeats struct {
 type repeat struct {
 	shard  wire.ShardID
 	seq    wire.Seq
+	cursor string
 	events [sha256.Size]byte
 }
 
-func newRepeats(s *store.Store) *repeats {
-	return &repeats{read: s.Read, working: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)),
+func newRepeats(r *Replica) *repeats {
+	logged := func(index uint64) ([]byte, bool, error) { return r.node.Logged(index) } // the node starts later
+	return &repeats{read: r.store.Read, logged: logged, working: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)),
 		lingering: make(chan struct{}, maxLingering), verdicts: map[repeat]wire.Status{}}
 }
 
 func (p *repeats) remember(a *wire.Append, events []byte, verdict wire.Status) {
-	key := repeat{a.Shard, a.Seq, sha256.Sum256(events)}
+	key := repeat{a.Shard, a.Seq, string(a.Cursor), sha256.Sum256(events)}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.verdicts) == maxVerdicts {
@@ -56,15 +58,15 @@ func (p *repeats) remember(a *wire.Append, events []byte, verdict wire.Status) {
 }
 
 func (p *repeats) recall(a *wire.Append, events []byte) (verdict wire.Status, known bool) {
-	key := repeat{a.Shard, a.Seq, sha256.Sum256(events)}
+	key := repeat{a.Shard, a.Seq, string(a.Cursor), sha256.Sum256(events)}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	verdict, known = p.verdicts[key]
 	return verdict, known
 }
 
-// compareRepeats turns each Repeated status of the bundle at index into Stored or Conflict, by
-// comparing with the stored events. Whatever cannot be compared in time becomes Busy, and comes again.
+// compareRepeats replaces each Repeated status of the bundle at index with the verdict of
+// compare. Whatever cannot be compared in time becomes Busy, and comes again.
 func (r *Replica) compareRepeats(index uint64, body []byte, statuses []wire.Status) {
 	var repeated []int
 	for i, status := range statuses {
@@ -132,27 +134,4 @@ func (r *Replica) compareEach(patience, reading context.Context, body []byte, re
 		verdicts <- verdict
 		repeated = repeated[1:]
 	}
-}
-
-func (r *Replica) compare(ctx context.Context, a *wire.Append, events []byte) wire.Status {
-	from, end := a.Seq, a.Seq+wire.Seq(a.Count)
-	// Trimmed events are gone, so nothing can be held against them.
-	for first, _ := r.bounds(a.Shard); from < min(first, end); from++ {
-		_, events, _ = wire.NextEvent(events)
-	}
-	if from == end {
-		return wire.Stored
-	}
-	status := wire.Stored
-	err := r.repeats.read(ctx, a.Shard, from, end, func(stored store.Event) bool {
-		var event []byte
-		if event, events, _ = wire.NextEvent(events); !bytes.Equal(event, stored.Data) {
-			status = wire.Conflict
-		}
-		return status == wire.Stored
-	})
-	if err != nil {
-		return wire.Busy
-	}
-	return status
 }

@@ -90,7 +90,7 @@ func Start(cfg Config) (*Replica, error) {
 		r.fail(err)
 		return nil, err
 	}
-	r.repeats = newRepeats(r.store)
+	r.repeats = newRepeats(r)
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
 		Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}})
 	if err != nil {

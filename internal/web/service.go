@@ -77,6 +77,9 @@ func appendError(status wire.Status, req *pb.AppendRequest) error {
 		return pb.Errorf(pb.Code_CODE_FENCED, "token %d is not this session's live grant of the shard: stop writing, and call Settle to learn what was stored", req.GetToken())
 	case wire.Conflict:
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "number %d already belongs to another batch: this one was not stored", req.GetSeq())
+	case wire.Repeated:
+		return pb.Errorf(pb.Code_CODE_TRIMMED, "token %d has stored a batch at number %d, but it is trimmed or too old to be compared with this one: "+
+			"nothing was stored now, and if you sent only this batch with that number, it is the one", req.GetToken(), req.GetSeq())
 	case wire.CursorRequired:
 		return pb.Errorf(pb.Code_CODE_INVALID, "the stream has a cursor, so every append must carry one: this one was not stored")
 	}
@@ -156,7 +159,11 @@ func (s service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadRespons
 }
 
 func (s service) Feed(ctx context.Context, req *pb.FeedRequest) (*pb.FeedResponse, error) {
-	return call(ctx, s, &pb.Request{Body: &pb.Request_Feed{Feed: req}}, (*pb.Response).GetFeed)
+	page, err := call(ctx, s, &pb.Request{Body: &pb.Request_Feed{Feed: req}}, (*pb.Response).GetFeed)
+	if gap := page.Gap(); gap != nil && !req.GetSkipTrimmed() {
+		return nil, connectError(gap)
+	}
+	return page, err
 }
 
 func (s service) Describe(ctx context.Context, req *pb.DescribeRequest) (*pb.ShardInfo, error) {

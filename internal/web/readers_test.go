@@ -1,0 +1,50 @@
+package web_test
+
+import (
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func apiRepeatedCursors(c apiClient, shard string) {
+	g := c.acquire(shard)
+	batch := func(seq uint64, cursor string, events ...string) *pb.AppendRequest {
+		req := g.batch(seq, events...)
+		req.Cursor = []byte(cursor)
+		return req
+	}
+	// Each batch is repeated while it is the last, and again after each later one.
+	stored := []*pb.AppendRequest{batch(1, "", "a"), batch(2, "x", "b", "c"), batch(4, "y", "d")}
+	others := [][]*pb.AppendRequest{
+		{batch(1, "x", "a")},
+		{batch(2, "y", "b", "c"), batch(2, "", "b", "c"), batch(2, "x", "b")},
+		{batch(4, "x", "d"), batch(4, "", "d")},
+	}
+	for last, req := range stored {
+		apiMust(c, c.Append, req)
+		for i := range last + 1 {
+			apiMust(c, c.Append, stored[i])
+			for _, other := range others[i] {
+				apiRefused(c, pb.Code_CODE_CONFLICT, c.Append, other)
+			}
+		}
+	}
+	apiMust(c, c.Trim, &pb.TrimRequest{Shard: shard, Before: 5})
+	apiMust(c, c.Append, stored[2])
+	apiRefused(c, pb.Code_CODE_CONFLICT, c.Append, batch(4, "y", "other"))
+	apiEqual(c.t, "the cursor", string(apiMust(c, c.Describe, &pb.DescribeRequest{Shard: shard}).GetCursor()), "y")
+}
+
+func apiFeedBehindATrim(c apiClient, shard string) {
+	req := &pb.FeedRequest{Prefix: shard, FromNow: true}
+	req.Position = apiMust(c, c.Feed, req).GetPosition()
+	apiRefused(c, pb.Code_CODE_INVALID, c.Feed, &pb.FeedRequest{Position: req.GetPosition()})
+
+	apiMust(c, c.Append, c.acquire(shard).batch(1, "a", "b", "c"))
+	apiMust(c, c.Trim, &pb.TrimRequest{Shard: shard, Before: 3})
+	apiEqual(c.t, "first", apiRefused(c, pb.Code_CODE_TRIMMED, c.Feed, req), 3)
+	req.SkipTrimmed = true
+	page := apiMust(c, c.Feed, req)
+	apiEqual(c.t, "what is left", apiText(page.GetStreams()[0].GetEvents()), "c")
+	apiEqual(c.t, "missed", fmt.Sprint(len(page.GetMissed()), page.GetMissed()[0].GetBefore()), "1 3")
+}
