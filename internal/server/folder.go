@@ -25,6 +25,7 @@ const (
 	labelPrefix  = "driftproof."
 	folderFormat = "v1"
 	lockFile     = "lock"
+	lostAndFound = "lost+found"
 )
 
 // folder is a data folder that this process has locked.
@@ -46,29 +47,47 @@ func openFolder(dir, cluster string, id uint64) (*folder, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("the data folder %s is in use by another process: stop that one, or choose another folder", dir)
 	}
-	if err := f.checkLabel(); err != nil {
+	if err := f.check(); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
 }
 
-func (f *folder) checkLabel() error {
+func (f *folder) check() error {
 	names, err := f.dir.List(".")
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == lockFile || name == "lost+found" })
-	if f.empty = len(names) == 0; f.empty || slices.Contains(names, f.label) {
+	names = slices.DeleteFunc(names, func(name string) bool { return name == lockFile || name == lostAndFound })
+	if f.empty = len(names) == 0; f.empty {
 		return nil
 	}
+	if err := f.checkLabel(names); err != nil {
+		return err
+	}
+	return f.checkInventory(names)
+}
+
+// checkLabel requires that the folder has our label and no other.
+func (f *folder) checkLabel(names []string) error {
+	var owners []string
 	for _, name := range names {
 		switch parts := strings.Split(name, "."); {
 		case !strings.HasPrefix(name, labelPrefix) || len(parts) != 4:
 		case parts[1] != folderFormat:
 			return fmt.Errorf("the data folder %s has format %s, and this program reads %s: use a newer Driftproof", f.dir, parts[1], folderFormat)
 		default:
-			return fmt.Errorf("the data folder %s belongs to server %s of cluster %s: check --dir, --cluster and --id", f.dir, parts[3], parts[2])
+			owners = append(owners, fmt.Sprintf("server %s of cluster %s", parts[3], parts[2]))
 		}
+	}
+	switch {
+	case len(owners) > 1:
+		return fmt.Errorf("the data folder %s mixes the files of %s: one folder was copied over another, and neither is sound now. %s",
+			f.dir, strings.Join(owners, " and "), copyAgain)
+	case slices.Contains(names, f.label):
+		return nil
+	case len(owners) == 1:
+		return fmt.Errorf("the data folder %s belongs to %s: check --dir, --cluster and --id", f.dir, owners[0])
 	}
 	return fmt.Errorf("%s is neither empty nor a Driftproof data folder (it holds %q): choose another folder", f.dir, names[0])
 }
@@ -137,6 +156,9 @@ func Found(dir string, c Founding) error {
 		}
 		return err
 	})
+	if err == nil && c.Backup != nil {
+		err = f.writeInventory()
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+// A restored folder is copied to its server by hand, so it carries an inventory of its files. The first
+// start compares the two, and renames the inventory. A folder with both names was copied a second time.
+const (
+	inventoryFile        = "restored.json"
+	checkedInventoryFile = "restored.checked.json"
+	inventoryVersion     = 1
+)
+
+const copyAgain = "Move it aside, and copy the restored folder to the empty place"
+
+type inventory struct {
+	Version int `json:"version"`
+	// Sizes has every file in the subfolders. Their own checksums vouch for their bytes.
+	Sizes map[string]int64 `json:"sizes"`
+}
+
+// sizesIn adds the files in a subfolder to sizes.
+func (f *folder) sizesIn(sub string, sizes map[string]int64) error {
+	entries, err := fs.ReadDir(os.DirFS(string(f.dir)), sub)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		sizes[path.Join(sub, entry.Name())] = info.Size()
+	}
+	return err
+}
+
+func (f *folder) writeInventory() error {
+	entries, err := os.ReadDir(string(f.dir))
+	if err != nil {
+		return err
+	}
+	list := inventory{Version: inventoryVersion, Sizes: map[string]int64{}}
+	for _, entry := range entries {
+		if entry.IsDir() && entry.Name() != lostAndFound {
+			if err := f.sizesIn(entry.Name(), list.Sizes); err != nil {
+				return err
+			}
+		}
+	}
+	return disk.Replace(f.dir, inventoryFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(list) })
+}
+
+// checkInventory refuses a restored folder, at its first start, unless it is as the restore made it.
+func (f *folder) checkInventory(names []string) error {
+	if !slices.Contains(names, inventoryFile) {
+		return nil
+	}
+	if slices.Contains(names, checkedInventoryFile) {
+		return fmt.Errorf("a restored folder was copied over the data folder %s after that had been used, so its tokens would repeat. "+
+			"Empty it, and the other servers will fill it again. To start the whole cluster over, restore again", f.dir)
+	}
+	text, err := disk.ReadFile(f.dir, inventoryFile)
+	if err != nil {
+		return err
+	}
+	var list inventory
+	if json.Unmarshal(text, &list) != nil || list.Version != inventoryVersion {
+		return fmt.Errorf("%s in the data folder %s is damaged, or not from this version of Driftproof. %s", inventoryFile, f.dir, copyAgain)
+	}
+	found, listed := map[string]int64{}, map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(list.Sizes)) {
+		if sub := path.Dir(name); !listed[sub] {
+			listed[sub] = true
+			if err := f.sizesIn(sub, found); err != nil {
+				return err
+			}
+		}
+		if size, ok := found[name]; !ok || size != list.Sizes[name] {
+			return fmt.Errorf("the data folder %s is not a whole copy of the restored one: %s is missing or has another size. %s", f.dir, name, copyAgain)
+		}
+		delete(found, name)
+	}
+	if len(found) > 0 {
+		return fmt.Errorf("the data folder %s holds %s, which the restore did not write, so it was copied over other data. %s",
+			f.dir, slices.Min(slices.Collect(maps.Keys(found))), copyAgain)
+	}
+	if err := f.dir.Rename(inventoryFile, checkedInventoryFile); err != nil {
+		return err
+	}
+	return f.dir.SyncDir(".")
+}
