@@ -35,7 +35,7 @@ func (c *cluster) backUp(ctx context.Context, count int, within time.Duration) e
 }
 
 // restore makes a new cluster from a backup of c, which has been closed. A worker goes on with the pool there, and
-// then everything is read. Both use their old keys.
+// then everything is read. Both use their old keys, which are the first two after the admin's.
 func (c *cluster) restore(file string) (err error) {
 	n := &cluster{dir: file + ".restored", records: c.records, binary: c.binary, self: c.self}
 	if n.rec, err = newRecorder(n.records, "restore", filepath.Base(file)); err != nil {
@@ -45,7 +45,12 @@ func (c *cluster) restore(file string) (err error) {
 	if err := n.plan(len(c.servers), 0); err != nil {
 		return err
 	}
-	if _, err := n.driftproof("restore", file, n.path("setup"), "--server", strings.Join(n.doors[:len(n.servers)], ",")); err != nil {
+	args := []string{"restore", file, n.path("setup"), "--server", strings.Join(n.doors[:len(n.servers)], ","), "--keep-keys", "2,3"}
+	if _, err = n.driftproof(args...); err != nil && strings.Contains(err.Error(), "the backup is dated after") {
+		// The server's clock was set ahead. The lowest answer gives the restore no help, so its tokens are still put to the test.
+		_, err = n.driftproof(append(args, "--above", "1")...)
+	}
+	if err != nil {
 		return err
 	}
 	must(os.Rename(n.path("setup", "data"), n.path("data")))

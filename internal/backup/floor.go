@@ -1,63 +1,66 @@
 package backup
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"strconv"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// NoteFile lies in the folder of a backup, and holds the token floor of the last restore from that folder.
-const NoteFile = "driftproof-last-restore"
+const (
+	// minGap is how far the clock must be past every token that is known: about 2 s.
+	minGap = 1 << 21
+	// maxWait is how long a restore waits for that.
+	maxWait = 10 * time.Second
+	// restoreGap is how many grants of one shard an earlier restored cluster is allowed when the clock is behind it.
+	restoreGap = 1 << 30
+)
 
-// restoreGap is how many grants of one shard an earlier restored cluster is allowed, whatever the clocks say.
-const restoreGap = 1 << 30
+// ErrNeedsAbove is wrapped by the refusal of a restore that cannot tell how high tokens have been.
+var ErrNeedsAbove = errors.New("the restore cannot tell how high tokens have been")
+
+// ClockToken returns the Unix time in microseconds, which rises faster than any shard is granted.
+func ClockToken(t time.Time) wire.Token { return wire.Token(max(t.UnixMicro(), 0)) }
 
 // Renew makes the state that of a new cluster, and returns the floor that all of its tokens are above.
+// last is the highest floor of the earlier restores that are known, and above is the operator's word, or 0.
 //
-// The state knows a ceiling for the cluster that it came from. It cannot know of other clusters that
-// were restored from it, and which have issued tokens since. Two things stand in for that, and each
-// is enough alone:
-//
-//   - last, the floor of the last restore, which needs no clock, but which a copy of the backup may lack.
-//   - The wall clock. The floor rises by one each microsecond, faster than any shard is granted. It is
-//     the Unix time, or if the ceiling is still ahead of that, the ceiling plus the backup's age.
-//
-// The floor is also at least above, which is the operator's word.
-func (b *Backup) Renew(now time.Time, last, above wire.Token) (wire.Token, error) {
-	age := wire.Token(max(now.Sub(b.Time).Microseconds(), 0))
-	floor := max(b.State.TokenCeiling()+age, wire.Token(max(now.UnixMicro(), 0)), last+restoreGap, above)
+// The floor is the time. That is all that orders restores which know nothing of each other, and it does so
+// only while no floor is ahead of the clock. So where the time is not enough, Renew refuses without above.
+// See journal/token-floor.md.
+func (b *Backup) Renew(ctx context.Context, c clock.Clock, last, above wire.Token) (wire.Token, error) {
+	highest, ceiling := b.State.HighestToken(), b.State.TokenCeiling()
+	due := time.UnixMicro(int64(max(highest+minGap, last+minGap, ClockToken(b.Time))))
+	if wait := due.Sub(c.Wall()); wait > 0 && wait <= maxWait {
+		// The extra covers a wall clock that runs slow, as while it is being corrected.
+		if err := clock.Sleep(ctx, c, wait+wait/8+time.Millisecond); err != nil {
+			return 0, err
+		}
+	}
+	wall := c.Wall()
+	now := ClockToken(wall)
+	floor, doubt := max(now, above), ""
+	if now < ceiling {
+		doubt = "the cluster in the backup was itself restored less than 13 days ago"
+	}
+	if now < ClockToken(b.Time) {
+		doubt = fmt.Sprintf("the backup is dated after this machine's time, %s", wall.UTC().Format(time.RFC3339))
+	}
+	if now < highest+minGap {
+		floor, doubt = max(floor, ceiling), "the backup's tokens are ahead of this machine's clock"
+	}
+	if last > 0 && now < last+minGap {
+		floor, doubt = max(floor, last+restoreGap), "an earlier restore's tokens are ahead of this machine's clock"
+	}
+	if doubt != "" && above == 0 {
+		return 0, fmt.Errorf("%w, since %s. Give --above with the highest token that your workers or databases have seen. The highest known here is %d",
+			ErrNeedsAbove, doubt, max(highest, last, 1))
+	}
 	if err := b.State.Restored(floor); err != nil {
 		return 0, fmt.Errorf("%w: check --above, the file %s and this machine's clock", err, NoteFile)
 	}
 	return floor, nil
-}
-
-// ReadNote returns the floor of the last restore from a folder of backups, or 0 if there was none.
-func ReadNote(folder disk.FS) (wire.Token, error) {
-	text, err := disk.ReadFile(folder, NoteFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	floor, err := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 53)
-	if err != nil {
-		return 0, fmt.Errorf("the file %s beside the backup should hold the last restore's token floor: mend it, or remove it and give --above", NoteFile)
-	}
-	return wire.Token(floor), nil
-}
-
-// WriteNote records a restore's floor. Call it before the new cluster can exist.
-func WriteNote(folder disk.FS, floor wire.Token) error {
-	return disk.Replace(folder, NoteFile, func(w io.Writer) error {
-		_, err := fmt.Fprintln(w, uint64(floor))
-		return err
-	})
 }

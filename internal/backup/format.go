@@ -4,9 +4,13 @@
 // It is one stream: the magic, a version u8, and records. A record is its kind u8, its size u64
 // (little-endian) and its bytes. They come in the order
 //
-//	manifest | state... | (run name | run)... | end
+//	manifest | state... | (piece... | run name)... | end
 //
-// and the end holds the SHA-256 of every byte before it, its own kind and size included.
+// and the end holds the SHA-256 of every byte before it, its own kind and size included. A run's pieces
+// have one size, except that the last may be shorter. Its name comes after them, since a run that is
+// written anew, without its trimmed events, has none until then.
+//
+// In version 1 each run is one piece, and follows its name.
 package backup
 
 import (
@@ -27,12 +31,13 @@ import (
 
 const (
 	magic   = "DPBACKUP"
-	version = 1
+	version = 2
 
 	recordHeader = 9
 	// maxSmall bounds the records that are read into memory.
 	maxSmall   = 64 << 10
 	bufferSize = 256 << 10
+	pieceSize  = 256 << 10
 )
 
 type kind uint8
@@ -41,7 +46,7 @@ const (
 	kindManifest kind = 1 + iota // JSON
 	kindState                    // the next bytes of the state machine's snapshot
 	kindRunName
-	kindRun
+	kindPiece
 	kindEnd
 )
 
@@ -75,6 +80,7 @@ type Writer struct {
 	buffer *bufio.Writer // remembers its first error
 	sum    hash.Hash
 	out    io.Writer // both
+	piece  []byte    // the bytes of a run that have yet to go out
 }
 
 // NewWriter begins a backup.
@@ -103,10 +109,32 @@ func (w *Writer) record(k kind, body []byte) error {
 // Write adds the next bytes of the state.
 func (w *Writer) Write(state []byte) (int, error) { return len(state), w.record(kindState, state) }
 
-// Run begins a run. The caller writes all of its bytes to the result.
-func (w *Writer) Run(info run.Info) (io.Writer, error) {
-	_ = w.record(kindRunName, []byte(info.Name()))
-	return w.out, w.begin(kindRun, info.Bytes)
+// Run adds a run. write writes all of its bytes, and returns what they were.
+func (w *Writer) Run(write func(io.Writer) (run.Info, error)) error {
+	info, err := write((*pieceWriter)(w))
+	if err != nil {
+		return err
+	}
+	_ = w.record(kindPiece, w.piece)
+	w.piece = w.piece[:0]
+	return w.record(kindRunName, []byte(info.Name()))
+}
+
+// pieceWriter cuts a run into pieces. It always keeps the last one back.
+type pieceWriter Writer
+
+func (w *pieceWriter) Write(b []byte) (int, error) {
+	for rest := b; len(rest) > 0; {
+		if len(w.piece) == pieceSize {
+			if err := (*Writer)(w).record(kindPiece, w.piece); err != nil {
+				return 0, err
+			}
+			w.piece = w.piece[:0]
+		}
+		n := min(len(rest), pieceSize-len(w.piece))
+		w.piece, rest = append(w.piece, rest[:n]...), rest[n:]
+	}
+	return len(b), nil
 }
 
 // Finish ends the backup. Without it, the bytes are refused as cut short.
@@ -119,12 +147,48 @@ func (w *Writer) Finish() error {
 // place is where a record's bytes are.
 type place struct{ offset, size int64 }
 
+// pieces is where a run's bytes are: size of them, in consecutive records of step bytes each, from offset on.
+type pieces struct{ offset, size, step int64 }
+
+// add takes in the next piece, and reports whether it is where it should be.
+func (p *pieces) add(at place) bool {
+	if p.size == 0 {
+		*p = pieces{at.offset, at.size, at.size}
+		return at.size > 0
+	}
+	fits := p.size%p.step == 0 && at.offset == p.locate(p.size) && at.size <= p.step
+	p.size += at.size
+	return fits
+}
+
+// locate turns an offset in the run into one in the backup.
+func (p pieces) locate(offset int64) int64 { return p.offset + offset + offset/p.step*recordHeader }
+
+// runFile reads a run from its pieces.
+type runFile struct {
+	src io.ReaderAt
+	pieces
+}
+
+func (f runFile) ReadAt(b []byte, offset int64) (n int, err error) {
+	for n < len(b) && err == nil {
+		at := offset + int64(n)
+		if at < 0 || at >= f.size {
+			return n, io.EOF
+		}
+		var read int
+		read, err = f.src.ReadAt(b[n:][:min(int64(len(b)-n), f.step-at%f.step, f.size-at)], f.locate(at))
+		n += read
+	}
+	return n, err
+}
+
 // contents is what a scan found.
 type contents struct {
 	Manifest
 	state     []place
 	runs      []run.Info
-	runPlaces []place
+	runPlaces []pieces
 }
 
 // Check reads a backup to its end and checks its checksum.
@@ -135,21 +199,22 @@ func Check(src io.Reader) (Manifest, error) {
 
 func scan(src io.Reader) (c contents, err error) {
 	s := scanner{src: bufio.NewReaderSize(src, bufferSize), sum: sha256.New()}
-	switch head := s.read(int64(len(magic) + 1)); {
+	start := s.read(int64(len(magic) + 1))
+	switch {
 	case s.err != nil:
 		return c, s.err
-	case string(head[:len(magic)]) != magic:
+	case string(start[:len(magic)]) != magic:
 		return c, errors.New("this is not a Driftproof backup")
-	case head[len(magic)] != version:
-		return c, fmt.Errorf("%w %d: this program reads version %d of the backup format", wire.ErrVersion, head[len(magic)], version)
+	case start[len(magic)] < 1 || start[len(magic)] > version:
+		return c, fmt.Errorf("%w %d: this program reads versions 1 to %d of the backup format", wire.ErrVersion, start[len(magic)], version)
 	}
-	for {
+	for previous := kind(0); ; {
 		head := s.read(recordHeader)
 		if s.err != nil {
 			return c, s.err
 		}
 		k, at := kind(head[0]), place{s.offset, int64(binary.LittleEndian.Uint64(head[1:]))}
-		if k < kindManifest || k > kindEnd || at.size < 0 || at.size > maxSmall && k != kindState && k != kindRun {
+		if k < kindManifest || k > kindEnd || at.size < 0 || at.size > maxSmall && k != kindState && k != kindPiece {
 			return c, damaged("the record at offset %d makes no sense", at.offset-recordHeader)
 		}
 		switch k {
@@ -166,12 +231,17 @@ func scan(src io.Reader) (c contents, err error) {
 				return c, damaged("there is no run's name at offset %d", at.offset)
 			}
 			c.runs = append(c.runs, info)
-		case kindRun:
-			s.pass(io.Discard, at.size)
-			c.runPlaces = append(c.runPlaces, at)
+		case kindPiece:
+			if previous != kindPiece {
+				c.runPlaces = append(c.runPlaces, pieces{})
+			}
+			if s.pass(io.Discard, at.size); s.err == nil && !c.runPlaces[len(c.runPlaces)-1].add(at) {
+				return c, damaged("the piece of a run at offset %d has the wrong size", at.offset)
+			}
 		case kindEnd:
 			return c, s.end(at.size)
 		}
+		previous = k
 	}
 }
 

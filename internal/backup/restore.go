@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"path/filepath"
 
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Backup is a backup that has been checked in full.
@@ -22,8 +22,6 @@ type Backup struct {
 	State *state.Machine
 
 	src io.ReaderAt
-	// unpacked is a folder that has the runs already.
-	unpacked string
 }
 
 // Open checks the backup's checksum, loads its state, and checks every run. It writes nothing.
@@ -33,11 +31,11 @@ func Open(ctx context.Context, src io.ReaderAt) (*Backup, error) {
 		return nil, err
 	}
 	b := &Backup{contents: c, src: src}
-	var pieces []io.Reader
+	var parts []io.Reader
 	for _, at := range c.state {
-		pieces = append(pieces, b.section(at))
+		parts = append(parts, io.NewSectionReader(src, at.offset, at.size))
 	}
-	if b.State, err = state.Load(io.MultiReader(pieces...)); err != nil {
+	if b.State, err = state.Load(io.MultiReader(parts...)); err != nil {
 		return nil, fmt.Errorf("reading the backup's state: %w", err)
 	}
 	if len(c.runs) != len(c.runPlaces) || b.State.Stats().Index != c.Index {
@@ -48,7 +46,7 @@ func Open(ctx context.Context, src io.ReaderAt) (*Backup, error) {
 		if info.After != reach || info.Bytes != c.runPlaces[i].size {
 			break
 		}
-		if err := b.checkRun(ctx, info, b.section(c.runPlaces[i])); err != nil {
+		if err := b.checkRun(ctx, info, runFile{src, c.runPlaces[i]}); err != nil {
 			return nil, fmt.Errorf("reading the backup's history: %w", err)
 		}
 		reach = info.Through
@@ -57,10 +55,6 @@ func Open(ctx context.Context, src io.ReaderAt) (*Backup, error) {
 		return nil, damaged("its history ends at log index %d, and its state is at %d", reach, c.Index)
 	}
 	return b, nil
-}
-
-func (b *Backup) section(at place) *io.SectionReader {
-	return io.NewSectionReader(b.src, at.offset, at.size)
 }
 
 // checkRun also trims the state as far as the run is trimmed. The leader may have rewritten a run in
@@ -80,26 +74,46 @@ func (b *Backup) checkRun(ctx context.Context, info run.Info, file io.ReaderAt) 
 	return r.Verify(ctx, file)
 }
 
-// Unpack puts the runs in a data folder. Runs never change, so folders on one file system share them.
+// Unpack puts the runs in a data folder. Each folder gets files of its own, since a server reuses the files that it drops.
 func (b *Backup) Unpack(dir string) error {
 	folder := disk.Dir(dir)
 	if err := folder.MkdirAll(catalog.Dir); err != nil {
 		return err
 	}
+	draft := filepath.Join(catalog.Dir, "unpacking")
 	for i, info := range b.runs {
-		name := filepath.Join(catalog.Dir, catalog.Run{Info: info}.File())
-		if b.unpacked != "" && os.Link(filepath.Join(b.unpacked, name), filepath.Join(dir, name)) == nil {
-			continue
-		}
-		if err := disk.Replace(folder, name, func(w io.Writer) error {
-			_, err := io.CopyBuffer(w, b.section(b.runPlaces[i]), make([]byte, bufferSize))
+		err := disk.Replace(folder, draft, func(w io.Writer) (err error) {
+			info, err = b.copyRun(w, info, runFile{b.src, b.runPlaces[i]})
 			return err
-		}); err != nil {
+		})
+		if err != nil {
+			return err
+		}
+		if err := folder.Rename(draft, filepath.Join(catalog.Dir, catalog.Run{Info: info}.File())); err != nil {
 			return err
 		}
 	}
-	b.unpacked = dir
 	return errors.Join(folder.SyncDir(catalog.Dir), folder.SyncDir("."))
+}
+
+// copyRun leaves out trimmed events, which a backup of version 1 can hold.
+func (b *Backup) copyRun(dst io.Writer, info run.Info, file io.ReaderAt) (run.Info, error) {
+	r, err := run.Open(info, file)
+	if err != nil {
+		return info, err
+	}
+	if trimmed, err := r.HoldsTrimmed(b.firstKept); err != nil {
+		return info, err
+	} else if trimmed {
+		return r.WriteKept(context.Background(), dst, file, b.firstKept)
+	}
+	_, err = io.CopyBuffer(dst, io.NewSectionReader(file, 0, info.Bytes), make([]byte, bufferSize))
+	return info, err
+}
+
+func (b *Backup) firstKept(id wire.ShardID) wire.Seq {
+	first, _ := b.State.Bounds(id)
+	return first
 }
 
 type interruptible struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/disk"
@@ -19,14 +20,15 @@ import (
 const restoredData = "data"
 
 type restoreCmd struct {
-	File    string       `arg:"" help:"The backup."`
-	Dir     string       `arg:"" optional:"" help:"A new folder for the new cluster."`
-	Check   bool         `help:"Only check the backup, as a restore would."`
-	Server  []doorSpec   `placeholder:"HOST[:PORT]" help:"The new servers' doors, as for 'init'. Without this or --member, the folder is one for 'dev'."`
-	Gateway []doorSpec   `placeholder:"HOST[:PORT]" help:"The new gateways, with --server."`
-	Member  []memberSpec `sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"Make only the data folders, for these servers: no certificates, keys or config files."`
-	Port    int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
-	Above   uint64       `placeholder:"TOKEN" help:"Put every new token above this one too, such as the highest that your database has seen."`
+	File     string       `arg:"" help:"The backup."`
+	Dir      string       `arg:"" optional:"" help:"A new folder for the new cluster."`
+	Check    bool         `help:"Only check the backup, as a restore would."`
+	Server   []doorSpec   `placeholder:"HOST[:PORT]" help:"The new servers' doors, as for 'init'. Without this or --member, the folder is one for 'dev'."`
+	Gateway  []doorSpec   `placeholder:"HOST[:PORT]" help:"The new gateways, with --server."`
+	Member   []memberSpec `sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"Make only the data folders, for these servers: no certificates, keys or config files."`
+	Port     int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
+	Above    uint64       `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. The restore asks for it when it cannot tell."`
+	KeepKeys []string     `placeholder:"ID" help:"The backup's keys that stay valid, or 'all'. The others are revoked, as they may have been since the backup."`
 	issueFlags
 }
 
@@ -37,7 +39,7 @@ Examples:
 
     driftproof restore --check monday.backup
     driftproof restore monday.backup trial && driftproof dev --dir trial
-    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2`
+    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2 --keep-keys 2,5`
 }
 
 func (c restoreCmd) Validate() error {
@@ -75,12 +77,17 @@ func (c restoreCmd) Run(a *app) error {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	a.out.printf("The backup is sound: %s.\n", describeBackup(b.Manifest))
-	if c.Check {
+	kept, err := c.keptKeys(b)
+	if err != nil {
+		return err
+	}
+	if showKeys(a, b.State.ValidKeys(), kept); c.Check {
 		return nil
 	}
 	if err := c.renew(a, b); err != nil {
 		return err
 	}
+	b.State.RevokeKeysExcept(kept)
 	switch {
 	case len(c.Server) > 0:
 		err = c.secured(a, b)
@@ -111,24 +118,53 @@ func (c restoreCmd) check() (err error) {
 	return err
 }
 
+// restoresDir is where this user's restores are recorded, or "" if the user has no home.
+func restoresDir() string {
+	dir := os.Getenv("XDG_STATE_HOME")
+	if dir == "" {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return ""
+		}
+		dir = filepath.Join(home, ".local", "state")
+	}
+	return filepath.Join(dir, "driftproof", "restores")
+}
+
 func (c restoreCmd) renew(a *app, b *backup.Backup) error {
-	folder := disk.Dir(filepath.Dir(c.File))
-	last, err := backup.ReadNote(folder)
+	beside, dir := disk.Dir(filepath.Dir(c.File)), restoresDir()
+	last, err := backup.ReadNote(beside)
 	if err != nil {
 		return err
 	}
-	floor, err := b.Renew(a.clock.Wall(), last, wire.Token(c.Above))
+	var family backup.Family
+	if dir != "" {
+		if family, err = b.Family(disk.Dir(dir)); err != nil {
+			return fmt.Errorf("cannot read the record of earlier restores: %w. Mend that, or set XDG_STATE_HOME to another folder", err)
+		}
+	}
+	floor, err := b.Renew(a.ctx, a.clock, max(last, family.Last), wire.Token(c.Above))
 	if err != nil {
 		return err
 	}
-	if err := backup.WriteNote(folder, floor); err != nil {
-		notef("cannot note this restore beside the backup (%v). The tokens of a later restore are then higher only if its machine's clock is right, or with --above", err)
+	if err = backup.WriteNote(beside, floor); dir != "" {
+		err = errors.Join(err, family.Add(floor))
+	}
+	if err != nil {
+		notef("cannot record this restore (%v). A later one may then not notice if its machine's clock is behind", err)
 	}
 	a.out.printf("Every new token is above %d.\n", floor)
+	if floor > backup.ClockToken(a.clock.Wall()) {
+		notef("these tokens are ahead of the clock until %s. Until then, give --above to every restore of this cluster or its ancestors",
+			time.UnixMicro(int64(floor)).UTC().Format(time.RFC3339))
+	}
 	return nil
 }
 
 func (c restoreCmd) forDev(a *app, b *backup.Backup) error {
+	if err := c.replaceAdminKey(a, b); err != nil {
+		return err
+	}
 	cluster, err := local.Open(local.Config{Dir: c.Dir, Port: c.Port, DefaultPort: defaultPort, Backup: b})
 	if err != nil {
 		return err
@@ -138,11 +174,14 @@ func (c restoreCmd) forDev(a *app, b *backup.Backup) error {
 }
 
 func (c restoreCmd) bare(a *app, b *backup.Backup) error {
+	if err := c.replaceAdminKey(a, b); err != nil {
+		return err
+	}
 	id := security.NewClusterID()
 	if err := c.foundAll(id, c.Member, &pb.Genesis{}, b); err != nil {
 		return err
 	}
-	a.out.printf("Made cluster %s. Copy each folder in %s to its server, and run `driftproof server` on it with --cluster %[1]s and these members.\n",
+	a.out.printf("Made cluster %s. Copy each folder in %s to an empty place on its server, and run `driftproof server` on it with --cluster %[1]s and these members.\n",
 		id, filepath.Join(c.Dir, restoredData))
 	return nil
 }
@@ -159,8 +198,9 @@ func (c restoreCmd) secured(a *app, b *backup.Backup) error {
 	if err := c.foundAll(id, setup.members(), &pb.Genesis{Keys: []*pb.Key{key}}, b); err != nil {
 		return err
 	}
-	a.out.printf(`Made cluster %s in %s, with a new CA and one more admin key. Copy each node's folder to its machine, as
-/etc/driftproof, and each server's folder from %s into its %s. Do not run 'found'. Then:
+	a.out.printf(`Made cluster %s in %s, with a new CA and a new admin key. On each machine, move the old folders aside.
+Copy each node's folder to its machine, as /etc/driftproof, and each server's folder from %s into
+its %s. Do not run 'found'. Then:
 
   driftproof server  --config /etc/driftproof/driftproof.toml   # on each server
   driftproof gateway --config /etc/driftproof/driftproof.toml   # on each gateway, if any

@@ -179,10 +179,29 @@ func TestRestoringAgainNeverRepeatsAToken(t *testing.T) {
 	}
 	again("first", copyOf(file), nil)
 	again("elsewhere", file, nil)
-	again("with a wrong clock", file, lastYear)
+	refused := func(file string, env []string) {
+		t.Helper()
+		dir := filepath.Join(t.TempDir(), "x")
+		fails(t, command(env, "restore", file, dir), "Give --above")
+		if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("a refused restore made its folder: %v", err)
+		}
+	}
+	refused(copyOf(second), nil)
+	again("from a backup of the first restored cluster", copyOf(second), nil, "--above", "1")
+	again("from that, elsewhere", copyOf(second), nil, "--above", "1")
+	again("from the older backup, elsewhere", copyOf(file), nil)
+	again("from the older backup, beside its note", file, nil)
+	refused(file, lastYear)
+	refused(copyOf(file), lastYear)
+	again("with a wrong clock", file, lastYear, "--above", "1")
 	again("elsewhere with a wrong clock and --above", copyOf(file), lastYear, "--above", fmt.Sprint(highest))
-	again("from a backup of the first restored cluster", copyOf(second), nil)
-	again("from that, elsewhere", copyOf(second), nil)
+
+	// Only the machine's own record tells the older backup that a descendant went ahead of the clock.
+	home := []string{"HOME=" + t.TempDir()}
+	again("far ahead", copyOf(file), home, "--above", fmt.Sprint(highest+1<<45))
+	refused(copyOf(file), home)
+	again("after that", copyOf(file), home, "--above", "1")
 	fails(t, command(nil, "restore", file, filepath.Join(t.TempDir(), "x"), "--above", fmt.Sprint(1<<53)), "no room for tokens")
 }
 
@@ -267,7 +286,7 @@ func TestDamagedBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 	}
 	for why, data := range map[string][]byte{
 		"cut short": sound[:len(sound)-1], "checksum does not match": changed(len(sound) - 100), "more bytes follow": append(bytes.Clone(sound), 0),
-		"not a Driftproof backup": changed(0), "reads version 1 of the backup format": changed(8),
+		"not a Driftproof backup": changed(0), "reads versions 1 to 2 of the backup format": changed(8),
 	} {
 		dir := t.TempDir()
 		check(t, os.WriteFile(filepath.Join(dir, "bad"), data, 0o600))
@@ -302,7 +321,7 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	t.Parallel()
 	old := start(t, local.Config{Secure: true, Gateways: 1})
 	put(t, old.client(), "s", 10)
-	writer := old.newKey(driftproof.RoleWrite, "")
+	writer, leaked := old.newKey(driftproof.RoleWrite, ""), old.newKey(driftproof.RoleAdmin, "")
 	for _, key := range []string{writer, old.newKey(driftproof.RoleAdmin, "s")} {
 		fails(t, command(append(old.env(), "DRIFTPROOF_KEY="+key), "backup", filepath.Join(t.TempDir(), "b")), "takes an admin key with no prefix")
 	}
@@ -321,7 +340,7 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	for i := range 3 {
 		doors = append(doors, fmt.Sprintf("127.0.0.1:%d", port+i))
 	}
-	succeeds(t, command(nil, "restore", file, dir, "--server", strings.Join(doors, ","), "--data-dir", filepath.Join(dir, "data")))
+	succeeds(t, command(nil, "restore", file, dir, "--server", strings.Join(doors, ","), "--data-dir", filepath.Join(dir, "data"), "--keep-keys", "2"))
 	for i := range doors {
 		config := filepath.Join(dir, fmt.Sprintf("server-%d", i+1), "driftproof.toml")
 		fails(t, command(nil, "found", "--config", config))
@@ -337,6 +356,9 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 		t.Errorf("the stream is %+v", info)
 	}
 	fails(t, command(asAdmin[:2], "read", "s"), "needs an API key")
+	for _, key := range []string{old.Key, leaked} {
+		fails(t, command([]string{asAdmin[0], asAdmin[1], "DRIFTPROOF_KEY=" + key}, "read", "s"), "revoked")
+	}
 }
 
 func TestRestoreOfBareFolders(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // cutTimeout bounds the wait for a backup's cut to be committed, applied here and sealed.
@@ -60,10 +61,13 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 	if err != nil {
 		return err
 	}
+	// What was trimmed as of the cut stays out of the backup, though it may still be on this disk.
+	firsts := make([]wire.Seq, 0, t.manifest.Shards)
+	t.snapshot.OnShard = func(_ wire.Token, first wire.Seq) { firsts = append(firsts, first) }
 	if _, err := r.stream(t.snapshot, out); err != nil {
 		return err
 	}
-	if err := history.Copy(ctx, out.Run); err != nil {
+	if err := history.Copy(ctx, func(id wire.ShardID) wire.Seq { return firsts[id] }, out.Run); err != nil {
 		return err
 	}
 	if err := out.Finish(); err != nil {

@@ -54,6 +54,10 @@ func (r *keyring) add(k *pb.Key) *pb.Key {
 	return k
 }
 
+func (r *keyring) revoke(k *pb.Key) {
+	r.all[k.GetId()-1] = &pb.Key{Id: k.GetId(), Name: k.GetName(), Prefix: k.GetPrefix(), Hash: k.GetHash()}
+}
+
 func roleName(r pb.Role) string { return strings.ToLower(strings.TrimPrefix(r.String(), "ROLE_")) }
 
 // isRoot says whether a key may do everything.
@@ -141,7 +145,7 @@ func (m *Machine) revokeKey(by, id uint64) error {
 	if isRoot(k) && roots == 1 {
 		return invalid("%q is the last admin key with no prefix: create another before revoking it", k.GetName())
 	}
-	m.keys.all[id-1] = &pb.Key{Id: id, Name: k.GetName(), Prefix: k.GetPrefix(), Hash: k.GetHash()}
+	m.keys.revoke(k)
 	m.barSessions(id)
 	return nil
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -9,13 +10,25 @@ import (
 
 // These change the state outside the log. They are for a backup's, before a cluster is founded on it.
 
+// TokenFloor is the floor that this cluster was restored with, or 0.
+func (m *Machine) TokenFloor() wire.Token { return m.floor }
+
 // TokenCeiling is above every token that this cluster has issued or will issue.
 func (m *Machine) TokenCeiling() wire.Token { return m.floor + tokenSpan }
 
+// HighestToken returns the highest token issued so far, or the floor if that is higher.
+func (m *Machine) HighestToken() wire.Token {
+	highest := m.floor
+	for id := range wire.ShardID(m.shardCount) {
+		highest = max(highest, m.shard(id).token)
+	}
+	return highest
+}
+
 // Restored makes the state of a backup that of a new cluster. It ends every session, puts every later
-// token above both floor and TokenCeiling, and forgets the old cluster's object storage.
+// token above floor, and forgets the old cluster's object storage.
 func (m *Machine) Restored(floor wire.Token) error {
-	floor = max(floor, m.TokenCeiling())
+	floor = max(floor, m.floor)
 	if floor >= tokenLimit-tokenSpan {
 		return fmt.Errorf("a token floor of %d leaves no room for tokens below 2^53", floor)
 	}
@@ -33,13 +46,36 @@ func (m *Machine) Restored(floor wire.Token) error {
 // RestoreTrim deletes a stream's events below a number.
 func (m *Machine) RestoreTrim(id wire.ShardID, before wire.Seq) { m.trim(id, before) }
 
-// RestoreKey adds a key, unless the state has it.
+// ValidKeys returns the keys that are not revoked, by id. The caller must not change them.
+func (m *Machine) ValidKeys() []*pb.Key {
+	return slices.DeleteFunc(slices.Clone(m.keys.all), func(k *pb.Key) bool { return !m.keys.valid(k.GetId()) })
+}
+
+// HasAdmin reports whether anyone may do everything: by a key, or because the cluster needs none.
+func (m *Machine) HasAdmin() bool {
+	return !m.keys.required() || slices.ContainsFunc(m.keys.all, isRoot)
+}
+
+// RevokeKeysExcept revokes every key whose id is not in kept, which is sorted. Call it after Restored.
+func (m *Machine) RevokeKeysExcept(kept []uint64) {
+	for _, k := range m.ValidKeys() {
+		if _, keep := slices.BinarySearch(kept, k.GetId()); !keep {
+			m.keys.revoke(k)
+		}
+	}
+}
+
+// RestoreKey adds a key, unless the state has it. At the limit of keys, the last one must be revoked, and gives way.
 func (m *Machine) RestoreKey(k *pb.Key) error {
 	if _, known := m.keys.byHash[string(k.GetHash())]; known {
 		return nil
 	}
-	if len(m.keys.all) >= maxKeys {
-		return fmt.Errorf("the backup has the limit of %d keys, so no new admin key can be added", maxKeys)
+	if n := len(m.keys.all); n >= maxKeys {
+		if m.keys.valid(uint64(n)) {
+			return fmt.Errorf("the backup has the limit of %d keys, so a new admin key needs the place of key %d: do not keep that one", maxKeys, n)
+		}
+		delete(m.keys.byHash, string(m.keys.all[n-1].GetHash()))
+		m.keys.all = m.keys.all[:n-1]
 	}
 	m.keys.add(k)
 	return nil

@@ -159,7 +159,7 @@ func (s *story) step(verb, name string) {
 		s.say("rule=%q age=%d", rule.GetName(), rule.GetMaxAgeMs())
 	case "restore":
 		s.twin = nil
-		if err := s.m.Restored(0); err != nil {
+		if err := s.m.Restored(s.m.TokenCeiling()); err != nil {
 			s.tb.Fatal(err)
 		}
 	case "again":

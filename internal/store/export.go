@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Export is the history through one cut, held for copying out.
@@ -59,18 +61,23 @@ func (e *Export) Release() {
 	clear(e.held)
 }
 
-// Copy writes each run whole, oldest first, to what begin returns for it. Archived runs are read
-// from object storage. Every checksum is checked on the way.
-func (e *Export) Copy(ctx context.Context, begin func(run.Info) (io.Writer, error)) error {
+// Copy gives add each run, oldest first, as a function that writes it out and says what it wrote. Events
+// below their stream's first kept number are left out. Archived runs are read from object storage. Every
+// checksum is checked on the way.
+func (e *Export) Copy(ctx context.Context, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
 	for _, r := range e.runs {
-		if err := e.copyRun(ctx, r, begin); err != nil {
+		err := add(func(dst io.Writer) (run.Info, error) { return e.copyRun(ctx, dst, r, first) })
+		if failed, ok := errors.AsType[*run.Error](err); ok && ctx.Err() == nil {
+			e.store.suspect(failed)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e *Export) copyRun(ctx context.Context, r catalog.Run, begin func(run.Info) (io.Writer, error)) error {
+func (e *Export) copyRun(ctx context.Context, dst io.Writer, r catalog.Run, first func(wire.ShardID) wire.Seq) (run.Info, error) {
 	s, h := e.store, e.held[r]
 	delete(e.held, r)
 	if h == nil {
@@ -83,29 +90,33 @@ func (e *Export) copyRun(ctx context.Context, r catalog.Run, begin func(run.Info
 			h, err = s.catalog.Hold(r)
 			return err
 		}); err != nil {
-			return err
+			return r.Info, err
 		}
 	}
 	defer h.Release()
-	dst, err := begin(r.Info)
-	if err != nil {
-		return err
-	}
-	blocks := &teeAt{src: h.File, dst: dst}
+	var blocks io.ReaderAt = h.File
 	if r.Archived {
-		blocks.src = s.object(ctx, r.Info, scan)
+		blocks = s.object(ctx, r.Info, scan)
 	}
+	if trimmed, err := h.HoldsTrimmed(first); err != nil {
+		return r.Info, err
+	} else if trimmed {
+		return h.WriteKept(ctx, dst, blocks, first)
+	}
+	return r.Info, copyWhole(ctx, &teeAt{src: blocks, dst: dst}, r, h)
+}
+
+func copyWhole(ctx context.Context, blocks *teeAt, r catalog.Run, h *catalog.Handle) error {
 	if err := h.Verify(ctx, blocks); blocks.failed != nil {
 		return blocks.failed
 	} else if err != nil {
-		s.suspect(&run.Error{Run: r.Info})
 		return err
 	}
 	if blocks.copied != h.IndexOffset() {
 		return fmt.Errorf("the run %s has %d bytes of blocks, and its index names %d", r.Name(), h.IndexOffset(), blocks.copied)
 	}
 	index := r.Bytes - h.IndexOffset()
-	_, err = io.CopyN(dst, io.NewSectionReader(h.File, h.File.Size()-index, index), index)
+	_, err := io.CopyN(blocks.dst, io.NewSectionReader(h.File, h.File.Size()-index, index), index)
 	return err
 }
 

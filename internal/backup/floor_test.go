@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// wallAt is a clock whose wall time stands still.
+type wallAt struct {
+	clock.Clock
+	time.Time
+}
+
+func (w wallAt) Wall() time.Time { return w.Time }
+
+var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+
+// backupOf returns a backup of a cluster with the given floor.
+func backupOf(t *testing.T, cluster string, floor wire.Token, taken time.Time) *Backup {
+	t.Helper()
+	b := &Backup{contents: contents{Manifest: Manifest{Cluster: cluster, Time: taken}}, State: state.New(nil)}
+	if err := b.State.Restored(floor); err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func TestFloor(t *testing.T) {
+	const hour, day = wire.Token(3600e6), wire.Token(86400e6)
+	now := ClockToken(noon)
+	for name, c := range map[string]struct {
+		floor, last wire.Token
+		age         time.Duration
+		refused     bool
+		want        wire.Token // with --above 1, if it is refused without
+	}{
+		"a first restore":               {age: time.Hour, want: now},
+		"a second one":                  {age: time.Hour, last: now - hour, want: now},
+		"a cluster restored long ago":   {floor: now - 13*day, want: now},
+		"a cluster restored lately":     {floor: now - 12*day, refused: true, want: now},
+		"a backup from the future":      {age: -time.Hour, refused: true, want: now},
+		"a cluster ahead of the clock":  {floor: now + hour, refused: true, want: now + hour + 1<<40},
+		"a restore ahead of the clock":  {last: now + hour, refused: true, want: now + hour + 1<<30},
+		"a restore at the same instant": {last: now, refused: true, want: now + 1<<30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, wall := backupOf(t, "a", c.floor, noon.Add(-c.age)), wallAt{clock.System{}, noon}
+			floor, err := b.Renew(t.Context(), wall, c.last, 0)
+			if errors.Is(err, ErrNeedsAbove) != c.refused {
+				t.Fatalf("got %d, %v", floor, err)
+			}
+			if c.refused {
+				floor, err = b.Renew(t.Context(), wall, c.last, 1)
+			}
+			if err != nil || floor != c.want || b.State.TokenFloor() != c.want {
+				t.Errorf("got %d, %v, and want %d", floor, err, c.want)
+			}
+		})
+	}
+}
+
+// Each restore is on a machine of its own, and is of a copy of any backup so far.
+func TestNoOrderOfRestoresLowersTokens(t *testing.T) {
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		now, floors, highest := noon, []wire.Token{0}, wire.Token(1000)
+		for range 20 {
+			passed := time.Minute << rng.IntN(16)
+			now = now.Add(passed)
+			b, wall := backupOf(t, "a", floors[rng.IntN(len(floors))], noon), wallAt{Time: now}
+			floor, err := b.Renew(t.Context(), wall, 0, 0)
+			if errors.Is(err, ErrNeedsAbove) {
+				floor, err = b.Renew(t.Context(), wall, 0, highest)
+			}
+			if err != nil || floor < highest {
+				t.Fatalf("seed %d: floor %d follows token %d (%v)", seed, floor, highest, err)
+			}
+			floors, highest = append(floors, floor), floor+1_000_000
+		}
+	}
+}
+
+func TestAFamilyKnowsItsDescendantsAndNoStranger(t *testing.T) {
+	folder := disk.Dir(t.TempDir() + "/restores")
+	restore := func(cluster string, from, wantLast, floor wire.Token) {
+		t.Helper()
+		family, err := backupOf(t, cluster, from, noon).Family(folder)
+		if err != nil || family.Last != wantLast {
+			t.Fatalf("%s: the last floor is %d (%v), not %d", cluster, family.Last, err, wantLast)
+		}
+		if err := family.Add(floor); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restore("parent", 0, 0, 100)
+	restore("child", 100, 100, 200)
+	restore("../stranger", 0, 0, 900)
+	restore("grandchild", 200, 200, 300)
+	restore("parent", 0, 300, 400)
+	restore("child", 100, 400, 500)
+}
