@@ -12,14 +12,14 @@ import (
 )
 
 // Admin groups the calls of operators. Each waits out failovers until its context ends, and may
-// then still take effect.
+// then still take effect, but never after a later call about the same rule, pool or members.
 type Admin struct{ client *Client }
 
 // Admin returns the calls of operators.
 func (c *Client) Admin() Admin { return Admin{c} }
 
 func (a Admin) do(ctx context.Context, r *pb.Request) error {
-	_, err := a.client.call(ctx, r, 0)
+	_, err := a.command(ctx, r)
 	return err
 }
 
@@ -109,7 +109,7 @@ func (a Admin) Trim(ctx context.Context, shard string, before Seq) (ShardInfo, e
 	if err := checkNames(shard); err != nil {
 		return ShardInfo{}, err
 	}
-	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before)}}}, 0)
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before)}}})
 	return shardInfoOf(reply.GetShard()), err
 }
 
@@ -191,9 +191,9 @@ func (a Admin) CreateKey(ctx context.Context, k Key) (key Key, secret string, er
 		return Key{}, "", invalid(fmt.Errorf("a role is read, write or admin, not %q", k.Role))
 	}
 	secret, hash := security.NewKey()
-	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_CreateKey{CreateKey: &pb.Key{
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_CreateKey{CreateKey: &pb.Key{
 		Name: k.Name, Role: role, Prefix: k.Prefix, Hash: hash,
-	}}}, 0)
+	}}})
 	if err != nil {
 		return Key{}, "", err
 	}

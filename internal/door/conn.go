@@ -182,7 +182,7 @@ func (c *conn) onAppends(body []byte) error {
 	if err := mayAppend(c.key); err != nil {
 		return err
 	}
-	size := len(body)
+	size, binding := len(body), wire.BindingOf(c.key)
 	c.parsed = c.parsed[:0]
 	for len(body) > 0 {
 		c.parsed = append(c.parsed, tagged{})
@@ -194,6 +194,7 @@ func (c *conn) onAppends(body []byte) error {
 		if err := t.CheckEvents(t.events); err != nil {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 		}
+		t.Secret = t.Secret.Bound(binding)
 	}
 	if refused := c.door.appends.add(&c.sender, c.parsed, size); refused != 0 {
 		c.out.Extend(wire.TypeAcks, func(b []byte) []byte {
@@ -231,7 +232,7 @@ func (c *conn) onRequest(body []byte) error {
 	case paged && c.isBehind():
 		reply(behind)
 	default:
-		c.door.handle(c.raw, c.key, req, c.door.sessions.watch(c, req, reply))
+		c.door.handle(caller{conn: c.raw}, c.key, req, c.door.sessions.watch(c, req, reply))
 	}
 	return nil
 }

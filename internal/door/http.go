@@ -12,6 +12,9 @@ type httpConn struct {
 	read []byte
 }
 
+// NetConn returns the connection beneath.
+func (c *httpConn) NetConn() net.Conn { return c.Conn }
+
 func (c *httpConn) Read(p []byte) (int, error) {
 	if len(c.read) == 0 {
 		return c.Conn.Read(p)

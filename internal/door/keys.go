@@ -38,7 +38,7 @@ func (d *Door) Authenticate(ctx context.Context, secret string) (*pb.Key, error)
 		return known.key, nil
 	}
 	select {
-	case result := <-k.asking.DoChan(string(hash[:]), func() (any, error) { return k.ask(hash) }):
+	case result := <-k.asking.DoChan(string(hash[:]), func() (any, error) { return k.ask(d.ctx, hash) }):
 		key, _ := result.Val.(*pb.Key)
 		return key, result.Err
 	case <-ctx.Done():
@@ -46,16 +46,28 @@ func (d *Door) Authenticate(ctx context.Context, secret string) (*pb.Key, error)
 	}
 }
 
-func (k *keys) ask(hash [sha256.Size]byte) (*pb.Key, error) {
+// AuthenticateAfresh is Authenticate for a request that the door answers by itself. No server will see
+// that request and check its key, so what the door remembers is not enough.
+func (d *Door) AuthenticateAfresh(ctx context.Context, secret string) (*pb.Key, error) {
+	return d.keys.ask(ctx, sha256.Sum256([]byte(secret)))
+}
+
+func (k *keys) ask(ctx context.Context, hash [sha256.Size]byte) (*pb.Key, error) {
 	d := k.door
 	req := &pb.Request{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{Hash: hash[:]}}}
-	resp, err := d.await(d.ctx, func(reply replyFunc) { d.queries.add(req, route{}, reply) })
+	resp, err := d.await(ctx, func(reply replyFunc) { d.queries.add(req, route{}, reply) })
+	if pb.CodeOf(err) == pb.Code_CODE_UNAUTHENTICATED {
+		k.forget(hash)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if d.cfg.NeedsKeys && resp.GetKey().GetId() == 0 {
 		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the cluster has no keys, so a door beyond loopback lets nobody in: "+
 			"run `driftproof key create` against a node that listens on loopback, or start the node with --insecure")
+	}
+	if key := resp.GetKey(); key.GetId() != 0 {
+		key.Hash = hash[:] // for wire.BindingOf
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -64,6 +76,12 @@ func (k *keys) ask(hash [sha256.Size]byte) (*pb.Key, error) {
 	}
 	k.known[hash] = knownKey{resp.GetKey(), d.beats.Load() + keyCacheBeats}
 	return resp.GetKey(), nil
+}
+
+func (k *keys) forget(hash [sha256.Size]byte) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.known, hash)
 }
 
 func (k *keys) expire(now int64) {

@@ -17,9 +17,16 @@ import (
 // Responses stay coded on their way through a door.
 type replyFunc func(response []byte)
 
-// handle routes a client's request.
-func (d *Door) handle(from net.Conn, key *pb.Key, req *pb.Request, reply replyFunc) {
-	req.KeyId = key.GetId()
+// handle takes a client's request.
+func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply replyFunc) {
+	if req.KeyId = key.GetId(); req.GetStamp() == 0 && wire.IsStamped(req) {
+		d.stampFor(from, req, reply)
+		return
+	}
+	d.route(from.conn, req, reply)
+}
+
+func (d *Door) route(from net.Conn, req *pb.Request, reply replyFunc) {
 	switch wire.Lane(req) {
 	case wire.KindRenewals:
 		d.renewals.add(from, req, reply)
@@ -31,10 +38,10 @@ func (d *Door) handle(from net.Conn, key *pb.Key, req *pb.Request, reply replyFu
 	switch req.GetBody().(type) {
 	case nil:
 		reply(failure(pb.Code_CODE_UNSUPPORTED_VERSION, "this node does not know the request: it may be older than the client"))
-	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
+	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
 		reply(failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
 	case *pb.Request_Status:
-		go func() { reply(wire.AppendMessage(nil, d.status())) }()
+		go func() { reply(wire.AppendMessage(nil, d.status(req.GetKeyId()))) }()
 	default:
 		d.queries.add(req, d.routeFor(req), reply)
 	}
@@ -50,7 +57,7 @@ func WithConn(ctx context.Context, conn net.Conn) context.Context {
 // Call handles a request as if a client with this key had sent it. An error in the response is returned as a *pb.Error.
 func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Response, error) {
 	from, _ := ctx.Value(connInContext{}).(net.Conn)
-	return d.await(ctx, func(reply replyFunc) { d.handle(from, key, req, reply) })
+	return d.await(ctx, func(reply replyFunc) { d.handle(caller{from, ctx.Done()}, key, req, reply) })
 }
 
 // Append sends one append as if a client with this key had, and waits for the answer. After an
@@ -63,7 +70,7 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, a wire.Append, events []
 		return 0, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 	}
 	t := tagged{Append: a}
-	t.Count = uint32(len(events))
+	t.Secret, t.Count = a.Secret.Bound(wire.BindingOf(key)), uint32(len(events))
 	for _, e := range events {
 		t.events = wire.AppendEvent(t.events, e)
 	}

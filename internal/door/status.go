@@ -16,8 +16,9 @@ const (
 	laggingEntries = 10_000
 )
 
-// status asks every server how it sees itself, so it works with no leader too. Any key may ask.
-func (d *Door) status() *pb.Response {
+// status asks every server how it sees itself, so it works with no leader too. Any key may ask,
+// unless a server knows that it was revoked.
+func (d *Door) status(key uint64) *pb.Response {
 	u := d.upstream
 	u.mu.Lock()
 	members := u.members
@@ -25,8 +26,9 @@ func (d *Door) status() *pb.Response {
 
 	ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, statusTimeout)
 	defer cancel()
-	req := &pb.Request{Body: &pb.Request_MemberStatus{MemberStatus: &pb.StatusRequest{}}}
+	req := &pb.Request{KeyId: key, Body: &pb.Request_MemberStatus{MemberStatus: &pb.StatusRequest{}}}
 	views := make([]*pb.ClusterStatus, len(members))
+	errs := make([]error, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
 		r := route{server: m.GetId()}
@@ -34,11 +36,16 @@ func (d *Door) status() *pb.Response {
 			continue
 		}
 		asking.Go(func() {
-			resp, _ := d.await(ctx, func(reply replyFunc) { d.queries.add(req, r, reply) })
-			views[i] = resp.GetStatus()
+			resp, err := d.await(ctx, func(reply replyFunc) { d.queries.add(req, r, reply) })
+			views[i], errs[i] = resp.GetStatus(), err
 		})
 	}
 	asking.Wait()
+	for _, err := range errs {
+		if pb.CodeOf(err) == pb.Code_CODE_UNAUTHENTICATED {
+			return pb.Failure(err)
+		}
+	}
 	status := judge(members, views, u.diskFull.Load())
 	status.Cluster = d.cfg.Cluster
 	return &pb.Response{Body: &pb.Response_Status{Status: status}}

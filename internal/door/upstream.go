@@ -198,10 +198,12 @@ type route struct {
 
 func (d *Door) routeFor(req *pb.Request) route {
 	switch {
-	case req.GetMember().GetAction() == pb.MemberRequest_ACTION_VOUCH:
+	case wire.IsVouch(req):
 		return route{server: req.GetMember().GetMember().GetId()}
 	case req.GetMember() != nil, req.GetChanges() != nil:
 		return route{leader: true}
+	case req.GetIncarnation() != nil:
+		return route{server: req.GetIncarnation().GetServer()}
 	case req.GetDigest() != nil:
 		return route{server: req.GetDigest().GetServer()}
 	case req.GetLocal():

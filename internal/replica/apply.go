@@ -42,6 +42,9 @@ func (r *Replica) apply(e consensus.Entry) error {
 	batch := store.Batch{Index: e.Index, ServiceTime: r.machine.ServiceTime(), Entry: e.Data,
 		Appends: out.Bundle.Appends, Statuses: out.Statuses, Ended: out.Ended, Cut: len(out.Cuts) > 0}
 	r.index = e.Index
+	if mine {
+		r.leader.appliedTerm.Store(e.Term)
+	}
 	r.sample.take(out)
 	r.leader.dealing.Store(r.machine.HasWork())
 	r.lastTrim.Store(r.machine.LastTrim())

@@ -24,7 +24,9 @@ type leader struct {
 	// lastTerm is the latest term in which this process led. The entries of that term are its own
 	// proposals, so the link numbers in their headers are its own too.
 	lastTerm atomic.Uint64
-	dealing  atomic.Bool
+	// appliedTerm is the latest such term of which it has applied an entry, and so all that came before.
+	appliedTerm atomic.Uint64
+	dealing     atomic.Bool
 
 	mu        sync.Mutex
 	lanes     lanes.Lanes
@@ -85,6 +87,10 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte, copied []uint6
 	if err != nil {
 		return err
 	}
+	if e.Version != wire.EntryVersion {
+		r.cfg.Logger.Warn("refused a bundle from a door of an earlier release: upgrade that node")
+		return fmt.Errorf("%w %d in a door's bundle", wire.ErrVersion, e.Version)
+	}
 	entry = bytes.Clone(entry)
 	wire.StampEntry(entry, link, r.cfg.Clock.Wall().UnixMilli())
 	if len(copied) > 0 {
@@ -99,9 +105,10 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte, copied []uint6
 	return nil
 }
 
-// Submit commits a command of the server's own, if it leads. After an error the command may still commit.
-func (r *Replica) Submit(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	s, l := r.standing.Load(), &r.leader
+// submit commits a command of the server's own, if it still leads in the term of s, in which it decided on the
+// command. After an error the command may still commit.
+func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) (*pb.Response, error) {
+	l := &r.leader
 	if !s.Leading {
 		return nil, r.unavailable("is not the leader")
 	}

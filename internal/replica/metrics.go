@@ -53,14 +53,11 @@ func (r *Replica) totals() state.Stats {
 
 // knownTotals has none on a server that has no data yet, or is still replaying its log.
 func (r *Replica) knownTotals() (totals state.Stats, known bool) {
-	index, err := r.view(func(m *state.Machine) error {
+	_, err := r.viewReplayed(func(m *state.Machine) error {
 		totals = m.Stats()
 		return nil
 	})
-	if err != nil || index < r.replayed.Load() {
-		return state.Stats{}, false
-	}
-	return totals, true
+	return totals, err == nil
 }
 
 // Metrics reports on the server. The state machine's figures are the cluster's, and the same on each.

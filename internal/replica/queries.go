@@ -18,9 +18,8 @@ const (
 	// catchUpTimeout is how long a query waits for this server to catch up before the door tries another.
 	catchUpTimeout = 500 * time.Millisecond
 	// watchPause spaces out the looks of one who waits for a shard's holder, while many holders change.
-	watchPause    = 5 * time.Millisecond
-	freshBeats    = 2
-	memberTimeout = 10 * time.Second
+	watchPause = 5 * time.Millisecond
+	freshBeats = 2
 )
 
 // asked is one query being answered.
@@ -92,16 +91,18 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Digest:
 		return a.digest(body.Digest.GetIndex())
 	case *pb.Request_MemberStatus:
-		return a.status(), nil
+		return a.status(), a.barred()
+	case *pb.Request_Incarnation:
+		return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: a.incarnation}}}, nil
 	case *pb.Request_Activity:
 		return a.activity()
 	case *pb.Request_CheckAdmin:
 		return a.verdict()
 	case *pb.Request_Member:
-		if isVouch(req) {
-			return &pb.Response{}, a.vouch()
+		if wire.IsVouch(req) {
+			return &pb.Response{}, a.vouch(req.GetStamp())
 		}
-		return &pb.Response{}, a.changeMembers(body.Member)
+		return &pb.Response{}, a.changeMembers(req.GetStamp(), body.Member)
 	}
 	if err := a.barrier(); err != nil {
 		return nil, err
@@ -121,11 +122,21 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 // knowKey catches up if the state machine does not know the request's key. Clients take the refusal
 // of a key as final, so it must never come from a server that is only behind.
 func (a asked) knowKey(req *pb.Request) error {
-	if req.GetAuthenticate() != nil || req.GetMemberStatus() != nil || req.GetCheckAdmin() != nil || isVouch(req) ||
+	if req.GetAuthenticate() != nil || req.GetMemberStatus() != nil || req.GetIncarnation() != nil || req.GetCheckAdmin() != nil || wire.IsVouch(req) ||
 		a.authorize(pb.Role_ROLE_UNSPECIFIED, "") == nil {
 		return nil
 	}
 	return a.barrier()
+}
+
+// barred says why the key will never be good again, even while the state is not fit to answer from.
+func (a asked) barred() error {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if a.machine == nil {
+		return nil
+	}
+	return a.machine.Barred(a.key)
 }
 
 var noSecret = sha256.Sum256(nil)
@@ -273,21 +284,4 @@ func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
 func (a asked) authorize(role pb.Role, name string) error {
 	_, err := a.view(func(m *state.Machine) error { return m.Authorize(a.key, role, name) })
 	return err
-}
-
-func (a asked) changeMembers(req *pb.MemberRequest) error {
-	if err := a.authorize(pb.Role_ROLE_ADMIN, ""); err != nil {
-		return err
-	}
-	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, memberTimeout)
-	defer cancel()
-	switch req.GetAction() {
-	case pb.MemberRequest_ACTION_ADD:
-		return a.node.AddMember(ctx, req.GetMember())
-	case pb.MemberRequest_ACTION_REMOVE:
-		return a.node.RemoveMember(ctx, req.GetMember().GetId())
-	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
-		return a.node.Transfer(ctx, req.GetMember().GetId())
-	}
-	return pb.Errorf(pb.Code_CODE_INVALID, "a member request needs an action")
 }

@@ -83,8 +83,7 @@ func (a asked) freshen(stale bool) error {
 	if !a.standing.Load().Sure {
 		return a.unavailable("is not sure that its disk is current: see `driftproof status`")
 	}
-	// Nor may it come from halfway through a restart's replay, when keys that were revoked long ago are good again.
-	return a.waitApplied(a.ctx, a.replayed.Load())
+	return nil
 }
 
 func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {

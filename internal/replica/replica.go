@@ -5,6 +5,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,9 @@ type Replica struct {
 	node    *consensus.Node
 	store   *store.Store
 	repeats *repeats
+	// incarnation is random, and so tells this process from every other that has had the server's id.
+	incarnation     uint64
+	changingMembers chan struct{} // one slot, so that member requests are acted on in the order of their turns
 
 	// mu guards the state machine. Only the apply goroutine and snapshots take it to write, and
 	// readers hold it briefly, since every append waits for them.
@@ -78,6 +82,7 @@ type Replica struct {
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
 func Start(cfg Config) (*Replica, error) {
 	r := &Replica{cfg: cfg, started: make(chan struct{}), reading: make(chan struct{}, readSlots())}
+	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
 	r.checkDisk()
@@ -142,16 +147,6 @@ func (r *Replica) Stop() error {
 	}
 	r.tasks.Wait()
 	return err
-}
-
-// view runs f on the state machine, and returns the index that it was at.
-func (r *Replica) view(f func(*state.Machine) error) (uint64, error) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if r.machine == nil {
-		return 0, r.unavailable("has no data yet, and is waiting to copy it from the leader")
-	}
-	return r.index, f(r.machine)
 }
 
 func (r *Replica) unavailable(why string) error {

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -61,12 +60,15 @@ func (r *Replica) expire() {
 	s := r.standing.Load()
 	var rules store.Retention
 	var applied []*pb.RetentionRule
-	_, _ = r.view(func(m *state.Machine) error {
+	var version uint64
+	if _, err := r.viewAs(s, func(m *state.Machine) error {
 		if s.Leading {
-			applied = m.Rules()
+			applied, version = m.Rules()
 		}
 		return nil
-	})
+	}); err != nil {
+		return
+	}
 	for _, rule := range applied {
 		limit := limitOf(rule)
 		if rules.BySize = rules.BySize || limit.Bytes > 0; limit.Age > 0 && (rules.MinAge == 0 || limit.Age < rules.MinAge) {
@@ -82,10 +84,15 @@ func (r *Replica) expire() {
 	commit := func() error {
 		trims := batch
 		batch = new(pb.TrimMany)
-		if len(trims.ShardIds) == 0 || !r.rulesAre(applied) {
+		if len(trims.ShardIds) == 0 {
 			return nil
 		}
-		_, err := r.Submit(s.ctx, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
+		// A sweep may be long, and an operator who has lifted a rule must not see it go on deleting.
+		trims.RulesVersion = &version
+		_, err := r.submit(s.ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
+		if pb.CodeOf(err) == pb.Code_CODE_SUPERSEDED {
+			return nil // no failure: the next sweep has the new rules
+		}
 		return err
 	}
 	rules.Trim = func(id wire.ShardID, before wire.Seq) error {
@@ -103,20 +110,21 @@ func (r *Replica) expire() {
 
 // archive does a round of the work for object storage, and reports whether there may be more.
 func (r *Replica) archive() (more bool) {
+	s := r.standing.Load()
 	var ledger store.Ledger
-	if _, err := r.view(func(m *state.Machine) error {
+	if _, err := r.viewAs(s, func(m *state.Machine) error {
 		ledger.Runs = archivedRuns(m)
 		return nil
 	}); err != nil {
 		return false
 	}
-	if r.standing.Load().Leading {
+	if s.Leading {
 		ledger.Commit = func(ctx context.Context, add, remove []string) error {
 			change := &pb.ArchiveChange{Remove: remove}
 			for _, name := range add {
 				change.Add = append(change.Add, &pb.ArchivedRun{Name: name})
 			}
-			_, err := r.Submit(ctx, &pb.Request{Body: &pb.Request_Archive{Archive: change}})
+			_, err := r.submit(ctx, s, &pb.Request{Body: &pb.Request_Archive{Archive: change}})
 			return err
 		}
 	}
@@ -129,12 +137,4 @@ func archivedRuns(m *state.Machine) (names []string) {
 		names = append(names, run.GetName())
 	}
 	return names
-}
-
-// rulesAre reports whether the retention rules are still these. A sweep may be long, and an
-// operator who has lifted a rule must not see it go on deleting.
-func (r *Replica) rulesAre(rules []*pb.RetentionRule) bool {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return slices.Equal(r.machine.Rules(), rules)
 }

@@ -16,8 +16,12 @@ import (
 const verdictTimeout = time.Second
 
 // vouch has the server trust its disk. That disk may be empty or old, and there is seldom a leader
-// then, so the key is judged by whichever member that answers has applied the most.
-func (a asked) vouch() error {
+// then, so the key is judged by whichever member that answers has applied the most. The operator's word
+// is about the disk that this process started on, so a vouch that was meant for an earlier one is refused.
+func (a asked) vouch(incarnation uint64) error {
+	if incarnation != a.incarnation {
+		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d has restarted since the vouch was given: check its disk, and vouch again", a.cfg.ID)
+	}
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, verdictTimeout)
 	defer cancel()
 	members := a.standing.Load().Members
@@ -81,8 +85,4 @@ func (a asked) askVerdict(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
 		return nil
 	}
 	return resp.GetVerdict()
-}
-
-func isVouch(req *pb.Request) bool {
-	return req.GetMember().GetAction() == pb.MemberRequest_ACTION_VOUCH
 }

@@ -1,6 +1,12 @@
 package socket
 
-import "net"
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+const pollHangUp = unix.POLLHUP
 
 // Wrap returns conn, since macOS has no raw system calls.
 func Wrap(conn net.Conn) net.Conn { return conn }

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const pollHangUp = unix.POLLRDHUP
+
 // Wrap returns a faster conn if it is a TCP socket, and otherwise conn itself.
 func Wrap(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)

@@ -6,12 +6,23 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// writer is what a session's appends must show. It is zero if the session may not append.
+type writer struct{ secret, bound wire.Secret }
+
+// sends returns the session's secret as it stands in entries of a version.
+func (w writer) sends(version uint8) wire.Secret {
+	if version == wire.FirstEntryVersion {
+		return w.secret
+	}
+	return w.bound
+}
+
 // applyBundle fences and numbers a bundle's appends.
 //
 // Nearly every append misses the cache on its shard's record. The first loop does nothing but that
 // load and has no branch on its result, so the processor has many misses in flight at once, and the
 // second finds the records at hand. Appends change no token, so comparing them all first is sound.
-func (m *Machine) applyBundle(body []byte) {
+func (m *Machine) applyBundle(version uint8, body []byte) {
 	out := m.out
 	if out.Bundle.Parse(body) != nil {
 		out.Bundle = wire.Bundle{}
@@ -28,7 +39,7 @@ func (m *Machine) applyBundle(body []byte) {
 	}
 	for i := range appends {
 		a := &appends[i]
-		if sh := m.shard(a.Shard); statuses[i] == wire.Stored && m.live(sh) && m.writers[sh.holder] == a.Secret {
+		if sh := m.shard(a.Shard); statuses[i] == wire.Stored && m.live(sh) && m.writers[sh.holder].sends(version) == a.Secret {
 			statuses[i] = m.number(a, sh)
 		} else {
 			statuses[i] = wire.Fenced

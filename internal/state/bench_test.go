@@ -19,7 +19,7 @@ func (f *fleet) randomBundle(n int) []byte {
 	for i := range appends {
 		id := wire.ShardID(i*stride + f.random.IntN(stride))
 		sh := f.m.shard(id)
-		appends[i] = wire.Append{Secret: f.m.writers[sh.holder], Shard: id, Token: sh.token, Seq: sh.last + 1, Count: 1, Cursor: []byte("12345678")}
+		appends[i] = wire.Append{Secret: f.m.writers[sh.holder].bound, Shard: id, Token: sh.token, Seq: sh.last + 1, Count: 1, Cursor: []byte("12345678")}
 	}
 	return bundleEntry(appends...)
 }

@@ -22,11 +22,12 @@ func appendBytes[T string | []byte](b []byte, v T) []byte {
 
 // decoder reads a snapshot's items. Its first error sticks, and every later read gives zero.
 type decoder struct {
-	src    io.Reader
-	block  bytes.Buffer
-	blocks int
-	rest   []byte
-	err    error
+	src     io.Reader
+	version uint8
+	block   bytes.Buffer
+	blocks  int
+	rest    []byte
+	err     error
 }
 
 func (d *decoder) ok() bool { return d.err == nil }

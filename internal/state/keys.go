@@ -82,6 +82,15 @@ func (m *Machine) Authorize(keyID uint64, role pb.Role, name string) error {
 	return err
 }
 
+// Barred says why a key will never be good again. Unlike Authorize, it is right even if the state is
+// behind the cluster's, since it does not judge a key that it has yet to hear of.
+func (m *Machine) Barred(keyID uint64) error {
+	if keyID > uint64(len(m.keys.all)) {
+		return nil
+	}
+	return m.Authorize(keyID, pb.Role_ROLE_UNSPECIFIED, "")
+}
+
 // checkAccess is Authorize for a name that must also be well formed.
 func (m *Machine) checkAccess(key uint64, role pb.Role, name string) error {
 	if err := m.Authorize(key, role, name); err != nil {
@@ -98,15 +107,18 @@ func checkPrefix(prefix string) error {
 }
 
 func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
+	// A repeat is answered whoever sends it, since the first key locks out the caller who made it. Only
+	// one who has the key's secret can know its hash.
+	id, known := m.keys.byHash[string(k.GetHash())]
+	if old := m.keys.get(id); known && old != nil && old.GetName() == k.GetName() && old.GetRole() == k.GetRole() && old.GetPrefix() == k.GetPrefix() {
+		return keyResponse(old), nil
+	}
 	for _, err := range []error{m.Authorize(by, pb.Role_ROLE_ADMIN, k.GetPrefix()), checkName(k.GetName()), checkPrefix(k.GetPrefix())} {
 		if err != nil {
 			return nil, err
 		}
 	}
-	if id, ok := m.keys.byHash[string(k.GetHash())]; ok {
-		if old := m.keys.all[id-1]; old.GetName() == k.GetName() && old.GetRole() == k.GetRole() && old.GetPrefix() == k.GetPrefix() && m.keys.valid(id) {
-			return keyResponse(old), nil
-		}
+	if known {
 		return nil, pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "this secret belongs to another key, or to a revoked one: make a new secret")
 	}
 	first := !m.keys.required()
@@ -128,6 +140,9 @@ func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 }
 
 func (m *Machine) revokeKey(by, id uint64) error {
+	if by == id && id != 0 && m.Barred(id) != nil {
+		return nil // a key has revoked itself, and this is a repeat
+	}
 	if _, err := m.keys.use(by, pb.Role_ROLE_ADMIN); err != nil {
 		return err
 	}

@@ -17,8 +17,8 @@ func Load(r io.Reader) (*Machine, error) {
 	m, d := New(nil), &decoder{src: r}
 	magic := d.read(int64(len(snapshotMagic) + 1))
 	if d.ok() && d.require(string(magic[:len(snapshotMagic)]) == snapshotMagic, "it is not a Driftproof snapshot") {
-		if v := magic[len(snapshotMagic)]; v != snapshotVersion {
-			d.err = fmt.Errorf("%w %d: this program reads version %d", wire.ErrVersion, v, snapshotVersion)
+		if d.version = magic[len(snapshotMagic)]; d.version == 0 || d.version > snapshotVersion {
+			d.err = fmt.Errorf("%w %d: this program reads up to version %d", wire.ErrVersion, d.version, snapshotVersion)
 		}
 	}
 	d.item()
@@ -48,7 +48,9 @@ func (m *Machine) loadMessages(d *decoder, n counts) {
 	}
 	m.rules = readMessages[pb.RetentionRule](d, n.rules)
 	m.archive = readMessages[pb.ArchivedRun](d, n.runs)
-	d.require(ascending(m.rules, compareRules) && ascending(m.archive, compareRuns), "the rules or the runs are out of order")
+	m.stamps.latest = readMessages[pb.Stamps](d, n.subjects)
+	d.require(ascending(m.rules, compareRules) && ascending(m.archive, compareRuns) && ascending(m.stamps.latest, compareSubjects),
+		"the rules, the runs or the stamps are out of order")
 }
 
 // ascending says whether the items are sorted and distinct.
@@ -78,7 +80,7 @@ func (m *Machine) loadShards(d *decoder) {
 func (m *Machine) loadSessions(d *decoder, slots uint64) {
 	for at := slot(1); uint64(at) <= slots && d.item(); at++ {
 		s := m.readSession(d, at)
-		m.sessions, m.writers = append(m.sessions, s), append(m.writers, 0)
+		m.sessions, m.writers = append(m.sessions, s), append(m.writers, writer{})
 		if s == nil {
 			m.freeSlots.add(at)
 		} else if !s.ended && d.require(m.bySecret[s.secret] == nil, "two sessions have one secret") {

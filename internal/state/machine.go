@@ -43,8 +43,8 @@ type Machine struct {
 	extents  []extent // in the order of their ids
 	nextPool int      // whose turn it is to deal
 
-	sessions  []*session    // by slot; nil for a free one, and for slot 0
-	writers   []wire.Secret // by slot: the secret that may append, or 0
+	sessions  []*session // by slot; nil for a free one, and for slot 0
+	writers   []writer   // by slot
 	bySecret  map[wire.Secret]*session
 	freeSlots heap[slot]
 	agenda    heap[*session] // sessions that have not ended, by when each next needs attention
@@ -55,6 +55,9 @@ type Machine struct {
 	keys    keyring
 	rules   []*pb.RetentionRule // sorted by compareRules; the messages are immutable
 	archive []*pb.ArchivedRun   // sorted by name; the messages are immutable
+	stamps  stampBook
+	// rulesVersion is the stamp of the last change to the rules.
+	rulesVersion uint64
 
 	// Snapshots leave these out: see LastTrim.
 	lastTrim  uint64
@@ -111,7 +114,7 @@ func New(g *pb.Genesis) *Machine {
 		queues:    map[wire.ShardID][]waiter{},
 		poolsBy:   map[string]*pool{},
 		sessions:  []*session{nil},
-		writers:   []wire.Secret{0},
+		writers:   []writer{{}},
 		bySecret:  map[wire.Secret]*session{},
 		freeSlots: heap[slot]{less: func(a, b slot) bool { return a < b }},
 		agenda:    heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.agendaAt }},
@@ -140,7 +143,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	m.index, m.out = index, out
 	switch e.Kind {
 	case wire.KindAppends:
-		m.applyBundle(e.Body)
+		m.applyBundle(e.Version, e.Body)
 		return nil
 	case wire.KindRenewals, wire.KindCommands:
 		m.applyCommands(e.Body)
@@ -205,18 +208,10 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return m.counted(key, b.Release, func(s *session) error { return m.release(s, b.Release) })
 	case *pb.Request_JoinPool:
 		return m.counted(key, b.JoinPool, func(s *session) error { return m.joinPool(s, b.JoinPool) })
-	case *pb.Request_Revoke:
-		return nil, m.revokeByName(key, b.Revoke)
-	case *pb.Request_PutPool:
-		return m.putPool(key, b.PutPool)
-	case *pb.Request_Trim:
-		return m.trimByName(key, b.Trim)
-	case *pb.Request_PutRetention:
-		return nil, m.putRetention(key, b.PutRetention)
-	case *pb.Request_CreateKey:
-		return m.createKey(key, b.CreateKey)
-	case *pb.Request_RevokeKey:
-		return nil, m.revokeKey(key, b.RevokeKey.GetId())
+	case *pb.Request_TakeStamp:
+		return m.takeStamp(key)
+	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_Trim, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey:
+		return m.administer(r)
 	case *pb.Request_Cut:
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
 		if err == nil {
@@ -227,7 +222,9 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
 		m.out.Verify = m.out.Verify || err == nil
 		return &pb.Response{Body: &pb.Response_Digest{Digest: &pb.Digest{Index: m.index}}}, err
-	// Doors refuse the last two from clients (see wire.Lane), so they need no key.
+	// Doors refuse the rest from clients (see wire.Lane), and only the first acts for one.
+	case *pb.Request_MemberTurn:
+		return nil, m.memberTurn(key, r.GetStamp(), b.MemberTurn.GetOver())
 	case *pb.Request_TrimMany:
 		return nil, m.trimMany(b.TrimMany)
 	case *pb.Request_Archive:

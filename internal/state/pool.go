@@ -190,6 +190,19 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
 }
 
+// confirmPool answers a spec that a later one has replaced. A pool never shrinks, so one that is smaller
+// than the spec, or has other blocks, shows that the spec never took effect.
+func (m *Machine) confirmPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
+	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, spec.GetName())
+	if err != nil {
+		return nil, err
+	}
+	if spec.GetShards() == 0 || spec.GetShards() > p.size || cmp.Or(spec.GetBlock(), p.block) != p.block || cmp.Or(spec.GetMaxPerWorker(), p.block) < p.block {
+		return nil, superseded()
+	}
+	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
+}
+
 // checkSpec says why a spec cannot create a pool, or change p if it is not nil.
 func (m *Machine) checkSpec(p *pool, spec *pb.PoolSpec) error {
 	name, size, block := spec.GetName(), uint32(0), max(spec.GetBlock(), 1)

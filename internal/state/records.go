@@ -15,7 +15,7 @@ import (
 // and strings have their length first. The readers check everything that later code relies on.
 
 // counts says how many items of each sort follow the head.
-type counts struct{ keys, rules, runs, slots uint64 }
+type counts struct{ keys, rules, runs, slots, subjects uint64 }
 
 func (m *Machine) appendHead(b []byte) []byte {
 	c, t := &m.clock, &m.totals
@@ -32,14 +32,14 @@ func (m *Machine) appendHead(b []byte) []byte {
 	for _, e := range m.extents {
 		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count))
 	}
-	return b
+	return varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)))
 }
 
 func (m *Machine) readHead(d *decoder) counts {
 	m.index, m.drift, m.floor, m.tickets = d.any(), int64(d.upTo(maxDriftPPM)), d.token(), d.count()
 	m.clock = serviceClock{d.duration(), d.duration(), d.duration(), d.duration()}
 	m.totals = Totals{d.count(), d.count(), d.count(), d.count(), d.count(), d.count()}
-	n := counts{d.count(), d.upTo(maxRules), d.count(), d.upTo(maxSessions)}
+	n := counts{keys: d.count(), rules: d.upTo(maxRules), runs: d.count(), slots: d.upTo(maxSessions)}
 	m.shardCount = int(d.upTo(maxShards))
 	for range d.upTo(maxPools) {
 		name, block := d.name(), uint32(d.upTo(maxBlock))
@@ -59,6 +59,9 @@ func (m *Machine) readHead(d *decoder) counts {
 		}
 		m.addExtent(m.pools[pool], wire.ShardID(id), uint32(count))
 		end = id + count
+	}
+	if d.version >= 2 {
+		m.rulesVersion, m.stamps.issued, m.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
 	}
 	return n
 }

@@ -6,6 +6,8 @@ import (
 	"sort"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -28,6 +30,9 @@ func (m *Machine) trimByName(key uint64, r *pb.TrimRequest) (*pb.Response, error
 func (m *Machine) trimMany(r *pb.TrimMany) error {
 	if len(r.GetShardIds()) != len(r.GetBefore()) {
 		return invalid("a trim names %d shards and %d numbers", len(r.GetShardIds()), len(r.GetBefore()))
+	}
+	if r.RulesVersion != nil && r.GetRulesVersion() != m.rulesVersion {
+		return pb.Errorf(pb.Code_CODE_SUPERSEDED, "the retention rules have changed since these trims were worked out")
 	}
 	for i, id := range r.GetShardIds() {
 		m.trim(wire.ShardID(id), wire.Seq(r.GetBefore()[i]))
@@ -53,35 +58,43 @@ func (m *Machine) LastTrim() uint64 { return m.lastTrim }
 // LastTrimOf is LastTrim for one stream.
 func (m *Machine) LastTrimOf(id wire.ShardID) uint64 { return *m.trimmedAt.peek(uint32(id)) }
 
-// Rules returns the retention rules. The caller must not change them.
-func (m *Machine) Rules() []*pb.RetentionRule { return slices.Clone(m.rules) }
+// Rules returns the retention rules, which the caller must not change, and their version for a TrimMany.
+func (m *Machine) Rules() (rules []*pb.RetentionRule, version uint64) {
+	return slices.Clone(m.rules), m.rulesVersion
+}
 
 // compareRules puts exact names before prefixes.
 func compareRules(a, b *pb.RetentionRule) int {
 	return cmp.Or(one(a.GetIsPrefix())-one(b.GetIsPrefix()), strings.Compare(a.GetName(), b.GetName()))
 }
 
-func (m *Machine) putRetention(key uint64, r *pb.RetentionRule) error {
+func (m *Machine) checkRule(key uint64, r *pb.RetentionRule) error {
 	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, r.GetName()); err != nil {
 		return err
 	}
-	check := checkName
 	if r.GetIsPrefix() {
-		check = checkPrefix
+		return checkPrefix(r.GetName())
 	}
-	if err := check(r.GetName()); err != nil {
+	return checkName(r.GetName())
+}
+
+func (m *Machine) putRetention(key, stamp uint64, r *pb.RetentionRule) error {
+	if err := m.checkRule(key, r); err != nil {
 		return err
 	}
 	rule := &pb.RetentionRule{Name: r.GetName(), IsPrefix: r.GetIsPrefix(), MaxAgeMs: r.GetMaxAgeMs(), MaxBytes: r.GetMaxBytes()}
 	i, found := slices.BinarySearchFunc(m.rules, rule, compareRules)
-	switch {
-	case rule.MaxAgeMs == 0 && rule.MaxBytes == 0:
-		m.rules = slices.Delete(m.rules, i, i+one(found))
+	switch remove := rule.MaxAgeMs == 0 && rule.MaxBytes == 0; {
+	case remove && !found, found && proto.Equal(rule, m.rules[i]):
+		return nil
+	case remove:
+		m.rules = slices.Delete(m.rules, i, i+1)
 	case !found && len(m.rules) >= maxRules:
 		return invalid("the cluster has its limit of %d retention rules: use prefixes", maxRules)
 	default:
 		m.rules = slices.Replace(m.rules, i, i+one(found), rule)
 	}
+	m.rulesVersion = stamp
 	return nil
 }
 

@@ -96,9 +96,9 @@ func (m *Machine) indexSession(s *session) {
 	if swept {
 		return
 	}
-	m.writers[s.slot] = 0
+	m.writers[s.slot] = writer{}
 	if m.mayWrite(s) {
-		m.writers[s.slot] = s.secret
+		m.writers[s.slot] = writer{s.secret, s.secret.Bound(wire.BindingOf(m.keys.get(s.key)))}
 	}
 	for _, h := range s.holdings[1:] {
 		h.pool.file(h, m.fit(s))
@@ -163,7 +163,7 @@ func (m *Machine) takeSlot() slot {
 	if m.freeSlots.Len() > 0 {
 		return m.freeSlots.removeAt(0)
 	}
-	m.sessions, m.writers = append(m.sessions, nil), append(m.writers, 0)
+	m.sessions, m.writers = append(m.sessions, nil), append(m.writers, writer{})
 	return slot(len(m.sessions) - 1)
 }
 

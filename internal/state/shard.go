@@ -63,7 +63,9 @@ func (m *Machine) editShard(id wire.ShardID) *shard {
 }
 
 // live says whether the shard's token can still store events. Once false, it is false for that token for good.
-func (m *Machine) live(sh *shard) bool { return sh.phase.writable() && m.writers[sh.holder] != 0 }
+func (m *Machine) live(sh *shard) bool {
+	return sh.phase.writable() && m.writers[sh.holder].secret != 0
+}
 
 // Shards returns the number of shards. Their ids are the numbers below it.
 func (m *Machine) Shards() int { return m.shardCount }

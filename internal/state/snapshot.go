@@ -11,11 +11,11 @@ import (
 )
 
 // A snapshot is its magic and version, then blocks: length u32, CRC-32C u32, whole items. The items
-// are the head; the keys, retention rules and archived runs; the shards by id, a chunk to an item; and
-// the sessions by slot. records.go has their layouts.
+// are the head; the keys, retention rules, archived runs and stamps; the shards by id, a chunk to an
+// item; and the sessions by slot. records.go has their layouts. Version 1 has no stamps.
 const (
 	snapshotMagic   = "DPSTATE"
-	snapshotVersion = 1
+	snapshotVersion = 2
 	blockHeader     = 8
 	// blockTarget is about 100 µs of work.
 	blockTarget = 24 << 10
@@ -52,7 +52,7 @@ func (m *Machine) BeginSnapshot() *Snapshot {
 	s := &Snapshot{m: m, head: m.appendHead(nil),
 		shards: m.shardCount, savedShards: make([]*savedChunk, m.shardCount/chunkSize+1),
 		slots: slot(len(m.sessions)), nextSlot: 1, savedSessions: map[slot][]byte{}}
-	s.messages = appendMessages(appendMessages(appendMessages(nil, m.keys.all), m.rules), m.archive)
+	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys.all), m.rules), m.archive), m.stamps.latest)
 	m.snapshots = append(m.snapshots, s)
 	return s
 }

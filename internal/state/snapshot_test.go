@@ -61,7 +61,7 @@ func (f *fleet) disturb(step int) {
 	for range 200 {
 		id := wire.ShardID(f.random.IntN(f.m.Shards()))
 		sh := f.m.shard(id)
-		appends = append(appends, wire.Append{Secret: f.m.writers[sh.holder], Shard: id, Token: sh.token, Seq: sh.last + 1, Count: 1,
+		appends = append(appends, wire.Append{Secret: f.m.writers[sh.holder].bound, Shard: id, Token: sh.token, Seq: sh.last + 1, Count: 1,
 			Cursor: bytes.Repeat([]byte{byte(step)}, 1+f.random.IntN(wire.MaxCursorBytes))})
 	}
 	f.apply(bundleEntry(appends...))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"flag"
 	"fmt"
@@ -148,7 +149,7 @@ func (s *story) step(verb, name string) {
 		d, _ := time.ParseDuration(name)
 		s.pass(d)
 	case "append":
-		s.apply(bundleEntry(wire.Append{Secret: wire.Secret(s.actor(name).id.Secret), Shard: s.shardID(s.words[2]), Token: wire.Token(s.number("token")),
+		s.apply(bundleEntry(wire.Append{Secret: s.boundSecret(s.actor(name)), Shard: s.shardID(s.words[2]), Token: wire.Token(s.number("token")),
 			Seq: wire.Seq(s.number("seq")), Count: uint32(max(s.number("count"), 1)), Cursor: []byte(s.options["cursor"])}))
 		s.say("%v", s.out.Statuses[0])
 	case "settle":
@@ -177,6 +178,15 @@ func (s *story) step(verb, name string) {
 	}
 }
 
+// boundSecret is what a door puts in a bundle for the actor's append, sent with the key in key= if given.
+func (s *story) boundSecret(a *actor) wire.Secret {
+	var key *pb.Key
+	if id := cmp.Or(s.number("key"), a.key); id != 0 {
+		key = s.m.keys.all[id-1]
+	}
+	return wire.Secret(a.id.Secret).Bound(wire.BindingOf(key))
+}
+
 // pass lets time go by, in which the workers in alive= renew each 3 s.
 func (s *story) pass(d time.Duration) {
 	for elapsed := tickEvery; elapsed <= d; elapsed += tickEvery {
@@ -202,11 +212,12 @@ func (s *story) send(key uint64, body proto.Message) (response *pb.Response) {
 	if r.KeyId = key; s.options["key"] != "" {
 		r.KeyId = s.number("key")
 	}
+	r.Stamp = s.number("stamp")
 	s.sent[s.options["as"]] = r
 	switch {
 	case s.options["lost"] != "":
 		return nil
-	case wire.Lane(r) == 0:
+	case wire.Lane(r) == 0 && r.GetMemberTurn() == nil:
 		response = s.m.Query(r)
 	default:
 		response = s.do(r)[0]
@@ -252,6 +263,10 @@ func (s *story) sessionBody(verb string, a *actor) proto.Message {
 func (s *story) otherBody(verb, name string) proto.Message {
 	hash := sha256.Sum256([]byte(name))
 	switch verb {
+	case "stamp":
+		return &pb.StampRequest{}
+	case "members":
+		return &pb.MemberTurn{Over: name == "over"}
 	case "revoke":
 		return &pb.RevokeRequest{Shard: name, Token: s.number("token")}
 	case "pool":
@@ -284,6 +299,9 @@ func (s *story) otherBody(verb, name string) proto.Message {
 func (s *story) show(r *pb.Response) {
 	if e := r.GetError(); e != nil {
 		s.say("%v: %s", e.Code, e.Message)
+	}
+	if stamp := r.GetStamp(); stamp != nil {
+		s.say("stamp %d", stamp.Stamp)
 	}
 	if u := r.GetUpdate(); u.GetHoldMs() > 0 {
 		s.say("opened=%d version=%d hold=%dms", u.Session.Opened, u.Version, u.HoldMs)

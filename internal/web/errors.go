@@ -22,6 +22,7 @@ var connectCodes = map[pb.Code]connect.Code{
 	pb.Code_CODE_ALREADY_EXISTS:      connect.CodeAlreadyExists,
 	pb.Code_CODE_SESSION_ENDED:       connect.CodeFailedPrecondition,
 	pb.Code_CODE_OUT_OF_ORDER:        connect.CodeAborted,
+	pb.Code_CODE_SUPERSEDED:          connect.CodeAborted,
 	pb.Code_CODE_UNAVAILABLE:         connect.CodeUnavailable,
 	pb.Code_CODE_UNAUTHENTICATED:     connect.CodeUnauthenticated,
 	pb.Code_CODE_DENIED:              connect.CodePermissionDenied,

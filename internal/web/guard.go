@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -43,15 +42,16 @@ func keyOf(ctx context.Context) *pb.Key {
 	return key
 }
 
-// authenticated checks the bearer key before the request's body is read.
-func authenticated(d *door.Door, next http.Handler) http.Handler {
+// authenticated checks the bearer key before the request's body is read. The servers check it again
+// for each call of the API, so only there may authenticate answer from what the door remembers.
+func authenticated(authenticate func(context.Context, string) (*pb.Key, error), next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		if !strings.EqualFold(scheme, "Bearer") {
 			secret = ""
 		}
-		key, err := d.Authenticate(r.Context(), strings.TrimSpace(secret))
+		key, err := authenticate(r.Context(), strings.TrimSpace(secret))
 		if err != nil {
 			w.Header().Set("Connection", "close")
 			_ = refusals.Write(w, r, connectError(err))

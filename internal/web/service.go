@@ -33,6 +33,7 @@ func call[T any](ctx context.Context, s service, req *pb.Request, body func(*pb.
 	wait := req.GetRead().GetWaitMs() | req.GetFeed().GetWaitMs() | req.GetDescribe().GetWaitMs() | req.GetChanges().GetWaitMs()
 	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout+min(time.Duration(wait)*time.Millisecond, wire.MaxWait))
 	defer cancel()
+	req.Stamp = stampOf(ctx)
 	resp, err := s.door.Call(ctx, keyOf(ctx), req)
 	return body(resp), connectError(err)
 }
@@ -74,7 +75,7 @@ func appendError(status wire.Status, req *pb.AppendRequest) error {
 	case wire.OutOfOrder:
 		return pb.Errorf(pb.Code_CODE_OUT_OF_ORDER, "the batch before number %d has not arrived: send them again, in order", req.GetSeq())
 	case wire.Fenced:
-		return pb.Errorf(pb.Code_CODE_FENCED, "token %d is not this session's live grant of the shard: stop writing, and call Settle to learn what was stored", req.GetToken())
+		return pb.Errorf(pb.Code_CODE_FENCED, "token %d is not this session's live grant of the shard, or the session belongs to another key: stop writing, and call Settle to learn what was stored", req.GetToken())
 	case wire.Conflict:
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "number %d already belongs to another batch: this one was not stored", req.GetSeq())
 	case wire.Repeated:

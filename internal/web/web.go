@@ -41,9 +41,9 @@ type Site struct {
 // Start returns a Site that is ready for Serve.
 func Start(c Config) *Site {
 	mux := http.NewServeMux()
-	mux.Handle(apiPath, authenticated(c.Door, newAPI(service{c.Door, c.Clock})))
-	mux.Handle("GET /metrics", authenticated(c.Door, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
-	mux.Handle("POST "+backup.Path, authenticated(c.Door, adminOnly(http.HandlerFunc(c.serveBackup))))
+	mux.Handle(apiPath, authenticated(c.Door.Authenticate, newAPI(service{c.Door, c.Clock})))
+	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
+	mux.Handle("POST "+backup.Path, authenticated(c.Door.AuthenticateAfresh, adminOnly(http.HandlerFunc(c.serveBackup))))
 	serveStatusPage(mux)
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
@@ -54,7 +54,7 @@ func Start(c Config) *Site {
 		_, _ = w.Write([]byte("ready\n"))
 	})
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		mux.Handle("GET /debug/pprof/"+path, authenticated(c.Door, adminOnly(handler)))
+		mux.Handle("GET /debug/pprof/"+path, authenticated(c.Door.AuthenticateAfresh, adminOnly(handler)))
 	}
 
 	s := &Site{conns: make(chan net.Conn)}
@@ -114,3 +114,6 @@ func (c *watchedConn) Close() error {
 	defer c.once.Do(func() { close(c.closed) })
 	return c.Conn.Close()
 }
+
+// NetConn returns the connection beneath.
+func (c *watchedConn) NetConn() net.Conn { return c.Conn }

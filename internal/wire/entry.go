@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -21,13 +22,21 @@ const (
 // TickCap is the most service time that one tick adds.
 const TickCap = 250 * time.Millisecond
 
+// The formats of log entries. Their layout is the same. In version 2 an append's secret is bound to its
+// sender's key (see Secret.Bound), and administrative commands have stamps.
+const (
+	FirstEntryVersion = 1
+	EntryVersion      = 2
+)
+
 // EntryHeader is the size of what precedes an entry's body:
 // version u8, kind u8, link u32, number u64, wall time in Unix milliseconds i64.
 const EntryHeader = 22
 
 // Entry is a parsed log entry.
 type Entry struct {
-	Kind Kind
+	Version uint8
+	Kind    Kind
 	// Link and Number tell the leader that proposed the entry where its results go.
 	Link   uint32
 	Number uint64
@@ -42,7 +51,7 @@ const Unchanging = 1 << 63
 
 // BeginEntry starts an entry at the end of b. Append the body to it.
 func BeginEntry(b []byte, kind Kind, number uint64) []byte {
-	b = append(b, Version, byte(kind), 0, 0, 0, 0)
+	b = append(b, EntryVersion, byte(kind), 0, 0, 0, 0)
 	return le.AppendUint64(le.AppendUint64(b, number), 0)
 }
 
@@ -57,8 +66,11 @@ func ParseEntry(data []byte) (Entry, error) {
 	if len(data) < EntryHeader {
 		return Entry{}, garbled("a log entry of %d bytes has no room for its header", len(data))
 	}
-	return Entry{Kind: Kind(data[1]), Link: le.Uint32(data[2:]), Number: le.Uint64(data[6:]),
-		UnixMilli: int64(le.Uint64(data[14:])), Body: data[EntryHeader:]}, checkVersion(data[0])
+	if v := data[0]; v < FirstEntryVersion || v > EntryVersion {
+		return Entry{}, fmt.Errorf("%w %d: this program reads log entries up to version %d", ErrVersion, v, EntryVersion)
+	}
+	return Entry{Version: data[0], Kind: Kind(data[1]), Link: le.Uint32(data[2:]), Number: le.Uint64(data[6:]),
+		UnixMilli: int64(le.Uint64(data[14:])), Body: data[EntryHeader:]}, nil
 }
 
 // TickEntry returns a tick of d, which is cut to lie between zero and TickCap.
@@ -85,7 +97,8 @@ func Lane(r *pb.Request) Kind {
 	case *pb.Request_OpenSession, *pb.Request_Renew, *pb.Request_CloseSession:
 		return KindRenewals
 	case *pb.Request_Acquire, *pb.Request_Release, *pb.Request_JoinPool, *pb.Request_Revoke, *pb.Request_PutPool,
-		*pb.Request_Trim, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_Cut, *pb.Request_Verify:
+		*pb.Request_Trim, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_Cut, *pb.Request_Verify,
+		*pb.Request_TakeStamp:
 		return KindCommands
 	}
 	return 0

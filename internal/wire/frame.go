@@ -13,7 +13,7 @@ import (
 
 // A frame is: version u8, type u8, body length u32, CRC-32C of the type and body u32, body.
 const (
-	// Version is the format of frames and log entries.
+	// Version is the format of frames.
 	Version = 1
 	// FrameHeader is the size of what precedes a frame's body.
 	FrameHeader = 10

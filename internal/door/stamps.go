@@ -1,0 +1,63 @@
+package door
+
+import (
+	"net"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/socket"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxAdminBytes fits a command with the longest names, and bounds what waits for each stamp.
+const maxAdminBytes = 1 << 10
+
+// stampFor takes a stamp for an administrative command that came without one, and then routes it.
+//
+// The command may have lain unread while the door was paused, and a stamp taken now would put it after
+// whatever its caller has done since. But a caller who is still waiting once the stamp is taken has
+// done nothing since. So the door looks then, and drops the command of one who has left.
+func (d *Door) stampFor(from caller, req *pb.Request, reply replyFunc) {
+	if size := proto.Size(req); size > maxAdminBytes {
+		reply(failure(pb.Code_CODE_INVALID, "an administrative command is at most %d bytes, and this one has %d", maxAdminBytes, size))
+		return
+	}
+	ask := wire.StampRequestFor(req)
+	ask.KeyId = req.GetKeyId()
+	d.route(from.conn, ask, func(response []byte) {
+		var resp pb.Response
+		if wire.ParseMessage(response, &resp) != nil || resp.GetStamp().GetStamp() == 0 {
+			reply(response)
+			return
+		}
+		if from.hasLeft() {
+			reply(failure(pb.Code_CODE_UNAVAILABLE, "the caller had stopped waiting, so the command was dropped"))
+			return
+		}
+		req.Stamp = resp.GetStamp().GetStamp()
+		d.route(from.conn, req, func(response []byte) {
+			if codeOf(response) == pb.Code_CODE_SUPERSEDED {
+				response = failure(pb.Code_CODE_UNAVAILABLE, "another command overtook this one: send it again")
+			}
+			reply(response)
+		})
+	})
+}
+
+// caller is who sent a request.
+type caller struct {
+	// conn takes turns with the other connections. It is nil for a call from within the process.
+	conn net.Conn
+	// done, if set, is closed when the caller gives up this one call.
+	done <-chan struct{}
+}
+
+func (c caller) hasLeft() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return socket.HungUp(c.conn)
+	}
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func (r *rig) stamped(req *pb.Request) *pb.Request {
+	req.Stamp = r.call(&pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: &pb.StampRequest{}}}).GetStamp().GetStamp()
+	return req
+}
+
+func TestALateMemberRequestChangesNothing(t *testing.T) {
+	r := startAlone(t)
+	late := func(req *pb.Request, members int) {
+		t.Helper()
+		if _, err := r.try(r.root, req); pb.CodeOf(err) != pb.Code_CODE_SUPERSEDED || len(r.node.Status().Members) != members {
+			t.Errorf("%v gave %v, and the members are %v", req, err, r.node.Status().Members)
+		}
+	}
+	second := &pb.Member{Id: 2, PeerAddr: "no address"}
+	abandoned := r.stamped(memberRequest(pb.MemberRequest_ACTION_ADD, &pb.Member{Id: 3, PeerAddr: "none either"}))
+	remove := r.stamped(memberRequest(pb.MemberRequest_ACTION_REMOVE, second))
+	add := r.stamped(memberRequest(pb.MemberRequest_ACTION_ADD, second))
+	r.call(add)
+	late(remove, 2)
+	late(abandoned, 2)
+	r.call(memberRequest(pb.MemberRequest_ACTION_REMOVE, second))
+	late(add, 1)
+
+	refused := r.stamped(memberRequest(pb.MemberRequest_ACTION_REMOVE, &pb.Member{Id: 1}))
+	if _, err := r.try(r.root, refused); err == nil {
+		t.Fatal("the last voter was removed")
+	}
+	late(refused, 1)
+}
+
+func TestAVouchForAnEarlierProcessIsRefused(t *testing.T) {
+	r := startAlone(t)
+	vouch := memberRequest(pb.MemberRequest_ACTION_VOUCH, &pb.Member{Id: 1})
+	r.call(vouch)
+	vouch.Stamp += 2
+	if _, err := r.try(r.root, vouch); pb.CodeOf(err) != pb.Code_CODE_REFUSED {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,30 @@
+package socket
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// HungUp reports whether either end has closed the connection, even if what the other end sent before
+// is still unread. It looks through wrappers that have a NetConn method, and is false if it cannot tell.
+func HungUp(conn net.Conn) (closed bool) {
+	switch c := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		return HungUp(c.NetConn())
+	case syscall.Conn:
+		raw, err := c.SyscallConn()
+		if err == nil {
+			err = raw.Control(func(fd uintptr) {
+				polled := []unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}
+				for _, err := unix.Poll(polled, 0); err == unix.EINTR; _, err = unix.Poll(polled, 0) { //nolint:errorlint // a bare errno
+					continue
+				}
+				closed = polled[0].Revents != 0
+			})
+		}
+		return closed || err != nil
+	}
+	return false
+}

@@ -1,0 +1,157 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// A copy of an administrative command can arrive at any time: a door that was paused or cut off
+// delivers it long after its caller has had an answer elsewhere. So the caller first takes a stamp from
+// the log, and commands about one subject count in the order of their stamps, not of their arrival.
+// See journal/late-commands.md.
+
+// maxSubjects bounds the subjects whose stamps are remembered.
+const maxSubjects = 1 << 14
+
+type stampBook struct {
+	issued uint64
+	// forgotten is the highest stamp that was dropped from latest. It stands for every subject that is not there.
+	forgotten uint64
+	latest    []*pb.Stamps // sorted by subject; the messages are immutable
+}
+
+func compareSubjects(a, b *pb.Stamps) int { return cmp.Compare(a.GetSubject(), b.GetSubject()) }
+
+func (b *stampBook) about(kind string, name any) *pb.Stamps {
+	hash := sha256.Sum256(fmt.Append(nil, kind, " ", name))
+	unknown := &pb.Stamps{Subject: binary.LittleEndian.Uint64(hash[:]), Decided: b.forgotten}
+	if i, found := slices.BinarySearchFunc(b.latest, unknown, compareSubjects); found {
+		return b.latest[i]
+	}
+	return unknown
+}
+
+func (b *stampBook) record(s *pb.Stamps) {
+	i, found := slices.BinarySearchFunc(b.latest, s, compareSubjects)
+	if b.latest = slices.Replace(b.latest, i, i+one(found), s); len(b.latest) <= maxSubjects {
+		return
+	}
+	stamps := make([]uint64, len(b.latest))
+	for i, s := range b.latest {
+		stamps[i] = s.GetDecided()
+	}
+	slices.Sort(stamps)
+	b.forgotten = max(b.forgotten, stamps[len(stamps)/2])
+	b.latest = slices.DeleteFunc(b.latest, func(s *pb.Stamps) bool { return s.GetDecided() <= b.forgotten })
+}
+
+func (b *stampBook) check(stamp uint64) error {
+	if stamp > b.issued {
+		return invalid("this cluster never gave out the stamp %d: take one with Stamp", stamp)
+	}
+	return nil
+}
+
+func superseded() error {
+	return pb.Errorf(pb.Code_CODE_SUPERSEDED, "this copy of the command came after its own answer or after a later command, and changed nothing: "+
+		"if it is still wanted, send it with a new stamp")
+}
+
+func (m *Machine) takeStamp(key uint64) (*pb.Response, error) {
+	if _, err := m.keys.use(key, pb.Role_ROLE_ADMIN); err != nil {
+		return nil, err
+	}
+	m.stamps.issued++
+	return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: m.stamps.issued}}}, nil
+}
+
+// adminCommand is an administrative command, as far as its order is concerned.
+type adminCommand struct {
+	// kind and name are its subject.
+	kind string
+	name any
+	run  func() (*pb.Response, error)
+	// confirm, if set, answers a copy that is no later than a command that was accepted. It changes
+	// nothing: the copy counts as having come just before that command, which replaced what it set.
+	confirm func() (*pb.Response, error)
+	// repeatable says that running the command again after it was accepted never changes anything. Only
+	// its refusal is remembered then, so that a late copy cannot do what its caller was told was refused.
+	repeatable bool
+}
+
+// inOrder runs an administrative command unless it is late or a repeat. Those of entry version 1 have no stamp.
+func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
+	stamp := r.GetStamp()
+	if stamp == 0 || m.keys.get(r.GetKeyId()).GetRole() != pb.Role_ROLE_ADMIN {
+		return c.run() // without the role it changes nothing
+	}
+	if err := m.stamps.check(stamp); err != nil {
+		return nil, err
+	}
+	last := m.stamps.about(c.kind, c.name)
+	switch {
+	case stamp <= last.GetAccepted() && c.confirm != nil:
+		return c.confirm()
+	case stamp <= last.GetDecided():
+		return nil, superseded()
+	}
+	response, err := c.run()
+	switch {
+	case err == nil && !c.repeatable:
+		m.stamps.record(&pb.Stamps{Subject: last.GetSubject(), Decided: stamp, Accepted: stamp})
+	case err != nil && pb.CodeOf(err) != pb.Code_CODE_DENIED: // a key must not hold up commands beyond its reach
+		m.stamps.record(&pb.Stamps{Subject: last.GetSubject(), Decided: stamp, Accepted: last.GetAccepted()})
+	}
+	return response, err
+}
+
+// administer applies an administrative command.
+func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
+	var c adminCommand
+	switch key := r.GetKeyId(); b := r.GetBody().(type) {
+	case *pb.Request_PutRetention:
+		c = adminCommand{kind: fmt.Sprint("rule/", b.PutRetention.GetIsPrefix()), name: b.PutRetention.GetName(),
+			run:     func() (*pb.Response, error) { return nil, m.putRetention(key, r.GetStamp(), b.PutRetention) },
+			confirm: func() (*pb.Response, error) { return nil, m.checkRule(key, b.PutRetention) }}
+	case *pb.Request_PutPool:
+		c = adminCommand{kind: "pool", name: b.PutPool.GetName(),
+			run:     func() (*pb.Response, error) { return m.putPool(key, b.PutPool) },
+			confirm: func() (*pb.Response, error) { return m.confirmPool(key, b.PutPool) }}
+	case *pb.Request_Trim:
+		c = adminCommand{kind: "trim", name: b.Trim.GetShard(), repeatable: true,
+			run: func() (*pb.Response, error) { return m.trimByName(key, b.Trim) }}
+	case *pb.Request_Revoke:
+		c = adminCommand{kind: "revoke", name: b.Revoke.GetShard(), repeatable: true,
+			run: func() (*pb.Response, error) { return nil, m.revokeByName(key, b.Revoke) }}
+	case *pb.Request_CreateKey:
+		c = adminCommand{kind: "create-key", name: b.CreateKey.GetPrefix() + "\x00" + b.CreateKey.GetName(),
+			run: func() (*pb.Response, error) { return m.createKey(key, b.CreateKey) }}
+	case *pb.Request_RevokeKey:
+		c = adminCommand{kind: "revoke-key", name: b.RevokeKey.GetId(), repeatable: true,
+			run: func() (*pb.Response, error) { return nil, m.revokeKey(key, b.RevokeKey.GetId()) }}
+	}
+	return m.inOrder(r, c)
+}
+
+// memberTurn lets the leader act on a member request. Consensus does the work, which may take several
+// tries, so one stamp keeps the turn until its request is over or a later one comes.
+func (m *Machine) memberTurn(key, stamp uint64, over bool) error {
+	if err := cmp.Or(m.Authorize(key, pb.Role_ROLE_ADMIN, ""), m.stamps.check(stamp)); err != nil {
+		return err
+	}
+	last := m.stamps.about("members", "")
+	if stamp == 0 || stamp < last.GetDecided() || stamp == last.GetDecided() && stamp != last.GetAccepted() {
+		return superseded()
+	}
+	turn := &pb.Stamps{Subject: last.GetSubject(), Decided: stamp}
+	if !over {
+		turn.Accepted = stamp
+	}
+	m.stamps.record(turn)
+	return nil
+}

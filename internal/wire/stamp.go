@@ -1,0 +1,26 @@
+package wire
+
+import "github.com/driftproof/driftproof/internal/pb"
+
+// IsStamped reports whether a request is an administrative command, which needs a stamp so that a late
+// or repeated copy of it is harmless.
+func IsStamped(r *pb.Request) bool {
+	switch r.GetBody().(type) {
+	case *pb.Request_PutRetention, *pb.Request_PutPool, *pb.Request_Trim, *pb.Request_Revoke,
+		*pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_Member:
+		return true
+	}
+	return false
+}
+
+// IsVouch reports whether a request is a vouch.
+func IsVouch(r *pb.Request) bool { return r.GetMember().GetAction() == pb.MemberRequest_ACTION_VOUCH }
+
+// StampRequestFor returns the request that gets a command its stamp. A vouch is given when there is no
+// leader to give out stamps, so its stamp is the incarnation of the server that it is for.
+func StampRequestFor(command *pb.Request) *pb.Request {
+	if IsVouch(command) {
+		return &pb.Request{Body: &pb.Request_Incarnation{Incarnation: &pb.IncarnationRequest{Server: command.GetMember().GetMember().GetId()}}}
+	}
+	return &pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: &pb.StampRequest{}}}
+}
