@@ -245,6 +245,22 @@ func BenchmarkHistory(b *testing.B) {
 		must(b, err)
 	}
 	b.ReportMetric(float64(fed)/time.Since(began).Seconds(), "feed-events/s")
+
+	for name, inBlocks := range map[string]bool{"8-even-shares-s": false, "8-block-shares-s": true} {
+		began = time.Now()
+		for share := range uint32(8) {
+			q := FeedQuery{Selection: Selection{Share: share, Shares: 8}}
+			start := oldestPosition(n.cfg.Cluster, q.Selection)
+			start.InBlocks = inBlocks
+			for page = (FeedPage{Position: start.encode()}); !page.CaughtUp; {
+				var err error
+				q.Position = page.Position
+				page, err = n.Feed(b.Context(), q, func(wire.ShardID, Event) {})
+				must(b, err)
+			}
+		}
+		b.ReportMetric(time.Since(began).Seconds(), name)
+	}
 }
 
 // BenchmarkAdd measures the processor time of the tail and sealing, and then with merging as well.
