@@ -12,7 +12,7 @@ reach 2 million events/s, and runs are sorted by stream, not by log index.
 | A log index, with events in log order | A merged run holds 75 million events. Putting them back in log order needs a sort, or a pass over the run for each page |
 | A number for each stream | 2 million streams make it megabytes |
 | A run's name and an offset | Gone at the next merge, and different on a server that has reclaimed |
-| **A stretch of log indexes, and a (stream, number) in it** | Chosen. 50 bytes |
+| **A stretch of log indexes, and a (stream, number) in it** | Chosen. 50 bytes, and 67 with its selection |
 
 The server that starts a stretch makes it the rest of one run, so each block is read once. Any other server
 can go on: it merges the runs and windows that the stretch now lies in, and filters by each event's log index.
@@ -29,7 +29,7 @@ A feed that is behind must not skip silently, and reclaiming removes the evidenc
   position had passed it. Runs that hold little else are merged beyond level 2, which joins each stream's marks, so
   they grow with the logarithm of history.
 - An error from the server would leave the consumer no way on. The page lists what was missed instead, and
-  the Go client turns that into an error unless it is told to skip.
-- A feed that starts at the oldest event passes old trims all the time. It is excused those from before its first
-  event for as long as there has been no trim since. Telling old from new after that would need the
-  time of each stream's last trim.
+  the Go client or the HTTP service turns that into an error unless it is told to skip.
+- A feed that starts at the oldest event passes old trims all the time. At first it was excused all trims until its first
+  event, and after that the old ones until any stream was trimmed again. Both halves were wrong: see
+  [What readers are told](truth-for-readers.md), which also covers binding a position to its selection, and the split into shares.
