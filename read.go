@@ -72,6 +72,14 @@ func (o ReadOptions) request(shard string) (*pb.ReadRequest, error) {
 // inside a batch. A stream that was never written is empty. Read waits out failovers and outages
 // until ctx ends. An error is the last thing yielded.
 func (c *Client) Read(ctx context.Context, shard string, o ReadOptions) iter.Seq2[Event, error] {
+	return c.read(ctx, shard, o, func(r *pb.ReadRequest) (*pb.ReadResponse, error) {
+		reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Read{Read: r}}, r.WaitMs)
+		return reply.GetRead(), err
+	})
+}
+
+// read joins the pages that ask returns, each of which may come from another server.
+func (c *Client) read(ctx context.Context, shard string, o ReadOptions, ask func(*pb.ReadRequest) (*pb.ReadResponse, error)) iter.Seq2[Event, error] {
 	return iterate(func(yield func(Event) bool) error {
 		r, err := o.request(shard)
 		if err != nil {
@@ -80,11 +88,10 @@ func (c *Client) Read(ctx context.Context, shard string, o ReadOptions) iter.Seq
 		var end uint64 // of the stream when the read began
 		for {
 			began := c.clock.Now()
-			reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Read{Read: r}}, r.WaitMs)
+			page, err := ask(r)
 			if err != nil {
 				return err
 			}
-			page := reply.GetRead()
 			if end == 0 {
 				end = page.GetEnd()
 			}

@@ -3,7 +3,7 @@
 ## Problem
 
 Trying release 59b2783 from outside found five ways in which a caller got less than the truth, and no error. Looking for more of
-the kind found three others. All but one have a test that fails on that commit.
+the kind found three others. Each now has a test.
 
 | Fault | Seen as |
 | --- | --- |
@@ -13,7 +13,7 @@ the kind found three others. All but one have a test that fails on that commit.
 | `feed --position-file` saved before its output was safe | After `feed \| head -1`, the next run printed none of 999 unread events |
 | A repeat over HTTP was "stored" with other bytes once trimmed, or with another cursor | |
 | Found later: a feed's page could be "caught up" inside a batch | Caught up after 3 events of 8 |
-| Found later: a stale read stopped early if it moved to a server that was behind | From the code; it has no test of its own |
+| Found later: a stale read stopped early if it moved to a server that was behind | It ended at 3 in a batch of 5 |
 | Found later: `--skip-trimmed` named one stream of each page, and counted some twice | |
 
 ## Where a read ends

@@ -1,0 +1,32 @@
+package driftproof
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func TestAStaleReadWaitsForAServerThatIsBehind(t *testing.T) {
+	// The first server has one batch of five. The second has nothing, and then catches up.
+	pages := []*pb.ReadResponse{
+		{Events: []*pb.Event{{Seq: 1}, {Seq: 2}, {Seq: 3}}, Next: 4, End: 6},
+		{Next: 4, End: 1},
+		{Events: []*pb.Event{{Seq: 4}, {Seq: 5}, {Seq: 6}}, Next: 7, End: 14},
+	}
+	c := &Client{clock: clock.System{}}
+	var got []Seq
+	for e, err := range c.read(t.Context(), "s", ReadOptions{Stale: true}, func(*pb.ReadRequest) (page *pb.ReadResponse, _ error) {
+		page, pages = pages[0], pages[1:]
+		return page, nil
+	}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, e.Seq)
+	}
+	if !slices.Equal(got, []Seq{1, 2, 3, 4, 5}) {
+		t.Fatalf("got %v", got)
+	}
+}
