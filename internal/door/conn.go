@@ -126,6 +126,12 @@ func refusalFor(err error) *pb.Error {
 	return refusal
 }
 
+// WrongCluster is the refusal for a client that expects another cluster.
+func WrongCluster(own, expected string) error {
+	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER,
+		"this is cluster %s, and the client expects %q: either this address has a new owner, or that cluster was replaced or restored from a backup", own, expected)
+}
+
 func (c *conn) handshake(doorFull bool) error {
 	d := c.door
 	c.frames.Limit = maxHelloBytes
@@ -141,8 +147,7 @@ func (c *conn) handshake(doorFull bool) error {
 		return err
 	}
 	if id := hello.GetCluster(); id != "" && id != d.cfg.Cluster {
-		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER,
-			"this is cluster %s, and the client was talking to %q: it was replaced or restored from a backup, so start the client again", d.cfg.Cluster, id)
+		return WrongCluster(d.cfg.Cluster, id)
 	}
 	if doorFull {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the door %s is at its limit of %d connections: add a gateway", d.cfg.Addr, d.maxConns)

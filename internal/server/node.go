@@ -123,7 +123,7 @@ func (n *Node) openDoor(network *transport.Network, server uint64, addr string, 
 	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network,
 		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		TLS:       config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
-	site := web.Start(web.Config{Door: d, Backup: backup, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
+	site := web.Start(web.Config{Cluster: n.Cluster, Door: d, Backup: backup, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
 	d.Serve(clients, site.Serve)
 	return func() {
 		site.Close()

@@ -20,6 +20,7 @@ import (
 
 // Config sets up a Site.
 type Config struct {
+	Cluster string
 	Door    *door.Door
 	Metrics prometheus.Gatherer
 	// Backup is nil in a gateway.
@@ -64,7 +65,7 @@ func Start(c Config) *Site {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	s.server = &http.Server{
-		Handler: guard(c.LocalOnly, mux), Protocols: &protocols, MaxHeaderBytes: 16 << 10,
+		Handler: guard(c.LocalOnly, onlyFor(c.Cluster, mux)), Protocols: &protocols, MaxHeaderBytes: 16 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute,
 		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		ConnContext: door.WithConn,

@@ -74,7 +74,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{leader}, NoDiscovery: true})
+	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{leader}, NoDiscovery: true, IgnoreEnv: true})
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func run(ctx context.Context) error {
 }
 
 func findLeader(ctx context.Context, cluster *local.Cluster) (string, error) {
-	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: cluster.Addrs()})
+	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: cluster.Addrs(), IgnoreEnv: true})
 	if err != nil {
 		return "", err
 	}
