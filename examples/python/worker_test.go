@@ -32,11 +32,16 @@ func TestMain(m *testing.M) {
 func TestGeneratedStub(t *testing.T) { runScript(t, "testdata/calls.py") }
 func TestSettling(t *testing.T)      { runScript(t, "testdata/settling.py") }
 
-func runScript(t *testing.T, script string) {
+func TestTrust(t *testing.T) {
+	own, other := driftprooftest.New(t, driftprooftest.Options{}), driftprooftest.New(t, driftprooftest.Options{Servers: 1})
+	runScript(t, "testdata/trust.py", own.Config().Cluster, strings.Join(own.Servers(), ","), other.Leader())
+}
+
+func runScript(t *testing.T, script ...string) {
 	cluster := driftprooftest.New(t, driftprooftest.Options{Servers: 1})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "python3", script)
+	cmd := exec.CommandContext(ctx, "python3", script...)
 	cmd.Env = append(os.Environ(), "PYTHONPATH=.", "DRIFTPROOF_ADDR="+cluster.Leader())
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
