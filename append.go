@@ -109,7 +109,7 @@ func (l *Lease) Flush(ctx context.Context) (Seq, error) {
 		if !isClosed(f.done) {
 			l.waits.flushes = slices.DeleteFunc(l.waits.flushes, func(other *flush) bool { return other == f })
 			stored := Seq(l.core.Stored())
-			return stored, &AppendError{Shard: l.Shard(), Token: l.Token(), Seq: stored, Unknown: true, Err: err}
+			return stored, &AppendError{Shard: l.Shard(), Token: l.Token(), Seq: stored, Unknown: true, Err: l.session.client.withObstacles(err)}
 		}
 	}
 	if l.core.Stored() >= end {

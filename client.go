@@ -51,8 +51,9 @@ type Client struct {
 }
 
 // Dial connects to a cluster. It tries each address once, so it fails at once if nothing listens
-// there (ErrUnavailable), the key is wrong (ErrUnauthenticated), or Config.Cluster names another
-// cluster (ErrWrongCluster). The context bounds only the call.
+// there (ErrUnavailable), the key is wrong (ErrUnauthenticated), the key would leave this machine
+// without TLS (ErrInvalid), or Config.Cluster names another cluster or the addresses leave it unclear
+// which is meant (ErrWrongCluster). The context bounds only the call.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	clk, err := clock.FromEnv()
 	if err != nil {
@@ -66,9 +67,13 @@ func dialWithClock(ctx context.Context, config Config, clk clock.Clock) (*Client
 	if err != nil {
 		return nil, err
 	}
+	access, err := config.access()
+	if err != nil {
+		return nil, err
+	}
 	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), finder: dial.NewFinder(dial.Config{
-		Addrs: config.Addrs, Key: config.Key, Cluster: config.Cluster, TLS: config.TLS,
-		NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Dialer: config.Dialer, Clock: clk,
+		Addrs: config.Addrs, Cluster: config.Cluster, Access: access,
+		NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Clock: clk, Logger: config.Logger,
 	})}
 	conn, err := c.finder.First(ctx)
 	if err != nil {
@@ -239,9 +244,21 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 	case call.Setback() != nil:
 		return nil, fmt.Errorf("%w: %w", context.Cause(ctx), public(call.Setback()))
 	case c.link.search != "":
-		return nil, fmt.Errorf("%w: %w: %s", context.Cause(ctx), ErrUnavailable, c.link.search)
+		return nil, c.withObstacles(fmt.Errorf("%w: %w: %s", context.Cause(ctx), ErrUnavailable, c.link.search))
 	}
 	return nil, context.Cause(ctx)
+}
+
+// withObstacles adds to the error of a wait what keeps the client from the other doors, such as a
+// certificate that fails its check. The lock is held.
+func (c *Client) withObstacles(err error) error {
+	if err == nil || c.link.search == "" {
+		return err
+	}
+	if obstacles := c.finder.Obstacles(); obstacles != "" {
+		return fmt.Errorf("%w (%s)", err, obstacles)
+	}
+	return err
 }
 
 // await waits for done, which wins if the context has ended too.

@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/driftproof/driftproof/internal/dial"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -31,17 +32,32 @@ const (
 	MaxNameBytes    = wire.MaxNameBytes
 )
 
-// Config says how to reach a cluster. The zero value reaches the one that `driftproof dev` starts.
+// Config says how to reach a cluster. The zero value takes the same environment variables as the
+// driftproof command, and with none of them reaches the cluster that `driftproof dev` starts.
 type Config struct {
 	// Addrs are doors (servers or gateways), as host:port. One that answers is enough: the client
 	// learns of the rest. The default is the comma-separated $DRIFTPROOF_ADDR, or else DefaultAddr.
 	Addrs []string
-	// Key is the API key's secret. The default is $DRIFTPROOF_KEY.
+	// Key is the API key's secret. The default is what the file $DRIFTPROOF_KEY_FILE holds, or else $DRIFTPROOF_KEY.
 	Key string
-	// TLS turns on TLS. If it has no ServerName, each door's host is used.
+	// CAFile turns on TLS, and names a file of the CAs to trust. It is read again for each new
+	// connection. Unless TLS is set, the default is $DRIFTPROOF_CA.
+	CAFile string
+	// TLS turns on TLS. If it has no ServerName, each door's host is used. CAFile replaces its RootCAs.
+	// By default, $DRIFTPROOF_TLS=true turns on TLS with the system's CAs.
 	TLS *tls.Config
-	// Cluster is the id that the cluster must have. By default, it is that of the first door to answer.
+	// AllowCleartextKey lets the key be sent beyond loopback without TLS, as does
+	// $DRIFTPROOF_ALLOW_CLEARTEXT_KEY=true. It is off because whoever sees the traffic then has the key.
+	// Turn it on for a cluster that runs with --insecure on a network that is encrypted in some other
+	// way. See journal/client-trust.md.
+	AllowCleartextKey bool
+	// Cluster is the id that the cluster must have. The default is $DRIFTPROOF_EXPECT_CLUSTER, or else
+	// that of the cluster to which most of Addrs belong.
 	Cluster string
+	// IgnoreEnv takes no default from the environment. It is off so that one environment serves workers
+	// and commands alike. Turn it on in a program that starts a cluster of its own, or talks to several.
+	// See journal/client-trust.md.
+	IgnoreEnv bool
 
 	// Lease is how long a session lasts without a renewal, from 1 s to 1 h. A dead worker's shards
 	// wait about this long for a new owner. The default is DefaultLease.
@@ -56,15 +72,68 @@ type Config struct {
 	LocalReads bool
 	// Dialer opens connections, beneath TLS. The default is plain TCP.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)
-	// Logger hears of handlers that fail, sessions that end and, at debug level, changes of door.
-	// The default is slog.Default().
+	// Logger hears of handlers that fail, sessions that end, doors that cannot be used (as when a
+	// certificate fails its check) and, at debug level, changes of door. The default is slog.Default().
 	Logger *slog.Logger
 }
 
+// readEnv fills in what the caller left out.
+func (c *Config) readEnv() (err error) {
+	if addrs := os.Getenv("DRIFTPROOF_ADDR"); len(c.Addrs) == 0 && addrs != "" {
+		c.Addrs = strings.Split(addrs, ",")
+	}
+	c.Cluster = cmp.Or(c.Cluster, os.Getenv("DRIFTPROOF_EXPECT_CLUSTER"))
+	if file := os.Getenv("DRIFTPROOF_KEY_FILE"); c.Key == "" && file != "" {
+		if c.Key, err = dial.ReadKey(file); err != nil {
+			return fmt.Errorf("DRIFTPROOF_KEY_FILE: %w", err)
+		}
+	}
+	c.Key = cmp.Or(c.Key, os.Getenv("DRIFTPROOF_KEY"))
+	if c.TLS == nil {
+		c.CAFile = cmp.Or(c.CAFile, os.Getenv("DRIFTPROOF_CA"))
+		if on, err := envSwitch("DRIFTPROOF_TLS"); err != nil {
+			return err
+		} else if on {
+			c.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
+		}
+	}
+	if !c.AllowCleartextKey {
+		c.AllowCleartextKey, err = envSwitch("DRIFTPROOF_ALLOW_CLEARTEXT_KEY")
+	}
+	return err
+}
+
+// envSwitch takes the same words as the driftproof command does.
+func envSwitch(name string) (bool, error) {
+	switch value := os.Getenv(name); strings.ToLower(value) {
+	case "true", "1", "yes":
+		return true, nil
+	case "false", "0", "no", "":
+		return false, nil
+	default:
+		return false, fmt.Errorf("%s must be true or false, not %q", name, value)
+	}
+}
+
+func (c Config) access() (a dial.Access, err error) {
+	a = dial.Access{Key: c.Key, TLS: c.TLS, AllowCleartextKey: c.AllowCleartextKey, Dialer: c.Dialer}
+	if c.CAFile != "" {
+		if a.CA, err = dial.LoadCA(c.CAFile); err != nil {
+			return a, invalid(err)
+		}
+	}
+	return a, nil
+}
+
 func (c Config) withDefaults() (Config, error) {
+	if !c.IgnoreEnv {
+		if err := c.readEnv(); err != nil {
+			return c, invalid(err)
+		}
+	}
 	given := c.Addrs
 	if len(given) == 0 {
-		given = strings.Split(cmp.Or(os.Getenv("DRIFTPROOF_ADDR"), DefaultAddr), ",")
+		given = []string{DefaultAddr}
 	}
 	c.Addrs = nil
 	for _, addr := range given {
@@ -74,7 +143,6 @@ func (c Config) withDefaults() (Config, error) {
 		}
 		c.Addrs = append(c.Addrs, addr)
 	}
-	c.Key = cmp.Or(c.Key, os.Getenv("DRIFTPROOF_KEY"))
 	if !utf8.ValidString(c.Key) || !utf8.ValidString(c.Cluster) {
 		return c, invalid(fmt.Errorf("the key or the cluster id is not valid UTF-8"))
 	}

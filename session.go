@@ -73,7 +73,9 @@ func (s *Session) awaitOpen(ctx context.Context) error {
 	case <-s.done:
 		return s.Err()
 	case <-ctx.Done():
-		return fmt.Errorf("the cluster has not yet opened a session: %w", context.Cause(ctx))
+		s.client.lock()
+		defer s.client.unlock()
+		return s.client.withObstacles(fmt.Errorf("the cluster has not yet opened a session: %w", context.Cause(ctx)))
 	}
 }
 
@@ -157,7 +159,7 @@ func (s *Session) acquireAll(ctx context.Context, shards []string, wait bool) ([
 	err := await(ctx, a.done)
 	s.client.lock()
 	defer s.client.unlock()
-	if err = cmp.Or(public(a.err), err); err == nil {
+	if err = cmp.Or(public(a.err), s.client.withObstacles(err)); err == nil {
 		return a.leases, nil
 	}
 	for i, l := range a.leases {

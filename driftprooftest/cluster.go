@@ -72,10 +72,13 @@ func (c *Cluster) Gateways() (addrs []string) {
 	return addrs
 }
 
+// CAFile returns the path of the cluster's CA, as for $DRIFTPROOF_CA, or "" unless it is Secure.
+func (c *Cluster) CAFile() string { return c.layout.CAFile }
+
 // Config returns what a client needs to reach the cluster.
 func (c *Cluster) Config() driftproof.Config {
 	c.tb.Helper()
-	config := driftproof.Config{Addrs: c.Servers(), Key: c.layout.Key, Cluster: c.layout.ID}
+	config := driftproof.Config{Addrs: c.Servers(), Key: c.layout.Key, Cluster: c.layout.ID, IgnoreEnv: true}
 	if c.layout.CAFile != "" {
 		ca, err := os.ReadFile(c.layout.CAFile)
 		c.check(err)

@@ -67,7 +67,7 @@ func startDriftproof(ctx context.Context, s *site) (cluster, error) {
 }
 
 func (d *driftproofCluster) dial(ctx context.Context, dialer func(context.Context, string) (net.Conn, error)) (*driftproof.Client, error) {
-	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: d.addrs, Dialer: dialer})
+	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: d.addrs, Dialer: dialer, IgnoreEnv: true})
 	if err == nil {
 		d.onClose(func() {
 			atOnce, cancel := context.WithCancel(context.Background())

@@ -24,8 +24,8 @@ func TestErrorsNameTheCause(t *testing.T) {
 		code int
 		want string
 	}{
-		{"read s", 1, "driftproof dev"},
-		{"append s", 1, "driftproof dev"},
+		{"read s --timeout 1s", 1, "driftproof dev"},
+		{"append s --timeout 1s", 1, "driftproof dev"},
 		{"status --json", 1, `"health":"down"`},
 		{"status --addr nonsense", 1, "not host:port"},
 		{"status --ca notes", 1, "no PEM certificate"},

@@ -83,7 +83,7 @@ func (s *story) start(ctx context.Context) (err error) {
 	for _, n := range s.cluster.Servers {
 		s.say("Server %d runs as process %d, at %s.", n.ID, n.PID(), n.Door)
 	}
-	s.client, err = driftproof.Dial(ctx, driftproof.Config{Addrs: s.cluster.Addrs()})
+	s.client, err = driftproof.Dial(ctx, driftproof.Config{Addrs: s.cluster.Addrs(), IgnoreEnv: true})
 	return err
 }
 

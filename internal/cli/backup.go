@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/web"
 )
 
 // backupPatience is how long a server may send nothing. It covers the sealing of the newest events.
@@ -41,7 +42,12 @@ func (c backupCmd) Run(a *app) error {
 	if _, err := os.Lstat(c.File); c.File != "-" && !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s exists, and a backup replaces nothing: name a new file", c.File))
 	}
-	doors, err := c.sources(a)
+	status, err := a.status(false)
+	if err != nil {
+		return err
+	}
+	a.connection.ExpectCluster = status.Cluster // another cluster may have taken a server's address
+	doors, err := c.sources(a, status)
 	if err != nil {
 		return err
 	}
@@ -78,11 +84,8 @@ func describeBackup(m backup.Manifest) string {
 }
 
 // sources returns the doors to try: followers before the leader, whose network is the busiest.
-func (c backupCmd) sources(a *app) (doors []string, _ error) {
-	status, err := a.status(false)
+func (c backupCmd) sources(a *app, status driftproof.Status) (doors []string, _ error) {
 	switch {
-	case err != nil:
-		return nil, err
 	case status.Leader == 0:
 		return nil, fmt.Errorf("a backup needs a leader: %s", strings.Join(status.Reasons, "; "))
 	case a.connection.NoDiscovery && c.Server == 0:
@@ -116,20 +119,21 @@ func (a *app) download(door string, dst io.Writer) (m backup.Manifest, began boo
 	if err != nil {
 		return m, false, err
 	}
-	scheme := "http://"
-	if config.TLS != nil {
-		scheme = "https://"
+	via, err := transport(config) // which adds any TLS
+	if err != nil {
+		return m, false, err
 	}
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
 	silence := a.clock.AfterFunc(backupPatience, func() { cancel(fmt.Errorf("it sent nothing for %v", backupPatience)) })
 	defer silence.Stop()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+door+backup.Path, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+door+backup.Path, nil)
 	if err != nil {
 		return m, false, err
 	}
-	req.Header.Set("Authorization", "Bearer "+cmp.Or(config.Key, os.Getenv("DRIFTPROOF_KEY")))
-	resp, err := (&http.Transport{TLSClientConfig: config.TLS, DisableKeepAlives: true}).RoundTrip(req)
+	req.Header.Set("Authorization", "Bearer "+config.Key)
+	req.Header.Set(web.ClusterHeader, config.Cluster)
+	resp, err := via.RoundTrip(req)
 	if err != nil {
 		return m, false, err
 	}

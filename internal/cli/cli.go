@@ -63,7 +63,6 @@ const description = `Replicated fenced leases and numbered appends.
 To try it:
 
     driftproof dev &
-    driftproof status --wait
     echo hello | driftproof append greetings
     driftproof read greetings`
 
@@ -104,6 +103,8 @@ type app struct {
 	clock       clock.Clock
 	out         *output
 	connection  connection
+	// reportsOutage is set for a command to which a cluster that is not up is an answer, not a reason to wait.
+	reportsOutage bool
 }
 
 // RunIfChild runs a node and exits, if internal/local started this process. Otherwise it returns.

@@ -1,67 +1,87 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/dial"
 )
 
 // connection says how to reach the cluster. No flag takes a key's secret, which `ps` would show.
 type connection struct {
-	Addr        string        `env:"DRIFTPROOF_ADDR" placeholder:"HOST:PORT,..." help:"Servers or gateways. The default is the cluster that 'driftproof dev' starts."`
-	CA          string        `name:"ca" env:"DRIFTPROOF_CA" placeholder:"FILE" help:"Use TLS, and trust the CAs in this file."`
-	TLS         bool          `name:"tls" env:"DRIFTPROOF_TLS" help:"Use TLS, and without --ca trust the system's CAs."`
-	KeyFile     string        `env:"DRIFTPROOF_KEY_FILE" placeholder:"FILE" help:"Read the API key from this file, instead of from DRIFTPROOF_KEY."`
-	Timeout     time.Duration `env:"DRIFTPROOF_TIMEOUT" default:"10s" help:"Give up when the cluster does not answer for this long."`
-	NoDiscovery bool          `help:"Use only the given addresses, as one must through a tunnel or load balancer."`
+	Addr    string `env:"DRIFTPROOF_ADDR" placeholder:"HOST:PORT,..." help:"Servers or gateways. The default is the cluster that 'driftproof dev' starts."`
+	CA      string `name:"ca" env:"DRIFTPROOF_CA" placeholder:"FILE" help:"Use TLS, and trust the CAs in this file."`
+	TLS     bool   `name:"tls" env:"DRIFTPROOF_TLS" help:"Use TLS, and without --ca trust the system's CAs."`
+	KeyFile string `env:"DRIFTPROOF_KEY_FILE" placeholder:"FILE" help:"Read the API key from this file, instead of from DRIFTPROOF_KEY."`
+	// AllowCleartextKey is off for the reason that driftproof.Config gives. It is not the nodes' --insecure,
+	// and ExpectCluster is not their --cluster, so that a client's environment never changes a node.
+	AllowCleartextKey bool          `env:"DRIFTPROOF_ALLOW_CLEARTEXT_KEY" help:"Send the key beyond loopback without TLS. Whoever sees the traffic then has it."`
+	ExpectCluster     string        `env:"DRIFTPROOF_EXPECT_CLUSTER" placeholder:"ID" help:"Talk only to the cluster with this id."`
+	Timeout           time.Duration `env:"DRIFTPROOF_TIMEOUT" default:"10s" help:"Give up when the cluster does not answer for this long."`
+	NoDiscovery       bool          `help:"Use only the given addresses, as one must through a tunnel or load balancer."`
 }
 
-func (c connection) config() (driftproof.Config, error) {
-	config := driftproof.Config{NoDiscovery: c.NoDiscovery, Logger: slog.New(slog.DiscardHandler)}
-	config.Addrs = strings.Split(cmp.Or(c.Addr, driftproof.DefaultAddr), ",")
+// config leaves nothing to the client's own reading of the environment, which the flags override.
+func (c connection) config() (config driftproof.Config, err error) {
+	config = driftproof.Config{
+		Addrs: strings.Split(cmp.Or(c.Addr, driftproof.DefaultAddr), ","), Cluster: c.ExpectCluster, NoDiscovery: c.NoDiscovery,
+		Key: os.Getenv("DRIFTPROOF_KEY"), CAFile: c.CA, AllowCleartextKey: c.AllowCleartextKey, IgnoreEnv: true,
+		Logger: slog.New(noteHandler{}),
+	}
 	if c.Timeout <= 0 {
 		return config, fmt.Errorf("--timeout must be positive, not %v", c.Timeout)
 	}
-	if c.KeyFile != "" {
-		key, err := readText(c.KeyFile)
-		if err != nil {
-			return config, fmt.Errorf("reading the key: %w", err)
-		}
-		if config.Key = string(bytes.TrimSpace(key)); config.Key == "" {
-			return config, fmt.Errorf("the key file %s is empty", c.KeyFile)
-		}
-	}
-	if c.TLS || c.CA != "" {
+	if c.TLS {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
 	}
-	if c.CA != "" {
-		pem, err := readText(c.CA)
-		if err != nil {
-			return config, fmt.Errorf("reading the CA: %w", err)
-		}
-		if config.TLS.RootCAs = x509.NewCertPool(); !config.TLS.RootCAs.AppendCertsFromPEM(pem) {
-			return config, fmt.Errorf("%s holds no PEM certificate; --ca takes the ca.pem that `driftproof init` made", c.CA)
-		}
+	if c.KeyFile != "" {
+		config.Key, err = dial.ReadKey(c.KeyFile)
 	}
-	return config, nil
+	return config, err
 }
 
-// readText reads a file without the byte order mark that some editors put first.
-func readText(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
-	return bytes.TrimPrefix(text, []byte("\uFEFF")), err
+func readText(path string) ([]byte, error) { return dial.ReadText(path) }
+
+// transport is for the requests that go over HTTP. It connects by the same rules as the client.
+func transport(config driftproof.Config) (_ *http.Transport, err error) {
+	access := dial.Access{Key: config.Key, TLS: config.TLS, AllowCleartextKey: config.AllowCleartextKey}
+	if config.CAFile != "" {
+		if access.CA, err = dial.LoadCA(config.CAFile); err != nil {
+			return nil, err
+		}
+	}
+	return &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+		return access.Connect(ctx, addr)
+	}}, nil
+}
+
+// noteHandler shows the client's warnings on standard error, like the command's own messages.
+type noteHandler struct{}
+
+func (noteHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
+func (h noteHandler) WithAttrs([]slog.Attr) slog.Handler             { return h }
+func (h noteHandler) WithGroup(string) slog.Handler                  { return h }
+
+func (noteHandler) Handle(_ context.Context, r slog.Record) error {
+	parts := []string{strings.TrimPrefix(r.Message, "driftproof: ")}
+	for attr := range r.Attrs {
+		parts = append(parts, attr.Value.String())
+	}
+	notef("%s", strings.Join(parts, ": "))
+	return nil
 }
 
 // dialError means that no door let the client in.
@@ -90,17 +110,46 @@ func advice(err error) string {
 	return ""
 }
 
+const (
+	// startPatience is the longest that a command waits for a cluster on this machine to start.
+	startPatience = 10 * time.Second
+	startEvery    = 50 * time.Millisecond
+	// startNoteAfter is how long it waits without saying so.
+	startNoteAfter = time.Second
+)
+
+// dial connects. On loopback it waits for a cluster that is not up yet, so that a command may follow
+// `driftproof dev &` at once.
+func (a *app) dial(config driftproof.Config) (client *driftproof.Client, err error) {
+	waits := !a.reportsOutage && !slices.ContainsFunc(config.Addrs, func(addr string) bool { return !dial.NamesLoopback(addr) })
+	limit := min(a.connection.Timeout, startPatience)
+	patience, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
+	defer cancel()
+	for tries := 1; ; tries++ {
+		err = a.within(func(ctx context.Context) (err error) {
+			client, err = driftproof.Dial(ctx, config)
+			return err
+		})
+		if _, notUp := errors.AsType[dial.NotUpError](err); !notUp || !waits {
+			return client, err
+		}
+		if tries == int(startNoteAfter/startEvery) {
+			notef("waiting up to %v for a cluster to start at %s", limit, strings.Join(config.Addrs, ","))
+		}
+		if clock.Sleep(patience, a.clock, startEvery) != nil {
+			return nil, a.explain(a.ctx, err)
+		}
+	}
+}
+
 // withClient connects for the length of f.
 func (a *app) withClient(f func(*driftproof.Client) error) error {
 	config, err := a.connection.config()
 	if err != nil {
 		return err
 	}
-	var client *driftproof.Client
-	if err := a.within(func(ctx context.Context) (err error) {
-		client, err = driftproof.Dial(ctx, config)
-		return err
-	}); err != nil {
+	client, err := a.dial(config)
+	if err != nil {
 		return dialError{err}
 	}
 	defer client.Close() // a lease that this fails to release runs out by itself

@@ -62,7 +62,7 @@ func (c devCmd) Run(a *app) (err error) {
 // announce says when the cluster takes appends.
 func announce(a app, cluster *local.Cluster) {
 	addrs := strings.Join(cluster.Addrs(), ",")
-	a.connection = connection{Addr: addrs, Timeout: readyTimeout}
+	a.connection = connection{Addr: addrs, ExpectCluster: cluster.ID, Timeout: readyTimeout}
 	status, err := a.status(true)
 	switch {
 	case a.ctx.Err() != nil:
@@ -72,7 +72,7 @@ func announce(a app, cluster *local.Cluster) {
 		notef("the cluster is not ready after %v; see `driftproof status --addr %s` and the logs", readyTimeout, addrs)
 	default:
 		a.out.printf("\nCluster %s is ready. Ctrl-C stops it. In another terminal, try:\n\n", cluster.ID)
-		a.out.printf("  export DRIFTPROOF_ADDR=%s\n  echo hello | driftproof append greetings\n  driftproof read greetings\n\n", addrs)
+		a.out.printf("  export DRIFTPROOF_ADDR=%s DRIFTPROOF_EXPECT_CLUSTER=%s\n  echo hello | driftproof append greetings\n  driftproof read greetings\n\n", addrs, cluster.ID)
 	}
 }
 

@@ -195,7 +195,7 @@ func (c setupFlags) write(a *app, adminSecret string, server nodeConfig) (cluste
 			return "", err
 		}
 	}
-	return m.shared.Cluster, c.writeAdminFiles(adminSecret, c.members())
+	return m.shared.Cluster, c.writeAdminFiles(m.shared.Cluster, adminSecret, c.members())
 }
 
 func (c setupFlags) check() error {
@@ -212,7 +212,7 @@ func (c setupFlags) check() error {
 	return errors.Join(repeated, c.issueFlags.check())
 }
 
-func (c setupFlags) writeAdminFiles(secret string, members []memberSpec) error {
+func (c setupFlags) writeAdminFiles(cluster, secret string, members []memberSpec) error {
 	dir, err := filepath.Abs(c.Dir)
 	if err != nil {
 		return err
@@ -222,8 +222,8 @@ func (c setupFlags) writeAdminFiles(secret string, members []memberSpec) error {
 		doors = append(doors, m.door)
 	}
 	keyFile := filepath.Join(dir, adminKeyFile)
-	env := fmt.Appendf(nil, "export DRIFTPROOF_ADDR=%s\nexport DRIFTPROOF_CA=%s\nexport DRIFTPROOF_KEY_FILE=%s\n",
-		shellWords(strings.Join(doors, ",")), shellWords(filepath.Join(dir, security.CAFile)), shellWords(keyFile))
+	env := fmt.Appendf(nil, "export DRIFTPROOF_ADDR=%s\nexport DRIFTPROOF_CA=%s\nexport DRIFTPROOF_KEY_FILE=%s\nexport DRIFTPROOF_EXPECT_CLUSTER=%s\n",
+		shellWords(strings.Join(doors, ",")), shellWords(filepath.Join(dir, security.CAFile)), shellWords(keyFile), shellWords(cluster))
 	return errors.Join(security.WriteFile(keyFile, []byte(secret+"\n")), security.WriteFile(filepath.Join(dir, clientEnvFile), env))
 }
 

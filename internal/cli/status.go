@@ -32,6 +32,7 @@ const (
 )
 
 func (c statusCmd) Run(a *app) error {
+	a.reportsOutage = true
 	status, err := a.status(c.Wait)
 	if unreachable(err) && c.JSON { // a monitor gets its object either way
 		_ = a.out.json(viewStatus(driftproof.Status{Health: driftproof.Down, Reasons: []string{err.Error()}, Totals: driftproof.TotalsUnknown}))

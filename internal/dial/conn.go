@@ -2,7 +2,6 @@ package dial
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -50,25 +48,11 @@ func (c *Conn) Close() { _ = c.raw.Close() }
 
 var errNoLeader = errors.New("the door has no leader")
 
-// dialError is a failure to reach a door at all, which has cost that door nothing.
-type dialError struct{ error }
-
-func (e dialError) Unwrap() error { return e.error }
-
 // open connects to one door and greets it. With needLeader, the door must be in touch with one.
 func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn, error) {
-	raw, err := f.config.Dialer(ctx, addr)
+	raw, stream, err := f.config.connect(ctx, addr)
 	if err != nil {
-		return nil, dialError{err}
-	}
-	raw = socket.Wrap(raw)
-	stream := raw
-	if config := f.config.TLS; config != nil {
-		if config.ServerName == "" {
-			config = config.Clone()
-			config.ServerName, _, _ = net.SplitHostPort(addr) // it was dialled, so it splits
-		}
-		stream = tls.Client(raw, config)
+		return nil, err
 	}
 	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), clock: f.config.Clock, door: doorAt(addr)}
 
@@ -81,7 +65,7 @@ func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn,
 		return c, nil
 	}
 	c.Close()
-	if f.config.TLS == nil && (errors.Is(err, wire.ErrVersion) || errors.Is(err, wire.ErrGarbled) || errors.Is(err, io.EOF)) {
+	if !f.config.usesTLS() && (errors.Is(err, wire.ErrVersion) || errors.Is(err, wire.ErrGarbled) || errors.Is(err, io.EOF)) {
 		err = fmt.Errorf("it is not a Driftproof door, or it wants TLS (%w)", err)
 	}
 	return nil, err

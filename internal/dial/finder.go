@@ -2,11 +2,11 @@
 package dial
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -17,14 +17,14 @@ import (
 
 // Config says where to look.
 type Config struct {
-	Addrs        []string
-	Key, Cluster string
-	TLS          *tls.Config
+	Addrs   []string
+	Cluster string
+	Access
 	// NoDiscovery keeps to Addrs, and ServersOnly keeps away from gateways.
 	NoDiscovery, ServersOnly bool
-	// Dialer is plain TCP if it is nil.
-	Dialer func(ctx context.Context, addr string) (net.Conn, error)
-	Clock  clock.Clock
+	Clock                    clock.Clock
+	// Logger hears of doors that a running client cannot use. It may be nil.
+	Logger *slog.Logger
 }
 
 // Reason says why a client wants another door.
@@ -71,16 +71,14 @@ type Finder struct {
 	fled           bool
 	fledAt         clock.Instant
 	stay           time.Duration // from fledAt
+	obstacles      failures
+	warnedAt       map[string]clock.Instant // when each address's obstacle was logged
 }
 
 // NewFinder returns a Finder that knows only the configured addresses.
 func NewFinder(config Config) *Finder {
-	if config.Dialer == nil {
-		config.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
-	}
-	return &Finder{config: config, cluster: config.Cluster, listedAt: map[string]clock.Instant{}}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	return &Finder{config: config, cluster: config.Cluster, listedAt: map[string]clock.Instant{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
 }
 
 // Cluster returns the cluster's id, once it is known.
@@ -183,6 +181,9 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 	once := search{finder: f, once: true, patience: 10 * time.Second, longestGap: firstGap}
 	once.addrs = func() []string { return shuffled(f.config.Addrs) }
 	c, err := once.run(ctx)
+	if err == nil && f.config.Cluster == "" {
+		c, err = f.identify(ctx, c)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +200,7 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 }
 
 // Another looks for a door that is better than the one at from, until it has one or ctx ends.
-// Only for Dead can it fail otherwise, when the cluster refuses this client.
+// Only for Dead can it fail otherwise, when the cluster refuses the key or has been replaced.
 func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
 	s := search{finder: f, from: from, optional: why != Dead, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
 	jitter := 100 * time.Millisecond

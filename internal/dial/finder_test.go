@@ -76,7 +76,7 @@ func serve(conn net.Conn, addr string, b behaviour) {
 func connect(t *testing.T, noDiscovery bool) (*fakeCluster, *Finder, string) {
 	t.Helper()
 	c := &fakeCluster{doors: map[string]behaviour{"s:1": well, "g1:1": well, "g2:1": well, "g3:1": well}}
-	f := NewFinder(Config{Addrs: []string{"s:1"}, NoDiscovery: noDiscovery, Dialer: c.dial, Clock: clock.System{}})
+	f := NewFinder(Config{Addrs: []string{"s:1"}, NoDiscovery: noDiscovery, Access: Access{Dialer: c.dial}, Clock: clock.System{}})
 	conn, err := f.First(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -133,14 +133,16 @@ func TestAnOutageIsWaitedOutQuietly(t *testing.T) {
 }
 
 func TestAReplacedClusterEndsTheSearch(t *testing.T) {
-	c, f, from := connect(t, false)
-	for addr := range c.doors {
-		c.set(addr, down)
-	}
-	c.set("s:1", foreign)
-	if _, err := f.Another(t.Context(), from, Dead); pb.CodeOf(err) != pb.Code_CODE_WRONG_CLUSTER {
-		t.Fatalf("got %v", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, f, from := connect(t, false)
+		for addr := range c.doors {
+			c.set(addr, down)
+		}
+		c.set("s:1", foreign)
+		if _, err := f.Another(t.Context(), from, Dead); pb.CodeOf(err) != pb.Code_CODE_WRONG_CLUSTER {
+			t.Fatalf("got %v", err)
+		}
+	})
 }
 
 func TestOnlyANewDoorsShareOfClientsMoves(t *testing.T) {

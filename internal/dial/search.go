@@ -4,16 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // firstGap is how long an attempt has to itself before the next address is tried beside it.
@@ -37,7 +33,7 @@ type search struct {
 
 	once      bool // there is one round
 	optional  bool // the client still has a connection
-	refusable bool // a round that meets a refusal, and no welcome, ends the search
+	refusable bool // it ends if the cluster refuses the key, or has been replaced
 	// slow spaces out the handshakes: only an attempt that reached no door brings the next one forward.
 	slow bool
 	from string // the door that the client has
@@ -56,14 +52,15 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		round    = s.addrs()
-		untried  = round
-		failures = map[string]error{}
-		results  = make(chan attempt)
-		due      = make(chan struct{}, 1)
-		turn     = turns // nil while the next attempt is not due
-		gap      = firstGap
-		running  int
+		round   = s.addrs()
+		untried = round
+		failed  = failures{}
+		results = make(chan attempt)
+		due     = make(chan struct{}, 1)
+		turn    = turns // nil while the next attempt is not due
+		gap     = firstGap
+		running int
+		homely  = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
 	)
 	timer := s.finder.config.Clock.AfterFunc(time.Hour, func() {
 		select {
@@ -103,18 +100,28 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			}
 			timer.Reset(wait - rand.N(wait/4))
 		case a := <-results:
+			if !s.once {
+				s.finder.noteAttempt(a.addr, a.err)
+			}
 			if a.err == nil {
 				return a.conn, nil
 			}
 			running--
-			failures[a.addr] = a.err
-			allFailed := !slices.ContainsFunc(round, func(addr string) bool { return failures[addr] == nil })
+			now, homes := s.finder.config.Clock.Now(), s.finder.homes()
+			wasTaken := failed.most(homes, isStranger)
+			failed[a.addr] = a.err
+			if !wasTaken || !failed.most(homes, isStranger) || now < homely {
+				homely = now
+			}
+			allFailed := !slices.ContainsFunc(round, func(addr string) bool { return failed[addr] == nil })
 			_, unreached := errors.AsType[dialError](a.err)
-			switch refusal := refusalAmong(failures); {
-			case refusal != nil && (s.once && pb.CodeOf(refusal) == pb.Code_CODE_UNAUTHENTICATED || allFailed && (s.once || s.refusable)):
-				return nil, refusal
-			case s.once && running == 0 && len(untried) == 0:
-				return nil, unreachable(failures)
+			switch badKey := failed.refusal(refusesKey); {
+			case s.once && (allFailed || badKey != nil && (s.finder.Cluster() != "" || failed.most(round, refusesKey))):
+				return nil, failed.summary()
+			case s.refusable && allFailed && badKey != nil:
+				return nil, badKey
+			case s.refusable && allFailed && now.Sub(homely) >= replacedAfter:
+				return nil, failed.refusal(isStranger)
 			case len(untried) > 0 && (!s.slow || unreached):
 				turn = turns
 			}
@@ -138,11 +145,16 @@ func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 		conn.Close()
 		conn, err = nil, errUnlisted
 	}
+	deliver(ctx, results, attempt{addr, conn, err})
+}
+
+// deliver closes a connection that nobody waits for any more.
+func deliver(ctx context.Context, results chan<- attempt, a attempt) {
 	select {
-	case results <- attempt{addr, conn, err}:
+	case results <- a:
 	case <-ctx.Done():
-		if conn != nil {
-			conn.Close()
+		if a.conn != nil {
+			a.conn.Close()
 		}
 	}
 }
@@ -158,28 +170,4 @@ func (s search) open(ctx context.Context, addr string) (*Conn, error) {
 		}
 	}
 	return doorAt(addr).pass(ctx, open)
-}
-
-// refusalAmong returns a door's answer that trying again cannot change, if there is one.
-func refusalAmong(failures map[string]error) error {
-	for _, addr := range slices.Sorted(maps.Keys(failures)) {
-		switch err := failures[addr]; pb.CodeOf(err) {
-		case pb.Code_CODE_UNAUTHENTICATED, pb.Code_CODE_WRONG_CLUSTER, pb.Code_CODE_UNSUPPORTED_VERSION:
-			return fmt.Errorf("the door at %s refused this client: %w", addr, err)
-		}
-	}
-	return nil
-}
-
-func unreachable(failures map[string]error) error {
-	var each []string
-	for _, addr := range slices.Sorted(maps.Keys(failures)) {
-		err := failures[addr]
-		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
-			err = op.Err // the rest repeats the address
-		}
-		each = append(each, fmt.Sprintf("%s: %v", addr, err))
-	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-		"cannot reach a Driftproof cluster (%s); start one with `driftproof dev`, or set DRIFTPROOF_ADDR to its address", strings.Join(each, "; "))
 }

@@ -165,6 +165,7 @@ func (a access) dial(ctx context.Context, doors []string, pinned bool) (*driftpr
 		return nil, err
 	}
 	return driftproof.Dial(ctx, driftproof.Config{
-		Addrs: doors, Key: a.Key, TLS: secure, NoDiscovery: pinned, Worker: "driftlab", Logger: slog.New(slog.DiscardHandler),
+		Addrs: doors, Key: a.Key, TLS: secure, NoDiscovery: pinned, IgnoreEnv: true,
+		Worker: "driftlab", Logger: slog.New(slog.DiscardHandler),
 	})
 }

@@ -227,7 +227,7 @@ func (s *server) progress() { s.watchdog.Reset(serverPatience) }
 
 func (s *server) dial(ctx context.Context) (*driftproof.Client, error) {
 	for {
-		c, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{s.addr}, NoDiscovery: true, LocalReads: true, TLS: s.in.TLS, Key: s.in.Key})
+		c, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{s.addr}, NoDiscovery: true, LocalReads: true, TLS: s.in.TLS, Key: s.in.Key, IgnoreEnv: true})
 		if !errors.Is(err, driftproof.ErrUnavailable) || ctx.Err() != nil {
 			return c, err
 		}

@@ -97,7 +97,7 @@ func (p *process) connect(ctx context.Context, cfg driftproof.Config) *driftproo
 	if cfg.Addrs == nil {
 		cfg.Addrs = p.Addrs
 	}
-	cfg.Dialer, cfg.TLS, cfg.Key = p.Dial, p.TLS, p.Key
+	cfg.Dialer, cfg.TLS, cfg.Key, cfg.IgnoreEnv = p.Dial, p.TLS, p.Key, true
 	for {
 		client, err := driftproof.Dial(ctx, cfg)
 		if err == nil {
