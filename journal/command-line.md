@@ -24,6 +24,8 @@ missing `data` would break `jq .data`. So `data` is always there, and `data_base
 | A cgroup | there are no privileges; or on macOS |
 | **A guard process that leads the group, and kills it when a pipe from `run` closes** | a process leaves the group |
 
+That last gap was later closed: see [the guard](run-guard.md).
+
 The guard also pins the group's id, so a late signal cannot hit a stranger. SIGTERM comes a fifth of a lease before the end, and
 once it is sent the command is stopped even if a renewal arrives, since it has been told to. The test of the deadline freezes
 `run`'s clock and steps it to 10 ms before the end, so it does not depend on the machine's speed.

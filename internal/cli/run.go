@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/guard"
 )
 
 type runCmd struct {
@@ -24,20 +25,13 @@ type runCmd struct {
 func (runCmd) Help() string {
 	return `Sets DRIFTPROOF_TOKEN and DRIFTPROOF_SHARD, passes signals on, and exits with the command's code.
 
-If the lease is lost, or about to run out, the command's whole process group gets SIGTERM, and SIGKILL by the time it runs out. The exit code is then 76. The group is also killed when the command exits, and when this program dies. Only while this program is paused can the command outlive the lease, so give the token to whatever the command writes to.
+If the lease is lost, or about to run out, the command and every process that it started get SIGTERM, and SIGKILL by the time it runs out. The exit code is then 76. They are also killed when the command exits, and when this program dies. A write that was already sent can still arrive late, so give the token to whatever the command writes to.
 
 Examples:
 
     driftproof run nightly-report --no-wait -- ./report.sh
     driftproof run migrations -- sh -c 'migrate --fence "$DRIFTPROOF_TOKEN"'`
 }
-
-const (
-	// killMargin allows for a late timer, and for the kernel to carry out the kill.
-	killMargin = 50 * time.Millisecond
-	// lookEvery bounds how late a jump of the clock is noticed, since timers do not count suspension.
-	lookEvery = 20 * time.Millisecond
-)
 
 func (c runCmd) Run(a *app) error {
 	if c.Grace = cmp.Or(c.Grace, c.Lease/5); c.Lease > 0 && (c.Grace < 0 || c.Grace > c.Lease/5) {
@@ -55,21 +49,28 @@ func (c runCmd) Run(a *app) error {
 		if !signal.Ignored(syscall.SIGHUP) { // as under nohup
 			signal.Notify(signals, syscall.SIGHUP)
 		}
-		g, err := newGroup()
+		deadline, err := c.awaitRoom(a, lease)
 		if err != nil {
 			return err
 		}
-		defer g.close()
-		if err := c.awaitRoom(a, lease); err != nil {
+		env := append(os.Environ(), fmt.Sprint("DRIFTPROOF_TOKEN=", lease.Token()), "DRIFTPROOF_SHARD="+c.Shard)
+		running, err := guard.Start(a.clock, guard.Spec{Path: cmd.Path, Args: cmd.Args, Env: env, Deadline: deadline, Grace: c.Grace}, "guard")
+		if err != nil {
 			return err
 		}
-		cmd.Env = append(os.Environ(), fmt.Sprint("DRIFTPROOF_TOKEN=", lease.Token()), "DRIFTPROOF_SHARD="+c.Shard)
-		exited, err := g.start(cmd)
-		if err != nil {
-			return cannotRun(err)
-		}
-		return c.supervise(a.clock, lease, g, signals, exited)
+		defer running.Close()
+		return c.supervise(a.clock, lease, running, deadline, signals)
 	})
+}
+
+type guardCmd struct{}
+
+func (guardCmd) Run(a *app) error {
+	err := guard.Main(a.clock)
+	if errors.Is(err, guard.ErrNoCaller) {
+		return errors.New("only `driftproof run` starts this command")
+	}
+	return err
 }
 
 func cannotRun(err error) error {
@@ -79,60 +80,65 @@ func cannotRun(err error) error {
 	return &exitError{exitCannotExecute, err}
 }
 
-// awaitRoom waits out a grant that arrived while renewals were late.
-func (c runCmd) awaitRoom(a *app, lease *driftproof.Lease) error {
-	for a.ctx.Err() == nil {
-		if err := lease.Err(); err != nil {
-			return fmt.Errorf("the command was not started: %w", err)
-		}
-		if lease.Remaining() > c.Grace+killMargin {
-			return nil
-		}
-		_ = clock.Sleep(a.ctx, a.clock, lookEvery)
-	}
-	return errInterrupted
+// safeUntil returns when the command must be dead, on the boot clock. The clock is read first, so a pause makes it too early.
+func safeUntil(clk clock.Clock, lease *driftproof.Lease) (now, deadline clock.Instant) {
+	now = clk.Boot()
+	return now, now.Add(lease.Remaining() - guard.Margin)
 }
 
-// supervise returns once the command has exited, by itself or because the lease is ending.
-func (c runCmd) supervise(clk clock.Clock, lease *driftproof.Lease, g *group, signals <-chan os.Signal, exited <-chan int) error {
+// awaitRoom waits out a grant that arrived while renewals were late, and returns the first deadline.
+func (c runCmd) awaitRoom(a *app, lease *driftproof.Lease) (clock.Instant, error) {
+	for a.ctx.Err() == nil {
+		now, deadline := safeUntil(a.clock, lease)
+		if err := lease.Err(); err != nil {
+			return 0, fmt.Errorf("the command was not started: %w", err)
+		}
+		if deadline.Sub(now) > c.Grace {
+			return deadline, nil
+		}
+		_ = clock.Sleep(a.ctx, a.clock, guard.LookEvery)
+	}
+	return 0, errInterrupted
+}
+
+// supervise keeps the command's deadline in step with the lease, until the command has ended.
+func (c runCmd) supervise(clk clock.Clock, lease *driftproof.Lease, running *guard.Command, deadline clock.Instant, signals <-chan os.Signal) error {
 	look := make(chan struct{}, 1)
 	timer := clk.AfterFunc(0, func() { look <- struct{}{} })
-	var ending error                  // why the command is being stopped
-	var safeUntil, last clock.Instant // on the boot clock: when the command must be dead, and the latest look
+	unrenewed := fmt.Errorf("the lease on %q was about to run out, as %w", c.Shard, errUnrenewed)
+	var ending error // why the command is being stopped
 	for {
 		select {
-		case code := <-exited:
-			if ending != nil {
+		case r := <-running.Done():
+			switch {
+			case r.NotStarted != 0:
+				return cannotRun(&fs.PathError{Op: "exec", Path: c.Command[0], Err: r.NotStarted})
+			case r.Stopped, r.GuardDied && (ending != nil || deadline.Sub(clk.Boot()) <= c.Grace):
+				return &exitError{exitLost, fmt.Errorf("stopped the command: %w", cmp.Or(ending, unrenewed))}
+			case r.GuardDied:
+				return &exitError{exitSignalled + int(syscall.SIGKILL), errors.New("killed the command, as its guard process has ended")}
+			case ending != nil:
 				return &exitError{exitLost, fmt.Errorf("stopped the command: %w", ending)}
+			case r.Status.Signaled():
+				return &exitError{code: exitSignalled + int(r.Status.Signal())}
 			}
-			return &exitError{code: code}
+			return &exitError{code: r.Status.ExitStatus()}
 		case sig := <-signals:
 			if sig != syscall.SIGTSTP {
-				g.signal(sig.(syscall.Signal))
+				running.Signal(sig.(syscall.Signal))
 			}
 		case <-look:
-			now := clk.Boot()
 			if ending == nil {
-				// A revoked lease has no time left, but the next grant waits for the time that it had.
-				remaining := lease.Remaining()
-				if ending = lease.Err(); ending == nil {
-					safeUntil = now.Add(remaining - killMargin)
-				}
-				if ending == nil && safeUntil.Sub(now) <= c.Grace {
-					ending = fmt.Errorf("the lease on %q was about to run out, as %w", c.Shard, errUnrenewed)
-				}
-				if ending != nil {
-					safeUntil = min(safeUntil, now.Add(c.Grace))
-					g.signal(syscall.SIGTERM)
-					g.signal(syscall.SIGCONT)
+				now, renewed := safeUntil(clk, lease)
+				if ending = lease.Err(); ending != nil {
+					// A revoked lease has no time left, but the next grant waits for the time that it had.
+					deadline = min(deadline, now.Add(c.Grace))
+				} else if deadline = renewed; deadline.Sub(now) <= c.Grace {
+					ending = unrenewed
 				}
 			}
-			if ending != nil && (now >= safeUntil || now < last) {
-				g.signal(syscall.SIGKILL)
-				continue
-			}
-			last = now
-			timer.Reset(min(lookEvery, safeUntil.Sub(now)))
+			running.SetDeadline(deadline)
+			timer.Reset(guard.LookEvery)
 		}
 	}
 }

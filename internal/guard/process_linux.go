@@ -1,0 +1,55 @@
+package guard
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// adoptOrphans makes this process the parent of any descendant whose own parent exits.
+func adoptOrphans() error {
+	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+}
+
+// listProcesses returns the processes that are not in skip, and those of skip that still exist.
+func listProcesses(skip map[int]bool) (all []process, skipped map[int]bool, err error) {
+	dir, err := os.Open("/proc")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(-1)
+	skipped = make(map[int]bool, len(skip))
+	for _, name := range names {
+		if pid, err := strconv.Atoi(name); err != nil {
+			continue
+		} else if skip[pid] {
+			skipped[pid] = true
+		} else if p, ok := readProcess(pid); ok {
+			all = append(all, p)
+		}
+	}
+	return all, skipped, err
+}
+
+func readProcess(pid int) (p process, ok bool) {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return p, false
+	}
+	// The fields follow the program's name, which is in parentheses and may hold any of its own.
+	var state string
+	_, err = fmt.Sscan(string(stat[bytes.LastIndexByte(stat, ')')+1:]), &state, &p.parent, &p.group)
+	p.pid, p.zombie = pid, state == "Z"
+	return p, err == nil && state != "X"
+}
+
+// newestID returns the id that was last given to a process or thread, or 0 if that is unknown.
+func newestID() int {
+	line, _ := os.ReadFile("/proc/loadavg")
+	id, _ := strconv.Atoi(string(bytes.TrimSpace(line[bytes.LastIndexByte(line, ' ')+1:])))
+	return id
+}
