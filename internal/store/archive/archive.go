@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -22,7 +21,11 @@ const (
 	callTimeout = 20 * time.Second
 	// An upload is given up if it is slower than this many bytes a second.
 	slowestUpload = 1 << 20
-	getTries      = 3
+	// A client waits for a single read, and its door can ask another server. Any other call is one of
+	// thousands in a long job, which would never end if each failure began it again.
+	quickTries, patientTries = 3, 10
+	// The quick tries follow each other at once. The pause before each further one doubles.
+	firstPause, longestPause = 25 * time.Millisecond, time.Second
 
 	chunkSize    = 2 << 20
 	cachedChunks = 32
@@ -42,7 +45,7 @@ type Bucket interface {
 // s3://BUCKET/PREFIX?endpoint=URL&region=REGION. It does not try to reach it.
 func OpenBucket(location, cluster string) (Bucket, error) {
 	if !strings.Contains(location, "://") {
-		return Folder{disk.Dir(filepath.Join(location, cluster))}, nil
+		return Folder{FS: disk.Dir(location), Dir: cluster}, nil
 	}
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
@@ -70,29 +73,37 @@ func New(b Bucket, c clock.Clock) *Archive {
 	return &Archive{b, c, chunks}
 }
 
-func (a *Archive) call(ctx context.Context, what string, timeout time.Duration, f func(context.Context) error) error {
+// call makes a request until it succeeds, up to so many times. One that hangs gets only the quick tries.
+func (a *Archive) call(ctx context.Context, what string, tries int, timeout time.Duration, f func(context.Context) error) error {
+	for try, pause := 1, firstPause; ; try++ {
+		timedOut, err := a.callOnce(ctx, timeout, f)
+		if err == nil {
+			return nil
+		}
+		again := try < tries && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
+		if again && try >= quickTries {
+			again = !timedOut && clock.Sleep(ctx, a.clock, pause) == nil
+			pause = min(2*pause, longestPause)
+		}
+		if !again {
+			return fmt.Errorf("object storage: %s: %w", what, err)
+		}
+	}
+}
+
+func (a *Archive) callOnce(ctx context.Context, timeout time.Duration, f func(context.Context) error) (timedOut bool, _ error) {
 	ctx, cancel := clock.WithTimeout(ctx, a.clock, timeout)
 	defer cancel()
 	err := f(ctx)
-	if err == nil {
-		return nil
+	if err != nil && ctx.Err() != nil {
+		return true, context.Cause(ctx)
 	}
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	return fmt.Errorf("object storage: %s: %w", what, err)
-}
-
-// Put uploads an object.
-func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) error {
-	defer a.Forget()
-	return a.call(ctx, "writing "+name, callTimeout+time.Duration(data.Size()/slowestUpload)*time.Second,
-		func(ctx context.Context) error { return a.bucket.Put(ctx, name, data) })
+	return false, err
 }
 
 // List returns the names of all objects.
 func (a *Archive) List(ctx context.Context) (names []string, _ error) {
-	err := a.call(ctx, "listing", 10*callTimeout, func(ctx context.Context) (err error) {
+	err := a.call(ctx, "listing", quickTries, 10*callTimeout, func(ctx context.Context) (err error) {
 		names, err = a.bucket.List(ctx)
 		return err
 	})
@@ -101,7 +112,7 @@ func (a *Archive) List(ctx context.Context) (names []string, _ error) {
 
 // Delete removes an object, if it exists.
 func (a *Archive) Delete(ctx context.Context, name string) error {
-	err := a.call(ctx, "deleting "+name, callTimeout, func(ctx context.Context) error { return a.bucket.Delete(ctx, name) })
+	err := a.call(ctx, "deleting "+name, quickTries, callTimeout, func(ctx context.Context) error { return a.bucket.Delete(ctx, name) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -111,14 +122,8 @@ func (a *Archive) Delete(ctx context.Context, name string) error {
 // Forget empties the cache, which may hold bytes that turned out wrong.
 func (a *Archive) Forget() { a.chunks.Purge() }
 
-func (a *Archive) get(ctx context.Context, name string, b []byte, offset int64) (err error) {
-	for range getTries {
-		err = a.call(ctx, "reading "+name, callTimeout, func(ctx context.Context) error { return a.bucket.Get(ctx, name, b, offset) })
-		if err == nil || ctx.Err() != nil || errors.Is(err, fs.ErrNotExist) {
-			break
-		}
-	}
-	return err
+func (a *Archive) get(ctx context.Context, name string, tries int, b []byte, offset int64) error {
+	return a.call(ctx, "reading "+name, tries, callTimeout, func(ctx context.Context) error { return a.bucket.Get(ctx, name, b, offset) })
 }
 
 // Reader returns a reader of an object of a known size. With scan it fetches large chunks and
@@ -138,7 +143,7 @@ type object struct {
 // ReadAt is called only within the object's size.
 func (o object) ReadAt(b []byte, offset int64) (n int, _ error) {
 	if !o.scan && len(b) > 0 {
-		if err := o.archive.get(o.ctx, o.name, b, offset); err != nil {
+		if err := o.archive.get(o.ctx, o.name, quickTries, b, offset); err != nil {
 			return 0, err
 		}
 		return len(b), nil
@@ -149,7 +154,7 @@ func (o object) ReadAt(b []byte, offset int64) (n int, _ error) {
 		data, ok := o.archive.chunks.Get(key)
 		if !ok {
 			data = make([]byte, min(chunkSize, o.size-key.offset))
-			if err := o.archive.get(o.ctx, o.name, data, key.offset); err != nil {
+			if err := o.archive.get(o.ctx, o.name, patientTries, data, key.offset); err != nil {
 				return n, err
 			}
 			o.archive.chunks.Add(key, data)

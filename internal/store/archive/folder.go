@@ -4,22 +4,42 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"path"
 
 	"github.com/driftproof/driftproof/internal/disk"
 )
 
 // Folder is a Bucket in a folder that every server can reach.
-type Folder struct{ FS disk.FS }
+type Folder struct {
+	// FS is the shared folder. It is never created, since it may be a share that is not mounted.
+	FS disk.FS
+	// Dir is the cluster's own folder in it.
+	Dir string
+}
+
+func (f Folder) path(name string) string { return path.Join(f.Dir, name) }
+
+func (f Folder) checkMounted() error {
+	_, err := f.FS.List(".")
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the archive's folder does not exist: mount it, or create it on storage that all servers share (%w)", err)
+	}
+	return err
+}
 
 // Put implements Bucket.
 func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) error {
-	if err := errors.Join(f.FS.MkdirAll("."), ctx.Err()); err != nil {
+	if err := f.checkMounted(); err != nil {
+		return err
+	}
+	if err := errors.Join(f.FS.MkdirAll(f.path(".")), ctx.Err()); err != nil {
 		return err
 	}
 	// An old leader and a new one may upload the same run at once, so each needs its own temporary file.
-	own := name + "." + rand.Text()
+	own := f.path(name) + "." + rand.Text()
 	err := disk.Replace(f.FS, own, func(w io.Writer) error {
 		for {
 			if _, err := io.CopyN(w, data, chunkSize); errors.Is(err, io.EOF) {
@@ -30,17 +50,17 @@ func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) er
 		}
 	})
 	if err == nil {
-		err = f.FS.Rename(own, name)
+		err = f.FS.Rename(own, f.path(name))
 	}
 	if err != nil {
 		return err
 	}
-	return f.FS.SyncDir(".")
+	return f.FS.SyncDir(f.path("."))
 }
 
 // Get implements Bucket.
 func (f Folder) Get(_ context.Context, name string, b []byte, offset int64) error {
-	file, err := f.FS.Open(name)
+	file, err := f.FS.Open(f.path(name))
 	if err != nil {
 		return err
 	}
@@ -51,12 +71,12 @@ func (f Folder) Get(_ context.Context, name string, b []byte, offset int64) erro
 
 // List implements Bucket.
 func (f Folder) List(context.Context) ([]string, error) {
-	names, err := f.FS.List(".")
+	names, err := f.FS.List(f.path("."))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, f.checkMounted()
 	}
 	return names, err
 }
 
 // Delete implements Bucket.
-func (f Folder) Delete(_ context.Context, name string) error { return f.FS.Remove(name) }
+func (f Folder) Delete(_ context.Context, name string) error { return f.FS.Remove(f.path(name)) }

@@ -18,7 +18,7 @@ const defaultEndpoint = "https://s3.amazonaws.com"
 
 // s3 is a Bucket behind the S3 API.
 type s3 struct {
-	client         *minio.Client
+	client         minio.Core
 	bucket, prefix string
 }
 
@@ -44,12 +44,37 @@ func openS3(u *url.URL, cluster string) (Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the archive's endpoint: %w", err)
 	}
-	return &s3{client, u.Host, path.Join(strings.Trim(u.Path, "/"), cluster) + "/"}, nil
+	return &s3{minio.Core{Client: client}, u.Host, path.Join(strings.Trim(u.Path, "/"), cluster) + "/"}, nil
 }
 
 func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, data, data.Size(), minio.PutObjectOptions{NumThreads: 2})
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, data, data.Size(), "", "", minio.PutObjectOptions{})
 	return err
+}
+
+func (s *s3) beginParts(ctx context.Context, name string) (string, error) {
+	return s.client.NewMultipartUpload(ctx, s.bucket, s.prefix+name, minio.PutObjectOptions{})
+}
+
+func (s *s3) putPart(ctx context.Context, name, upload string, number int, data *io.SectionReader) (string, error) {
+	part, err := s.client.PutObjectPart(ctx, s.bucket, s.prefix+name, upload, number, data, data.Size(), minio.PutObjectPartOptions{})
+	return part.ETag, err
+}
+
+func (s *s3) joinParts(ctx context.Context, name, upload string, tags []string) error {
+	var parts []minio.CompletePart
+	for i, tag := range tags {
+		parts = append(parts, minio.CompletePart{PartNumber: i + 1, ETag: tag})
+	}
+	_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, s.prefix+name, upload, parts, minio.PutObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
+		return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	}
+	return err
+}
+
+func (s *s3) abortParts(ctx context.Context, name, upload string) error {
+	return s.client.AbortMultipartUpload(ctx, s.bucket, s.prefix+name, upload)
 }
 
 func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error {
@@ -57,7 +82,7 @@ func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error
 	if err := opts.SetRange(offset, offset+int64(len(b))-1); err != nil {
 		return err
 	}
-	body, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, opts)
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, opts)
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return fs.ErrNotExist
 	} else if err != nil {
