@@ -189,6 +189,7 @@ type Request struct {
 	//	*Request_TrimMany
 	//	*Request_Archive
 	//	*Request_MemberTurn
+	//	*Request_FreeLog
 	//	*Request_Changes
 	//	*Request_Settle
 	//	*Request_Describe
@@ -431,6 +432,15 @@ func (x *Request) GetMemberTurn() *MemberTurn {
 	return nil
 }
 
+func (x *Request) GetFreeLog() *FreeLog {
+	if x != nil {
+		if x, ok := x.Body.(*Request_FreeLog); ok {
+			return x.FreeLog
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChanges() *ChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Changes); ok {
@@ -662,6 +672,10 @@ type Request_MemberTurn struct {
 	MemberTurn *MemberTurn `protobuf:"bytes,62,opt,name=member_turn,json=memberTurn,proto3,oneof"` // no body
 }
 
+type Request_FreeLog struct {
+	FreeLog *FreeLog `protobuf:"bytes,22,opt,name=free_log,json=freeLog,proto3,oneof"` // no body
+}
+
 type Request_Changes struct {
 	// Queries.
 	Changes *ChangesRequest `protobuf:"bytes,30,opt,name=changes,proto3,oneof"` // update
@@ -767,6 +781,8 @@ func (*Request_TrimMany) isRequest_Body() {}
 func (*Request_Archive) isRequest_Body() {}
 
 func (*Request_MemberTurn) isRequest_Body() {}
+
+func (*Request_FreeLog) isRequest_Body() {}
 
 func (*Request_Changes) isRequest_Body() {}
 
@@ -1666,6 +1682,44 @@ func (x *CutRequest) GetMark() uint64 {
 	return 0
 }
 
+// FreeLog has every server end a run and take a snapshot at the log index that the request gets, so
+// that the log before it can go.
+type FreeLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreeLog) Reset() {
+	*x = FreeLog{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeLog) ProtoMessage() {}
+
+func (x *FreeLog) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeLog.ProtoReflect.Descriptor instead.
+func (*FreeLog) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+}
+
 // VerifyRequest has every server begin a Digest at the log index that the request gets.
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1675,7 +1729,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1741,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1754,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -1714,7 +1768,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1780,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1793,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -1775,7 +1829,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1841,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1854,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1865,7 +1919,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1931,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1944,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -1918,7 +1972,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1984,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +1997,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -1976,7 +2030,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2042,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2055,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Topology) GetServer() uint64 {
@@ -2082,7 +2136,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2148,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2161,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2143,7 +2197,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2209,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2222,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -2198,7 +2252,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xcf\x11\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\x8a\x12\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2226,6 +2280,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12B\n" +
 	"\vmember_turn\x18> \x01(\v2\x1f.driftproof.internal.MemberTurnH\x00R\n" +
 	"memberTurn\x129\n" +
+	"\bfree_log\x18\x16 \x01(\v2\x1c.driftproof.internal.FreeLogH\x00R\afreeLog\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
 	"\bdescribe\x18  \x01(\v2\x1e.driftproof.v1.DescribeRequestH\x00R\bdescribe\x12C\n" +
@@ -2298,7 +2353,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06remove\x18\x02 \x03(\tR\x06remove\" \n" +
 	"\n" +
 	"CutRequest\x12\x12\n" +
-	"\x04mark\x18\x01 \x01(\x06R\x04mark\"\x0f\n" +
+	"\x04mark\x18\x01 \x01(\x06R\x04mark\"\t\n" +
+	"\aFreeLog\"\x0f\n" +
 	"\rVerifyRequest\"=\n" +
 	"\rDigestRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x14\n" +
@@ -2347,7 +2403,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -2364,120 +2420,122 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*ArchivedRun)(nil),           // 12: driftproof.internal.ArchivedRun
 	(*ArchiveChange)(nil),         // 13: driftproof.internal.ArchiveChange
 	(*CutRequest)(nil),            // 14: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 15: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 16: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 17: driftproof.internal.Digest
-	(*Genesis)(nil),               // 18: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 19: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 20: driftproof.internal.Topology
-	(*Membership)(nil),            // 21: driftproof.internal.Membership
-	(*Memberships)(nil),           // 22: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 23: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 24: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 25: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 26: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 27: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 28: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 29: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 30: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 31: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 32: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 33: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 34: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 35: driftproof.v1.StampRequest
-	(*ChangesRequest)(nil),        // 36: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 37: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 38: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 39: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 40: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 41: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 42: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 43: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 44: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 45: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 46: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 47: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 48: driftproof.v1.Done
-	(*Error)(nil),                 // 49: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 50: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 51: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 52: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 53: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 54: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 55: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 56: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 57: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 58: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 59: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 60: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 61: driftproof.v1.StampResponse
-	(*Member)(nil),                // 62: driftproof.v1.Member
+	(*FreeLog)(nil),               // 15: driftproof.internal.FreeLog
+	(*VerifyRequest)(nil),         // 16: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 17: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 18: driftproof.internal.Digest
+	(*Genesis)(nil),               // 19: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 20: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 21: driftproof.internal.Topology
+	(*Membership)(nil),            // 22: driftproof.internal.Membership
+	(*Memberships)(nil),           // 23: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 24: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 25: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 26: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 27: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 28: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 29: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 30: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 31: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 32: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 33: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 34: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 35: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 36: driftproof.v1.StampRequest
+	(*ChangesRequest)(nil),        // 37: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 38: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 39: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 40: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 41: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 42: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 43: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 44: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 45: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 46: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 47: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 48: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 49: driftproof.v1.Done
+	(*Error)(nil),                 // 50: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 51: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 52: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 53: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 54: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 55: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 56: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 57: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 58: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 59: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 60: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 61: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 62: driftproof.v1.StampResponse
+	(*Member)(nil),                // 63: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	23, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	24, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	25, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	26, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	27, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	28, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	29, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	30, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	31, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	32, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	33, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	34, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	24, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	25, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	26, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	27, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	28, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	29, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	30, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	31, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	32, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	33, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	34, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	35, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
 	14, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	15, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	35, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	16, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	36, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
 	8,  // 15: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
 	13, // 16: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
 	9,  // 17: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	36, // 18: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	37, // 19: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	38, // 20: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	39, // 21: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	40, // 22: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	41, // 23: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	42, // 24: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	43, // 25: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	44, // 26: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	45, // 27: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	46, // 28: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	16, // 29: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	47, // 30: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	10, // 31: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 32: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	45, // 33: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	48, // 34: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	49, // 35: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	50, // 36: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	51, // 37: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	52, // 38: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	53, // 39: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	54, // 40: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	55, // 41: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	56, // 42: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	57, // 43: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	33, // 44: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	58, // 45: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	59, // 46: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	17, // 47: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	60, // 48: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	61, // 49: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	7,  // 50: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	2,  // 51: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 52: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	49, // 53: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	12, // 54: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	33, // 55: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	62, // 56: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	62, // 57: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	21, // 58: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	15, // 18: driftproof.internal.Request.free_log:type_name -> driftproof.internal.FreeLog
+	37, // 19: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	38, // 20: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	39, // 21: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	40, // 22: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	41, // 23: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	42, // 24: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	43, // 25: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	44, // 26: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	45, // 27: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	46, // 28: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	47, // 29: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	17, // 30: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	48, // 31: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	10, // 32: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 33: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	46, // 34: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	49, // 35: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	50, // 36: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	51, // 37: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	52, // 38: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	53, // 39: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	54, // 40: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	55, // 41: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	56, // 42: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	57, // 43: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	58, // 44: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	34, // 45: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	59, // 46: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	60, // 47: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	18, // 48: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	61, // 49: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	62, // 50: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	7,  // 51: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	2,  // 52: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 53: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	50, // 54: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	12, // 55: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	34, // 56: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	63, // 57: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	63, // 58: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	22, // 59: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2505,6 +2563,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
 		(*Request_MemberTurn)(nil),
+		(*Request_FreeLog)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
 		(*Request_Describe)(nil),
@@ -2548,7 +2607,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
