@@ -28,6 +28,8 @@ the snapshot's is not known.
 
 ## Restoring twice
 
+This was the first design. [The token floor](token-floor.md) says how it failed, and what replaced it.
+
 `TokenCeiling` is the floor plus 2^40, which puts the first restore above the old cluster with no clock. A second
 restore of the same file would pick the same floor, and repeat the first's tokens.
 

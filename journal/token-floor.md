@@ -1,0 +1,47 @@
+# The token floor of a restore
+
+## The problem
+
+Restore Monday's backup, back up the new cluster, restore that, and then restore Monday's again from its own folder.
+The floors were T, T + 2^40 and T + 2^30, so tokens went down, with right clocks and the note in place.
+
+The floor was the highest of the time, the old floor plus 2^40, and the note plus 2^30. The last two run ahead of the
+clock, by 12.7 days and by 18 minutes. Any restore in that time that lacks the record falls back to the clock, which is lower.
+So there was a second case: restore twice, and then from a copy of the file.
+
+## What cannot be had
+
+Take three restores: A to B, B to C, and A to D on a machine with no record. D has the same inputs as B, except for a few
+seconds. So C must be within those seconds of B, or one of the restores must be refused. A jump of 2^40 that needs no clock,
+order without a record, and no refusal cannot all hold. Headroom for older backups does not help, since B gets it too.
+
+| Option | Why not |
+| --- | --- |
+| Keep the jumps, and add a record for each machine | A restore in a fresh container still goes down in silence, and that is where disasters are mended |
+| Refuse whenever a note exists | A copy has no note, and every second rehearsal is refused |
+| Always require `--above` | It is the only answer that needs no clock at all, but a first restore in an emergency would need a number from 2 million shards |
+| A faster clock, so that 2^40 passes quickly | 53 bits leave about 6,500 steps of 2^40, which is one every 3 days for 50 years |
+| Use the time, and drop the 2^40 | Being above the backed-up cluster would then depend on a clock |
+| **Use the time, and refuse where it does not clear the 2^40** | Chosen |
+
+## The choice
+
+Without `--above` the floor is exactly the time, so no restore gets ahead of a later one. It is refused unless the time is
+past the old cluster's ceiling, the backup's date, and the last known floor. With `--above` the jumps apply only
+when the clock is behind tokens that are known, and the command says that it went ahead of the clock.
+
+It has two costs.
+
+- A cluster that was restored less than 13 days ago needs `--above` to be restored again.
+- The gap above a recorded restore that holds under any clock fell from 2^30 to 2^21. A gap must be waited out or refused, and
+  2^30 would refuse a second try for 18 minutes, where 2^21 waits 2 s. It matters only if the clock was set back to within
+  18 minutes after the last restore, and one shard was granted over 2 million times since. A clock set back further is now refused.
+
+The record for each machine is kept by family: a backup belongs to the restore whose floor it has. One record for all clusters
+would let one large `--above` make every unrelated restore on the machine ask for it.
+
+A server whose clock was ahead dates its backup in the future, and the restore cannot tell whose clock is wrong. It asks. The audit,
+which sets clocks up to 6 hours off, answers with `--above 1`, so that its check of the tokens stays as strict.
+
+What remains is a floor ahead of the true time, from a wrong clock or from `--above`, followed by a restore with neither record.
+Nothing that such a restore can see differs from a first restore.
