@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/retention"
 	"github.com/driftproof/driftproof/internal/security"
 )
 
@@ -123,7 +124,8 @@ type Retention struct {
 	MaxBytes uint64
 }
 
-// PutRetention sets a rule, or removes it if it has neither limit.
+// PutRetention sets a rule, or removes it if it has neither limit. A rule may come before its streams,
+// so one that matches none is accepted, with a warning to Config.Logger.
 func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 	if r.Name != "" || !r.IsPrefix {
 		if err := checkNames(r.Name); err != nil {
@@ -133,9 +135,15 @@ func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 	if r.MaxAge < 0 {
 		return invalid(errors.New("a retention rule's age cannot be negative"))
 	}
-	return a.do(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: &pb.RetentionRule{
-		Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes,
-	}}})
+	rule := &pb.RetentionRule{Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes}
+	if err := a.do(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}); err != nil {
+		return err
+	}
+	ask := func(query *pb.Request) (*pb.Response, error) { return a.client.call(ctx, query, 0) }
+	if warning, _ := retention.Warning(rule, ask); warning != "" { // the rule is set, even if this fails
+		a.client.config.Logger.Warn("driftproof: " + warning)
+	}
+	return nil
 }
 
 // Retention lists the rules.
@@ -166,7 +174,8 @@ type Key struct {
 	ID   uint64
 	Name string
 	Role Role
-	// Prefix limits the key to the shards and pools whose names start with it.
+	// Prefix limits the key to the shards and pools whose names start with it. End it with a
+	// separator: "scans/" reaches the pool "scans", and unlike "scans" it does not reach "scans-hr/1".
 	Prefix string
 }
 
@@ -194,10 +203,32 @@ func (a Admin) CreateKey(ctx context.Context, k Key) (key Key, secret string, er
 	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_CreateKey{CreateKey: &pb.Key{
 		Name: k.Name, Role: role, Prefix: k.Prefix, Hash: hash,
 	}}})
+	if errors.Is(err, ErrUnauthenticated) && a.client.config.Key == "" {
+		if first, ok := a.firstKey(ctx, secret); ok {
+			return first, secret, nil
+		}
+	}
 	if err != nil {
 		return Key{}, "", err
 	}
 	return keyOf(reply.GetKey()), secret, nil
+}
+
+// firstKey returns the cluster's first key if this is its secret. Making that key locks out the client that
+// made it. If the answer was then lost, only the secret can show what happened, and it must not be lost too.
+func (a Admin) firstKey(ctx context.Context, secret string) (Key, bool) {
+	config := a.client.config
+	config.Key, config.Cluster = secret, a.client.Cluster()
+	client, err := dialWithClock(ctx, config, a.client.clock)
+	if err != nil {
+		return Key{}, false
+	}
+	defer client.Close()
+	keys, err := client.Admin().Keys(ctx)
+	if err != nil || len(keys) == 0 {
+		return Key{}, false
+	}
+	return keys[0], true
 }
 
 // RevokeKey ends a key at once.

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/driftproof/driftproof"
 )
@@ -17,21 +19,33 @@ func (keyCmd) Help() string {
 
 Examples:
 
-    (umask 077; driftproof key create scanners --role write --prefix scans > scanners.key)
+    (umask 077; driftproof key create scanners --role write --prefix scans/ > scanners.key)
     driftproof key revoke 2`
 }
 
 type keyCreateCmd struct {
-	Name   string `arg:"" help:"A name for people."`
-	Role   string `required:"" enum:"read,write,admin" placeholder:"ROLE" help:"One of ${enum}."`
-	Prefix string `help:"Reach only the shards and pools whose names start with this."`
+	Name    string `arg:"" help:"A name for people."`
+	Role    string `required:"" enum:"read,write,admin" placeholder:"ROLE" help:"One of ${enum}."`
+	Prefix  string `help:"Reach only the shards and pools whose names start with this. If it ends in a letter or digit, a slash is added."`
+	Partial bool   `help:"Add no slash to the prefix, so that 'scans' also reaches 'scans-hr/1'."`
+}
+
+// prefix ends at a boundary between names, so that a key for "scans" does not open "scans-hr".
+func (c keyCreateCmd) prefix() string {
+	if last, _ := utf8.DecodeLastRuneInString(c.Prefix); !c.Partial && (unicode.IsLetter(last) || unicode.IsDigit(last)) {
+		return c.Prefix + "/"
+	}
+	return c.Prefix
 }
 
 func (c keyCreateCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		key, secret, err := client.Admin().CreateKey(ctx, driftproof.Key{Name: c.Name, Role: driftproof.Role(c.Role), Prefix: c.Prefix})
+		key, secret, err := client.Admin().CreateKey(ctx, driftproof.Key{Name: c.Name, Role: driftproof.Role(c.Role), Prefix: c.prefix()})
 		if err == nil {
 			notef("made key %d; keep its secret, which cannot be shown again", key.ID)
+			if key.Prefix != c.Prefix {
+				notef("it reaches the pool %q and names that start with %q; for every name that starts with %[1]q, give --partial", c.Prefix, key.Prefix)
+			}
 			a.out.printf("%s\n", secret)
 		}
 		return err

@@ -240,6 +240,12 @@ func TestAPIKeys(t *testing.T) {
 		apiMust(writer, writer.Append, g.batch(1, "a"))
 		apiRefused(writer, pb.Code_CODE_DENIED, writer.PutPool, &pb.PoolSpec{Name: "ours/pool", Shards: 1})
 		apiRefused(reader, pb.Code_CODE_DENIED, reader.Append, g.batch(2, "b"))
+		_, secret, err := admin.CreateKey(t.Context(), driftproof.Key{Name: "other", Role: driftproof.RoleWrite, Prefix: "theirs/"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		other := apiDial(t, cluster, cluster.Servers()[0], secret, grpc)
+		apiRefused(other, pb.Code_CODE_FENCED, other.Append, g.batch(2, "with the session's secret, but another key"))
 		apiRefused(reader, pb.Code_CODE_DENIED, reader.Read, &pb.ReadRequest{Shard: "theirs"})
 
 		pages := reader.follow(&pb.ReadRequest{Shard: g.GetShard()})

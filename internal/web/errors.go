@@ -16,6 +16,9 @@ func invalid(format string, args ...any) error {
 // codeHeader carries the exact pb.Code, for clients that do not decode error details.
 const codeHeader = "Driftproof-Code"
 
+// warningHeader says what is doubtful about a call that succeeded.
+const warningHeader = "Driftproof-Warning"
+
 var connectCodes = map[pb.Code]connect.Code{
 	pb.Code_CODE_INVALID:             connect.CodeInvalidArgument,
 	pb.Code_CODE_NOT_FOUND:           connect.CodeNotFound,

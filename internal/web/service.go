@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/retention"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -200,7 +201,17 @@ func (s service) Trim(ctx context.Context, req *pb.TrimRequest) (*pb.ShardInfo, 
 }
 
 func (s service) PutRetention(ctx context.Context, req *pb.RetentionRule) (*pb.Done, error) {
-	return call(ctx, s, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: req}}, done)
+	resp, err := call(ctx, s, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: req}}, done)
+	if err != nil {
+		return nil, err
+	}
+	warning, _ := retention.Warning(req, func(query *pb.Request) (*pb.Response, error) { // the rule is set, even if this fails
+		return call(ctx, s, query, func(r *pb.Response) *pb.Response { return r })
+	})
+	if info, ok := connect.CallInfoForHandlerContext(ctx); ok && warning != "" {
+		info.ResponseHeader().Set(warningHeader, warning)
+	}
+	return resp, nil
 }
 
 func (s service) ListRetention(ctx context.Context, req *pb.ListRetentionRequest) (*pb.ListRetentionResponse, error) {
