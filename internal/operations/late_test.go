@@ -51,17 +51,17 @@ func (c cluster) noRuleAfter(door *local.Node) {
 // tap calls see with what a client is about to write, and then after, if see returned one.
 type tap struct {
 	net.Conn
-	see func(conn net.Conn, p []byte) (after func())
+	see func(p []byte) (after func())
 }
 
 func (c tap) Write(p []byte) (int, error) {
-	if after := c.see(c.Conn, p); after != nil {
+	if after := c.see(p); after != nil {
 		defer after()
 	}
 	return c.Conn.Write(p)
 }
 
-func tapped(see func(net.Conn, []byte) func()) func(context.Context, string) (net.Conn, error) {
+func tapped(see func([]byte) func()) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		return tap{conn, see}, err
@@ -83,7 +83,7 @@ func TestADoorThatWasCutOffBringsBackNoRule(t *testing.T) {
 	var cut atomic.Bool
 	config := c.config()
 	config.Addrs = []string{gateway.Door}
-	config.Dialer = tapped(func(_ net.Conn, p []byte) func() {
+	config.Dialer = tapped(func(p []byte) func() {
 		if bytes.Contains(p, []byte(rule.Name)) && cut.CompareAndSwap(false, true) {
 			control.SetNetwork(fault.Network{CutIn: fault.Servers, CutOut: fault.Servers})
 		}
@@ -120,7 +120,7 @@ func TestAPausedDoorDropsTheCommandOfACallerWhoLeft(t *testing.T) {
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		t.Cleanup(transport.CloseIdleConnections)
 		reset := make(chan struct{}, 1)
-		connect := tapped(func(_ net.Conn, p []byte) func() {
+		connect := tapped(func(p []byte) func() {
 			if len(p) > 3 && p[3] == 3 { // a frame of type RST_STREAM
 				return func() { reset <- struct{}{} }
 			}
@@ -194,25 +194,35 @@ func TestARepeatWithTheSameStampBringsBackNoRule(t *testing.T) {
 	c.noRuleAfter(n)
 }
 
+// lossy breaks in place of the first read that holds a word.
+type lossy struct {
+	net.Conn
+	word string
+	lost *atomic.Bool
+}
+
+func (c lossy) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if bytes.Contains(p[:n], []byte(c.word)) && c.lost.CompareAndSwap(false, true) {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
 func TestTheFirstKeySurvivesTheLossOfItsAnswer(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Servers: 1})
 	var lost atomic.Bool
 	config := c.config()
-	config.Dialer = tapped(func(conn net.Conn, p []byte) func() {
-		if !bytes.Contains(p, []byte("founder")) || !lost.CompareAndSwap(false, true) {
-			return nil
+	config.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
+		if lost.Load() { // a request for the metrics makes the door forget that a client needed no key
+			c.http(c.Servers[0], "GET /metrics", "")
 		}
-		_ = conn.(*net.TCPConn).CloseRead()
-		return func() { // the client goes on only when the door has forgotten that it needed no key
-			eventually(t, func() error {
-				_, text := c.http(c.Servers[0], "GET /metrics", "")
-				return contains(text, "unauthenticated")
-			})
-		}
-	})
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return lossy{conn, "founder", &lost}, err
+	}
 	key, secret, err := dial(t, config).Admin().CreateKey(deadline(t), driftproof.Key{Name: "founder", Role: driftproof.RoleAdmin})
-	if check(t, err); key.ID != 1 || key.Name != "founder" {
+	if check(t, err); key.ID != 1 || key.Name != "founder" || !lost.Load() {
 		t.Errorf("the key is %+v", key)
 	}
 	c.Key = secret
