@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -60,6 +62,9 @@ func TestRefusedChangesSaySo(t *testing.T) {
 		}
 	}
 	s.ok("member", "remove", "3")
+	// This is how a replacement is run again that was interrupted at its last step.
+	second := fmt.Sprintf("2=%s,%s", c.Servers[1].Peer, c.Servers[1].Door)
+	s.pipe("", "member", "replace", "3", second).exits(0, "Server 3 is no longer a member")
 }
 
 func TestStatusAndVouchWithAWipedServerAndNoLeader(t *testing.T) {
@@ -100,4 +105,22 @@ func TestStatusWithNoLeaderNamesTheRealMembers(t *testing.T) {
 	c.Servers = c.Servers[:1]
 	s.equal(first.Start(t.Context()), nil)
 	s.whileDown("server 2: does not answer")
+}
+
+func TestWipedServerReportsNoTotalsAsMetrics(t *testing.T) {
+	s, c := newCluster(t, 3)
+	c.Servers[0].Kill()
+	wiped := c.Servers[2]
+	wiped.Kill()
+	s.equal(os.RemoveAll(wiped.Dir), nil)
+	s.whileDown("there is no leader")
+	s.equal(wiped.Start(t.Context()), nil)
+	var metrics string
+	eventually(t, "the metrics", func() bool {
+		resp := must(http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+wiped.Door+"/metrics", nil))))
+		defer resp.Body.Close()
+		metrics = string(must(io.ReadAll(resp.Body)))
+		return strings.Contains(metrics, "driftproof_sure 0")
+	})
+	s.equal(strings.Contains(metrics, "driftproof_events_total"), false)
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -85,7 +87,21 @@ func findMember(ctx context.Context, client *driftproof.Client, id uint64) (drif
 type memberRemoveCmd struct{ memberID }
 
 func (c memberRemoveCmd) Run(a *app) error {
-	return c.act(a, driftproof.Admin.RemoveMember, "is no longer a member, and can be stopped")
+	err := c.act(a, driftproof.Admin.RemoveMember, removed)
+	if errors.Is(err, driftproof.ErrNotFound) {
+		// An interrupted removal may have left the list before it was safe to stop the server.
+		return cmp.Or(c.remove(a), err)
+	}
+	return err
+}
+
+const removed = "is no longer a member, and can be stopped"
+
+// remove also succeeds for a server that is no member, once the others can do without it.
+func (m memberID) remove(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		return client.Admin().RemoveMember(ctx, m.ID)
+	})
 }
 
 type memberTransferCmd struct{ memberID }
@@ -109,6 +125,12 @@ func (c memberReplaceCmd) Run(a *app) error {
 	}
 	if err := a.call(func(ctx context.Context, client *driftproof.Client) error {
 		_, err := findMember(ctx, client, c.Old)
+		if errors.Is(err, driftproof.ErrNotFound) {
+			// An earlier run may have come as far as the removal.
+			if m, _ := findMember(ctx, client, c.New.id); m.ID == c.New.id && !m.Learner {
+				return nil
+			}
+		}
 		return err
 	}); err != nil {
 		return err
@@ -127,7 +149,11 @@ func (c memberReplaceCmd) Run(a *app) error {
 	}); err != nil {
 		return err
 	}
-	return memberRemoveCmd{memberID{c.Old}}.Run(a)
+	if err := (memberID{c.Old}).remove(a); err != nil {
+		return err
+	}
+	a.out.printf("Server %d %s.\n", c.Old, removed)
+	return nil
 }
 
 type memberVouchCmd struct {

@@ -165,5 +165,8 @@ func TestRemovalMustLeaveAMajorityThatCanWrite(t *testing.T) {
 	if err := w.remove(sound.id); pb.CodeOf(err) != pb.Code_CODE_REFUSED {
 		t.Fatalf("got %v", err)
 	}
+	if err := w.leader().core.Transfer(full.id); pb.CodeOf(err) != pb.Code_CODE_REFUSED {
+		t.Fatalf("handing over: got %v", err)
+	}
 	w.must(w.remove(full.id))
 }

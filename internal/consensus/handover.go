@@ -9,6 +9,8 @@ import (
 const (
 	// No proposal is taken during a handover, so it is given up after handoverLimit.
 	handoverLimit = 300 * time.Millisecond
+	// A handover that an operator asks for is tried this often.
+	handoverTries = 15
 	// A server waits between handovers for illness, twice as long each time, in case all are ill alike.
 	firstBackoff = 500 * time.Millisecond
 	maxBackoff   = 30 * time.Second
@@ -106,8 +108,8 @@ func (c *Core) Transfer(id uint64) error {
 		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "server %d is not a member", id)
 	case m.Learner:
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is still a learner: wait until it has caught up and votes", id)
-	case !c.present(id) || c.peer(id).unsure:
-		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot lead now: it is %s", id, c.absence(id))
+	case c.hindrance(id) != "": // appends would wait for a handover that cannot succeed
+		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot lead now: it is %s", id, c.hindrance(id))
 	case c.handover.to != id:
 		c.startHandover(id)
 	}

@@ -317,16 +317,22 @@ func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
 
 // Transfer returns once a member leads. Only the leader can do this.
 func (n *Node) Transfer(ctx context.Context, id uint64) error {
-	if err := n.insist(ctx, func() (bool, error) { return true, n.core.Transfer(id) }); err != nil {
-		return err
-	}
-	return n.await(ctx, func() (bool, error) {
-		leader, ended := n.core.TransferEnded()
-		if ended && leader != id {
-			return true, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d did not take over in time: try again when it has caught up", id)
+	for range handoverTries {
+		if err := n.insist(ctx, func() (bool, error) { return true, n.core.Transfer(id) }); err != nil {
+			return err
 		}
-		return ended, nil
-	})
+		var leader uint64
+		if err := n.await(ctx, func() (ended bool, _ error) {
+			leader, ended = n.core.TransferEnded()
+			return ended, nil
+		}); err != nil || leader == id {
+			return err
+		}
+		if leader != n.config.ID {
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d has not taken over yet: try again", id)
+		}
+	}
+	return pb.Errorf(pb.Code_CODE_REFUSED, "server %d did not take over in %d tries, so server %d still leads: see `driftproof status`", id, handoverTries, n.config.ID)
 }
 
 // Vouch makes the server trust its disk on the operator's word. If the disk lacks entries that the
