@@ -30,6 +30,9 @@ Each rule was taken out alone. Without the extra entry, 24 of the 48 cases of `T
 fail. Without the announcements, both stories above fail, and so does `TestCrashAtAnyMomentOfAChange`.
 With both, real processes recovered in 16 tries of 16 for each of the two original cases.
 
+Seed 483 of `TestRandomFaults` then failed through a flaw of the test. Both of two voters had a sync set to fail, the second
+failed only after the test's last restart, and nothing started that server again. The test now does.
+
 A removal that is not yet confirmed may still need the old server. So `member remove` and `member replace`,
 when run again, wait for the same entry even if the list no longer shows that server.
 

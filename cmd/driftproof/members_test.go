@@ -28,6 +28,17 @@ func (s shell) whileDown(text string) {
 	})
 }
 
+func (s shell) loseFirstAndWipeThird(c *local.Cluster) *local.Node {
+	s.Helper()
+	c.Servers[0].Kill()
+	wiped := c.Servers[2]
+	wiped.Kill()
+	s.equal(os.RemoveAll(wiped.Dir), nil)
+	s.whileDown("there is no leader")
+	s.equal(wiped.Start(s.Context()), nil)
+	return wiped
+}
+
 func TestRemovedLeaderIsNotNeededAfterAllReboot(t *testing.T) {
 	s, c := newCluster(t, 3)
 	w := s.startWriter("s", "30s")
@@ -74,12 +85,7 @@ func TestStatusAndVouchWithAWipedServerAndNoLeader(t *testing.T) {
 	s.ok("member", "transfer", "2")
 	s.equal(s.ok("read", "s"), "one\ntwo\n")
 	s.pipe("", "status").exits(0, "Events: 2.")
-	c.Servers[0].Kill()
-	wiped := c.Servers[2]
-	wiped.Kill()
-	s.equal(os.RemoveAll(wiped.Dir), nil)
-	s.whileDown("there is no leader")
-	s.equal(wiped.Start(t.Context()), nil)
+	wiped := s.loseFirstAndWipeThird(c)
 	s.whileDown("can vouch")
 
 	s.pipe("", "status").exits(1, "Last known: ", "Events: 2.")
@@ -109,12 +115,7 @@ func TestStatusWithNoLeaderNamesTheRealMembers(t *testing.T) {
 
 func TestWipedServerReportsNoTotalsAsMetrics(t *testing.T) {
 	s, c := newCluster(t, 3)
-	c.Servers[0].Kill()
-	wiped := c.Servers[2]
-	wiped.Kill()
-	s.equal(os.RemoveAll(wiped.Dir), nil)
-	s.whileDown("there is no leader")
-	s.equal(wiped.Start(t.Context()), nil)
+	wiped := s.loseFirstAndWipeThird(c)
 	var metrics string
 	eventually(t, "the metrics", func() bool {
 		resp := must(http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+wiped.Door+"/metrics", nil))))

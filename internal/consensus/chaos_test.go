@@ -17,6 +17,7 @@ var seeds = flag.Uint64("seeds", 12, "how many seeds TestRandomFaults runs")
 // Any number of servers fail at once, but only one at a time loses synced data.
 func TestRandomFaults(t *testing.T) {
 	list := []uint64{234, 358, 431, 498, 1453} // these once left a pair of voters waiting for ever
+	list = append(list, 483)                   // here both of a pair have a sync set to fail
 	for seed := range *seeds {
 		list = append(list, seed)
 	}
@@ -44,6 +45,12 @@ func TestRandomFaults(t *testing.T) {
 					heal(s)
 				}
 				w.run(2 * time.Second)
+			}
+			// Of two voters, one syncs nothing while the other is down, so its failure can come later still.
+			for _, s := range w.all() {
+				if s.core == nil && s.syncFails {
+					heal(s)
+				}
 			}
 			w.settle()
 		})
