@@ -148,7 +148,7 @@ func TestLearnerHearsOfItsPromotionWithoutALeader(t *testing.T) {
 	w.flight = nil
 	for _, s := range others {
 		s.paused = false
-		s.core.Step(Message{Kind: KindAppend, From: leader.id, Term: term, Index: change.Index - 1, LogTerm: term, Commit: change.Index, Entries: entries}, s.now())
+		s.core.Step(Message{Kind: KindAppend, To: s.id, From: leader.id, Term: term, Index: change.Index - 1, LogTerm: term, Commit: change.Index, Entries: entries}, s.now())
 	}
 	if added.core.Status().Role != "learner" || !added.core.log.last().fresherThan(others[0].core.log.last()) {
 		t.Fatal("the story went wrong")

@@ -30,6 +30,8 @@ type census struct {
 	askedAt time.Duration
 	reports map[uint64]Message // of this round
 	earlier map[uint64]bool    // who answered an earlier round
+	// announced is this server's entry in the roster as the round began, which all who answer thus know.
+	announced Incarnation
 	// source is the server being copied from, or zero. The copy has come as far as copied.
 	source, copied uint64
 	// obstacle says why the round that ended at obstacleAt did not suffice.
@@ -59,7 +61,7 @@ func (c *Core) tickCensus() {
 func (c *Core) beginRound() {
 	s := &c.census
 	s.round++
-	s.reports, s.source = map[uint64]Message{}, 0
+	s.reports, s.source, s.announced = map[uint64]Message{}, 0, c.lineage.of(c.id)
 	c.ask()
 	c.judge()
 }
@@ -167,7 +169,10 @@ func (c *Core) judge() {
 		s.obstacle = "no server has any data, and an empty folder never founds a cluster: found one, or restore a backup"
 	case find(best.Members, c.id) == nil:
 		s.obstacle = "it is not a voter, so only a leader can admit it"
-	case !deciding:
+	case !c.entered():
+		c.enterSelf()
+		c.beginRound()
+	case !deciding || s.announced != c.lineage.of(c.id):
 		c.beginRound()
 	case allLost:
 		s.obstacle = "every voter knows that its disk has lost writes" + remedy

@@ -18,10 +18,10 @@ import (
 // read into the buffer that they then stay in.
 //
 //	version u8, length of the body u32, CRC-32C of the body u32
-//	body: kind u8, flags u8, and as uvarints: Message.numbers, bytes of members, count of entries,
+//	body: kind u8, flags u8, and as uvarints: Message.numbers, the roster, bytes of members, count of entries,
 //	      and each entry's term, type and bytes; then a pb.Membership; then the entries' data
 const (
-	messageVersion = 1
+	messageVersion = 2
 	messageHeader  = 9
 	maxMessage     = 2 * wire.MaxFrame
 	connBuffer     = 64 << 10
@@ -29,13 +29,37 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (m *Message) numbers() [11]*uint64 {
-	return [...]*uint64{&m.Nonce, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint, &m.Echo, &m.Round, &m.Beat, &m.Matched, &m.Snapshot}
+func (m *Message) numbers() [12]*uint64 {
+	return [...]*uint64{&m.To, &m.Nonce, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint, &m.Echo, &m.Round, &m.Beat, &m.Matched, &m.Snapshot}
 }
 
 func (m *Message) flags() [4]*bool { return [...]*bool{&m.Sick, &m.Lost, &m.Reject, &m.Frozen} }
 
-// encoder writes messages. The connection says who sends and who receives them.
+// A roster is its Self, and unless that is zero the count of incarnations and each one's four fields.
+func (r Roster) appendTo(b []byte) []byte {
+	if r.Self == 0 {
+		return append(b, 0)
+	}
+	b = varint.Append(b, r.Self, uint64(len(r.Known)))
+	for _, in := range r.Known {
+		b = varint.Append(b, in.Server, in.Term, in.Serial, in.Name)
+	}
+	return b
+}
+
+func readRoster(c *varint.Reader) (r Roster) {
+	if r.Self = c.Next(); r.Self == 0 {
+		return r
+	}
+	count := c.Next()
+	c.Bad = c.Bad || count > maxRoster
+	for ; count > 0 && !c.Bad; count-- {
+		r.Known = append(r.Known, Incarnation{c.Next(), c.Next(), c.Next(), c.Next()})
+	}
+	return r
+}
+
+// encoder writes messages. The connection says who sends them.
 type encoder struct {
 	*bufio.Writer
 	head []byte
@@ -55,6 +79,7 @@ func (e *encoder) encode(m *Message) {
 	for _, n := range m.numbers() {
 		b = binary.AppendUvarint(b, *n)
 	}
+	b = m.Roster.appendTo(b)
 	var members []byte
 	if len(m.Members) > 0 {
 		members = wire.AppendMessage(nil, &pb.Membership{Members: m.Members})
@@ -131,6 +156,7 @@ func parseMessage(body []byte) (m Message, err error) {
 	for _, n := range m.numbers() {
 		*n = c.Next()
 	}
+	m.Roster = readRoster(&c)
 	memberBytes, count := c.Next(), c.Next()
 	if count > uint64(len(c.Rest)/3) {
 		return malformed()

@@ -61,6 +61,9 @@ type Core struct {
 	// commitBefore is the leader's commit index one round of chores ago.
 	commitBefore uint64
 
+	lineage     lineage
+	keepLineage func(lineage) error
+
 	woken bool // the Proposer may have something
 	view  View // as last told to the Proposer
 	out   Output
@@ -84,12 +87,11 @@ type Output struct {
 // to it are dropped. Real ids are lower.
 const ghost = 1 << 63
 
-// Step takes a message from another server.
+// Step takes a message from another server. It ignores one that is meant for a third.
 func (c *Core) Step(m Message, now clock.Instant) {
-	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= ghost {
+	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= ghost || m.To != c.id || !c.recognize(&m) {
 		return
 	}
-	m.To = c.id
 	c.borrowTime(&m, now)
 	if m.Kind != KindHello {
 		p := c.peer(m.From)
@@ -170,6 +172,7 @@ func (c *Core) send(m Message) {
 		return
 	}
 	m.From, m.Sick, m.Lost, m.Frozen = c.id, c.sick(), c.state.Lost, c.time.frozen
+	m.Roster = c.lineage.Roster
 	if m.Kind != KindHeartbeat {
 		m.Snapshot = c.snapshot.index
 	}
@@ -280,6 +283,7 @@ func (c *Core) changed(term uint64, role raft.StateType, leader uint64) {
 	if leader != c.leader || term != c.state.Term {
 		c.reads.askedAt = never
 	}
+	c.endVouch()
 	c.retimeElection(term, leader)
 	switch {
 	case c.leading() && role != raft.StateLeader:

@@ -280,7 +280,7 @@ func TestQueuedMessagesAreNoSignOfAFrozenClock(t *testing.T) {
 	leader := w.leader()
 	now, age := leader.now(), leader.core.time.age
 	for range 20 {
-		leader.core.Step(Message{Kind: KindNudge, From: w.followers()[0].id}, now)
+		leader.core.Step(Message{Kind: KindNudge, To: leader.id, From: w.followers()[0].id}, now)
 	}
 	if leader.core.time.frozen || leader.core.time.age != age {
 		t.Error("one batch of messages made time pass")

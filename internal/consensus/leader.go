@@ -35,6 +35,7 @@ type follower struct {
 }
 
 func (c *Core) beginLeading() {
+	c.renewRoster()
 	for _, p := range c.peers {
 		p.follower = follower{countedAt: c.time.age, probedAt: never}
 	}

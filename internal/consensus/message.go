@@ -34,6 +34,7 @@ const (
 // The messages that Driftproof adds.
 const (
 	// KindHello starts a connection. Members holds the sender, whom the receiver may not know yet.
+	// With no Members it only brings the Roster.
 	KindHello Kind = KindReadReply + 1 + iota
 	// KindNudge tells a leader that its heartbeats have stopped.
 	KindNudge
@@ -43,6 +44,7 @@ const (
 	KindCensus
 	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members.
 	// With Reject set it is no report: the sender leads, and the receiver is not a member.
+	// With no Echo it was not asked for, and only says that entry Commit, of term Hint, is committed.
 	KindReport
 	// KindWant asks for the entries after Index, up to Hint. With no Echo it is for the bodies of
 	// abridged entries, and the Core does not see the answer.
@@ -69,6 +71,8 @@ type Message struct {
 	Kind     Kind
 	From, To uint64
 
+	// Roster is the sender's. A connection carries it only when it has changed.
+	Roster Roster
 	// Nonce is the sender's boot nonce while it is unsure, and zero once it is sure.
 	Nonce uint64
 	// Sick says that the sender would make a poor leader.

@@ -300,7 +300,9 @@ func (n *Node) SaveSnapshot(index uint64, write func(io.Writer) error) error {
 func (n *Node) Status() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.core.Status()
+	s := n.core.Status()
+	s.Problem = cmp.Or(n.config.Net.Problem(), s.Problem)
+	return s
 }
 
 // AddMember returns once m is a member. It starts as a learner, and becomes a voter by itself when

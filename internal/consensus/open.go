@@ -82,6 +82,13 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 		c.trust.doubt, err = w.crossExamine(said, l, &c.state)
 	}
 	if err == nil {
+		c.keepLineage = w.keepLineage
+		c.lineage, err = w.openLineage(c.id, c.nonce, l.Mark())
+	}
+	if c.lineage.lapsed {
+		c.trust.doubt = cmp.Or(c.trust.doubt, doubtReplaced)
+	}
+	if err == nil {
 		err = c.startRaft()
 	}
 	if err != nil {

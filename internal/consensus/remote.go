@@ -124,12 +124,16 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 // receive steps all messages that have arrived at once, so that they share a write.
 func (n *Node) receive(d decoder, from uint64, r *remote) error {
 	var batch []arrival
+	var roster Roster
 	for {
 		m, err := d.decode()
 		if err != nil {
 			return err
 		}
-		m.From = from
+		if m.Roster.Self != 0 {
+			roster = m.Roster
+		}
+		m.From, m.Roster = from, roster
 		if batch = append(batch, arrive(m)); len(batch) < maxBatch && d.ready() {
 			continue
 		}
@@ -310,8 +314,9 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 	})
 
 	e := newEncoder(conn)
-	e.encode(&Message{Kind: KindHello, Members: []*pb.Member{self}})
+	e.encode(&Message{Kind: KindHello, To: l.to, Members: []*pb.Member{self}})
 	var batch []Message
+	var told Roster
 	for {
 		if err := e.Flush(); err != nil {
 			return err
@@ -327,6 +332,11 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 		for i := range batch {
 			if err := n.disk.Load(&batch[i]); err == nil {
 				n.spread.abridge(&batch[i], &l.sent)
+				if roster := &batch[i].Roster; roster.equal(told) {
+					*roster = Roster{}
+				} else {
+					told = *roster
+				}
 				e.encode(&batch[i])
 			} else if !errors.Is(err, errReplaced) {
 				n.reportDamage()

@@ -21,7 +21,8 @@ import (
 //  4. An operator vouches.
 //
 // In all but the first case it then votes only in later terms. That floor is synced, with the
-// entries, before the witness is written and before the server counts.
+// entries, before the witness is written and before the server counts. Those cases also retire any
+// other machine that has been this server (incarnation.go).
 type trust struct {
 	trusted bool // the witness is kept up to date
 	pending bool // the write that makes it trusted is on its way
@@ -41,7 +42,8 @@ func (c *Core) trustDisk(reason string) {
 }
 
 func (c *Core) becameTrusted() {
-	c.trust = trust{trusted: true}
+	c.trust, c.lineage.lapsed = trust{trusted: true}, false
+	c.saveLineage()
 	c.election.lostAt, c.election.terms = c.time.age, 0
 	c.election.campaignAt = c.time.age + c.turn()
 }
@@ -49,7 +51,7 @@ func (c *Core) becameTrusted() {
 // discount is the leader's half of rule 2. It changes an unsure member's reply so that it still
 // paces the catching up, but commits nothing and confirms no read.
 func (c *Core) discount(m *Message) {
-	if p := c.peer(m.From); p.nonce != m.Nonce && c.canPropose() {
+	if p := c.peer(m.From); (p.nonce != m.Nonce || c.lineage.replaced(m.From, m.Roster.Self)) && c.canPropose() && c.admit(m) {
 		c.forgetProgress(m.From)
 		c.proposeEntries(&raftpb.Entry{})
 		p.nonce, p.nonceIndex = m.Nonce, c.log.last().index
@@ -62,7 +64,7 @@ func (c *Core) discount(m *Message) {
 
 // checkNonce is the follower's half of rule 2.
 func (c *Core) checkNonce(heartbeat *Message) {
-	if c.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit {
+	if c.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit && c.entered() {
 		c.trustDisk("the others committed an entry without this server, and it holds that entry")
 	}
 }
@@ -75,6 +77,7 @@ func (c *Core) Vouch() error {
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
 	}
 	if c.doubting() {
+		c.enterByVouch()
 		c.trustDisk("an operator vouched for it")
 	}
 	return nil

@@ -275,7 +275,7 @@ func TestFloorOutlivesARestart(t *testing.T) {
 	s.start()
 	// Its lost vote in this term went to the leader, for all that it knows.
 	last := leader.core.log.last()
-	s.core.Step(Message{Kind: KindVote, From: other.id, Term: last.term, Index: last.index, LogTerm: last.term}, s.now())
+	s.core.Step(Message{Kind: KindVote, To: s.id, From: other.id, Term: last.term, Index: last.index, LogTerm: last.term}, s.now())
 	if !s.core.sure() || s.core.state.Vote != 0 {
 		t.Errorf("sure: %v; voted for %d", s.core.sure(), s.core.state.Vote)
 	}
@@ -303,7 +303,7 @@ func TestCensusForgetsNoTerm(t *testing.T) {
 	for _, terms := range [][]uint64{{9, 2}, {0, 2}} {
 		round := s.core.census.round
 		for i, term := range terms {
-			s.core.Step(Message{Kind: KindReport, From: uint64(2 + i), Term: term, Echo: s.core.nonce, Round: round}, s.now())
+			s.core.Step(Message{Kind: KindReport, To: s.id, From: uint64(2 + i), Term: term, Echo: s.core.nonce, Round: round}, s.now())
 		}
 	}
 	if !s.core.trust.pending || s.core.state.TermFloor != 9 {
@@ -324,7 +324,7 @@ func TestCensusAsksTwice(t *testing.T) {
 		round := s.core.census.round
 		for i, index := range indexes {
 			s.core.Step(Message{
-				Kind: KindReport, From: uint64(2 + i), Term: last.term, Index: index, LogTerm: last.term, Echo: s.core.nonce, Round: round,
+				Kind: KindReport, To: s.id, From: uint64(2 + i), Term: last.term, Index: index, LogTerm: last.term, Echo: s.core.nonce, Round: round,
 			}, s.now())
 		}
 	}

@@ -40,15 +40,20 @@ type witness struct {
 	file disk.File
 }
 
+func openOrCreate(folder disk.FS, name string) (disk.File, error) {
+	file, err := folder.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return folder.Create(name)
+	}
+	return file, err
+}
+
 // openWitness also returns what the file says, or nil if there was none or it is garbled.
 func openWitness(folder disk.FS) (*witness, *testimony, error) {
 	if err := folder.MkdirAll("."); err != nil {
 		return nil, nil, err
 	}
-	file, err := folder.Open(witnessName)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = folder.Create(witnessName)
-	}
+	file, err := openOrCreate(folder, witnessName)
 	if err != nil {
 		return nil, nil, err
 	}

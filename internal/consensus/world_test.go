@@ -33,6 +33,9 @@ type world struct {
 	flight  []packet
 	log     bytes.Buffer
 
+	// route, if set, says which machine a message reaches. With nil it is lost.
+	route func(from *server, m *Message) *server
+
 	loss          float64 // the share of messages dropped, and of those repeated
 	jitter        time.Duration
 	load          int // entries proposed in each step
@@ -301,13 +304,20 @@ func (s *server) transmit(m *Message) {
 	if s.cut || s.mute || m.To >= uint64(len(w.servers)) || w.rand.Float64() < w.loss {
 		return
 	}
+	to := m.To
+	if w.route != nil {
+		i := slices.Index(w.servers, w.route(s, m))
+		if to = uint64(i); i <= 0 {
+			return
+		}
+	}
 	var data bytes.Buffer
 	e := encoder{Writer: bufio.NewWriterSize(&data, 16)}
 	e.encode(m)
 	w.must(e.Flush())
 	for again := true; again; again = w.rand.Float64() < w.loss {
 		due := w.now + s.delay + w.servers[m.To].delay + time.Duration(w.rand.Int64N(int64(w.jitter)+1))
-		w.flight = append(w.flight, packet{due, m.To, s.id, data.Bytes()})
+		w.flight = append(w.flight, packet{due, to, s.id, data.Bytes()})
 	}
 }
 

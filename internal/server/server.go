@@ -3,16 +3,9 @@ package server
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/replica"
@@ -20,12 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/wal"
 )
-
-// sharedMemory is a file system that outlives a process but not its machine.
-const sharedMemory = "/dev/shm"
-
-// tmpfsMagic is how Linux's statfs names such a file system.
-const tmpfsMagic = 0x01021994
 
 // Config describes a server.
 type Config struct {
@@ -99,7 +86,7 @@ func Start(c Config) (_ *Server, err error) {
 			return nil, err
 		}
 	}
-	witness, err := c.witness()
+	witness, err := c.witness(&undo)
 	if err != nil {
 		return nil, err
 	}
@@ -121,24 +108,6 @@ func Start(c Config) (_ *Server, err error) {
 	undo.add(r.Stop)
 	c.Logger.Info("server started", "cluster", c.Cluster, "id", c.ID, "clients", clients.Addr().String(), "peers", peers.Addr().String())
 	return &Server{replica: r, stop: sync.OnceValue(undo.run)}, nil
-}
-
-func (c *Config) witness() (disk.FS, error) {
-	dir := c.WitnessDir
-	if dir == "" {
-		if _, err := os.Stat(sharedMemory); err != nil {
-			c.Logger.Warn("there is no folder in memory for the witness, so after each start this server needs the others to vouch for its disk")
-			return disk.NewMem(rand.New(rand.NewPCG(0, 0))), nil
-		}
-		dir = filepath.Join(sharedMemory, fmt.Sprintf("driftproof-%s-%d", c.Cluster, c.ID))
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("cannot make the witness folder: %w", err)
-	}
-	if fs := new(unix.Statfs_t); runtime.GOOS == "linux" && unix.Statfs(dir, fs) == nil && fs.Type != tmpfsMagic {
-		c.Logger.Warn("the witness folder is not on tmpfs, so it cannot tell if the machine's disks go back together", "dir", dir)
-	}
-	return disk.CopyOnWrite(disk.Dir(dir)), nil
 }
 
 // Stop hands over leadership, if the server has it, and shuts down.

@@ -218,9 +218,11 @@ func (s *server) advance() {
 	for _, result := range out.Reads {
 		s.readIndexed(result)
 	}
-	if out.Err != nil {
+	switch {
+	case errors.Is(out.Err, disk.ErrStopped) && s.died(): // it was writing its witness
+	case out.Err != nil:
 		s.exit(out.Err)
-	} else if damaged {
+	case damaged:
 		s.reportDamage()
 	}
 }

@@ -1,0 +1,191 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A witness shows that a disk is as its last run left it. It cannot show that no other machine has
+// been the same server since, as a clone can, or a replacement that started while the first was cut
+// off. Two such machines could each complete a different majority.
+//
+// So the runs that share one witness are an incarnation, which has a random name, and a server has one
+// incarnation at a time. A new one is entered in the roster before it may become sure: by the leader
+// along with the entry that a majority must take without it, or by itself before the round of the
+// census that every voter must answer. Every message carries its sender's roster, and the receiver
+// saves what is new before it acts. Any later majority thus has a server that knows, and that
+// ignores the old incarnation. That one becomes unsure when it learns.
+
+// Incarnation says which incarnation of a server counts. Of two, the one with the later Term wins,
+// and then the one with the higher Serial.
+type Incarnation struct {
+	Server, Term, Serial, Name uint64
+}
+
+func (a Incarnation) outranks(b Incarnation) bool {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Name, b.Name)) > 0
+}
+
+// Roster is what one server knows of incarnations.
+type Roster struct {
+	// Self is the name of that server's own, and is never zero.
+	Self uint64
+	// Known has at most one for each server. Nobody changes what it holds.
+	Known []Incarnation
+}
+
+const (
+	maxRoster = 1024
+	// A server enters itself only after the term's leader, if there was one, so it starts above a leader's serials.
+	leaderSerial, ownSerial = 0, 1 << 32
+)
+
+func (r Roster) equal(other Roster) bool {
+	return r.Self == other.Self && slices.Equal(r.Known, other.Known)
+}
+
+// of returns zeros for a server that has no entry.
+func (r Roster) of(server uint64) Incarnation {
+	for _, in := range r.Known {
+		if in.Server == server {
+			return in
+		}
+	}
+	return Incarnation{}
+}
+
+// replaced reports whether the roster names another incarnation of a server.
+func (r Roster) replaced(server, name uint64) bool {
+	current := r.of(server).Name
+	return current != 0 && current != name
+}
+
+// put keeps to maxRoster by dropping the entry that has gone longest without a change.
+func (r *Roster) put(in Incarnation) {
+	others := slices.DeleteFunc(slices.Clone(r.Known), func(old Incarnation) bool { return old.Server == in.Server })
+	r.Known = append(others[max(len(others)+1-maxRoster, 0):], in)
+}
+
+// lineage is the part of all this that is kept in the witness's folder.
+type lineage struct {
+	Roster
+	// lapsed says that another incarnation has been entered since this one last became sure.
+	lapsed bool
+	// vouched says that an operator made this incarnation sure, and that no leader has been known since.
+	// It may have heard nobody, so until then it outbids any entry that it learns of.
+	vouched bool
+}
+
+// saveLineage writes to memory, and seldom, so it need not be a job.
+func (c *Core) saveLineage() {
+	if err := c.keepLineage(c.lineage); err != nil {
+		c.fail(err)
+	}
+}
+
+// enter makes an incarnation the one that counts.
+func (c *Core) enter(server, name, serial uint64) {
+	next := Incarnation{server, c.state.Term, serial, name}
+	if old := c.lineage.of(server); old.Term >= next.Term {
+		next.Term, next.Serial = old.Term, max(old.Serial+1, serial)
+	}
+	c.lineage.put(next)
+	c.saveLineage()
+}
+
+func (c *Core) enterSelf() { c.enter(c.id, c.lineage.Self, ownSerial) }
+
+func (c *Core) entered() bool { return c.lineage.of(c.id).Name == c.lineage.Self }
+
+func (c *Core) enterByVouch() {
+	c.lineage.vouched = true
+	c.enterSelf()
+}
+
+// endVouch enters a vouched incarnation once more, in the term of its first leader.
+func (c *Core) endVouch() {
+	if c.lineage.vouched && c.leader != 0 {
+		c.lineage.vouched = false
+		c.enterSelf()
+	}
+}
+
+// renewRoster enters the members again in a new leader's term. After all machines have rebooted, nobody
+// remembers the serials of the term before, and a forgotten entry could come back and outrank a newer one.
+func (c *Core) renewRoster() {
+	for _, m := range c.members.GetMembers() {
+		if name := c.lineage.of(m.Id).Name; name != 0 {
+			c.enter(m.Id, name, leaderSerial)
+		}
+	}
+}
+
+// admit is the leader entering an unsure member's incarnation. That must have seen the present entry,
+// or a late message from a run that has ended could replace a live one.
+func (c *Core) admit(m *Message) bool {
+	current := c.lineage.of(m.From)
+	if current.Name == m.Roster.Self {
+		return true
+	}
+	if m.Roster.of(m.From) != current {
+		return false
+	}
+	c.enter(m.From, m.Roster.Self, leaderSerial)
+	return true
+}
+
+// recognize takes in a message's roster, and reports whether the rest of the message may be used.
+func (c *Core) recognize(m *Message) bool {
+	l, learned := &c.lineage, false
+	outdated := l.replaced(m.From, m.Roster.Self) && l.of(m.From).outranks(m.Roster.of(m.From))
+	for _, in := range m.Roster.Known {
+		if !outdated && in.outranks(l.of(in.Server)) {
+			l.put(in)
+			learned = true
+		}
+	}
+	if learned {
+		c.reviewSelf()
+	}
+	counts := m.Nonce == 0 && m.Kind != KindHello || m.Kind == KindVoteReply
+	if counts && m.Roster.Self != 0 && l.replaced(m.From, m.Roster.Self) {
+		c.send(Message{Kind: KindHello, To: m.From}) // for its roster
+		return false
+	}
+	return c.out.Err == nil
+}
+
+// reviewSelf saves a roster that has changed, and acts on what it says of this server.
+func (c *Core) reviewSelf() {
+	l := &c.lineage
+	replaced := l.replaced(c.id, l.Self)
+	if replaced && l.vouched && !c.doubting() {
+		c.enterSelf()
+		return
+	}
+	l.lapsed = l.lapsed || replaced
+	c.saveLineage()
+	if replaced && !c.doubting() {
+		c.distrust()
+	}
+}
+
+const doubtReplaced = "another process has run as this server"
+
+// distrust makes a running server as unsure as one that has just started. It does not stop, since the
+// other incarnation may be long gone, and known only from a late message.
+func (c *Core) distrust() {
+	c.logger.Warn("another process has run as this server, so this one does not vote until it has caught up: " +
+		"if that is a clone or a replacement with the same id, stop one of the two")
+	c.trust, c.writer.next.trusts = trust{doubt: doubtReplaced}, false
+	if job := c.writer.current; job != nil {
+		job.trusts = false
+	}
+	c.nonce = c.rand.Uint64() | 1 // no earlier answer may make it sure
+	c.census = census{askedAt: never, earlier: map[uint64]bool{}}
+	if c.role != raft.StateFollower {
+		c.adoptTerm(c.state.Term + 1)
+	}
+}

@@ -1,0 +1,150 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A server that lacks a committed entry gets the vote that was meant for one that has it.
+func TestAVoteForAnotherServerDoesNotCount(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	old, voter, stale := w.leader(), w.followers()[0], w.followers()[1]
+	stale.cut = true
+	w.run(100 * time.Millisecond)
+	old.vanish()
+	stale.cut = false
+	last := voter.core.log.last()
+	w.route = func(*server, *Message) *server { return nil }
+	w.until("it asks for pre-votes", func() bool { return stale.core.Status().Role == "candidate" })
+	for _, kind := range []Kind{KindPreVoteReply, KindVoteReply} {
+		stale.core.Step(Message{Kind: kind, From: voter.id, To: old.id, Term: last.term + 1}, stale.now())
+		w.run(10 * time.Millisecond)
+	}
+	if stale.core.leading() || stale.core.state.Term != last.term {
+		t.Fatalf("server %d used votes for server %d", stale.id, old.id)
+	}
+	w.route = nil
+	w.settle()
+}
+
+// twin adds a machine that runs as the same server, on a copy of its disk and with a witness of its own.
+func (s *server) twin() *server {
+	twin := s.w.newServer()
+	twin.id, twin.fs = s.id, s.fs.Clone()
+	twin.fs.Restart()
+	twin.start()
+	return twin
+}
+
+// connect lets only these machines reach each other.
+func (w *world) connect(machines ...*server) {
+	w.route = func(from *server, m *Message) *server {
+		i := slices.IndexFunc(machines, func(s *server) bool { return s.id == m.To })
+		if i < 0 || !slices.Contains(machines, from) {
+			return nil
+		}
+		return machines[i]
+	}
+}
+
+func (s *server) restart() {
+	s.vanish()
+	s.start()
+}
+
+// A clone takes the place of a server that is cut off, and commits with half of the others. The
+// original, still sure, then meets the other half, who lack those entries.
+func TestAServerAndItsCloneNeverMakeTwoMajorities(t *testing.T) {
+	for seed := range uint64(48) {
+		size, byCensus, restarts, leads := 3+2*int(seed&1), seed&2 != 0, seed&4 != 0, seed&8 != 0
+		t.Run(fmt.Sprintf("%d servers, census %v, restarts %v, leader %v, seed %d", size, byCensus, restarts, leads, seed), func(t *testing.T) {
+			w := newWorld(t, size, seed)
+			original := w.followers()[0]
+			if leads {
+				original = w.leader()
+			}
+			others := slices.DeleteFunc(slices.Clone(w.all()), func(s *server) bool { return s == original })
+			if byCensus {
+				for _, s := range others {
+					s.losePower()
+					s.start()
+				}
+			}
+			clone := original.twin()
+			all := append(slices.Clone(others), clone)
+			w.connect(all...)
+			w.until("all are sure", func() bool { return !slices.ContainsFunc(all, func(s *server) bool { return !s.core.sure() }) })
+
+			ahead, behind := others[:size/2], others[size/2:]
+			w.connect(append(slices.Clone(ahead), clone)...)
+			w.run(time.Second)
+			before := w.committed
+			w.until("the clone helps to commit", func() bool { return w.committed > before+10 })
+
+			if restarts {
+				original.restart()
+				for _, s := range behind {
+					s.restart()
+				}
+			}
+			w.connect(append(slices.Clone(behind), original)...)
+			w.run(3 * time.Second) // the world fails if histories part
+			original.expectProblem("another process has run as this server")
+			original.restart()
+			if w.run(time.Second); original.core.sure() {
+				t.Fatal("the original trusts its disk again")
+			}
+
+			clone.vanish()
+			w.connect(append(slices.Clone(others), original)...)
+			w.settle()
+		})
+	}
+}
+
+// Nobody dials a clone at another address, so it hears nothing, and must not displace the server.
+func TestACloneThatHearsNothingChangesNothing(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	leader := w.leader()
+	term, clone := leader.core.state.Term, leader.twin()
+	w.run(2 * time.Second)
+	if leader.err != nil || !leader.core.leading() || leader.core.state.Term != term || clone.core.sure() {
+		t.Fatalf("the server ended with %v, or lost its lead, or its clone is sure", leader.err)
+	}
+}
+
+// The others remember the incarnation before the reboot, and cannot be heard when the operator vouches.
+func TestAVouchOutbidsTheIncarnationBefore(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	s, other := w.followers()[0], w.followers()[1]
+	for range 2 {
+		s.losePower()
+		s.start()
+		w.settle()
+	}
+	other.core.enter(s.id, s.core.lineage.Self, 2*ownSerial)
+	w.leader().kill()
+	w.connect()
+	w.run(10 * time.Millisecond)
+	s.losePower()
+	s.start()
+	w.must(s.core.Vouch())
+	w.run(time.Second)
+	w.route = nil
+	w.settle()
+	if s.err != nil || s.core.lineage.vouched {
+		t.Fatalf("it ended with %v, or still outbids", s.err)
+	}
+}
+
+func FuzzLineage(f *testing.F) {
+	f.Add(lineage{Roster{7, []Incarnation{{1, 2, 3, 4}}}, true, false}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		l, ok := parseLineage(data)
+		if again, _ := parseLineage(l.encode()); ok && (!again.equal(l.Roster) || again.lapsed != l.lapsed || again.vouched != l.vouched) {
+			t.Fatalf("%+v came back as %+v", l, again)
+		}
+	})
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+const (
+	// sharedMemory is a file system that outlives a process but not its machine.
+	sharedMemory = "/dev/shm"
+	// tmpfsMagic is how Linux's statfs names such a file system.
+	tmpfsMagic = 0x01021994
+	bootIDFile = "/proc/sys/kernel/random/boot_id"
+	// originFile is locked by the server that uses a witness folder, and says where the folder was made.
+	originFile = "origin"
+)
+
+// witness opens the witness folder, for this process alone until undo runs.
+func (c *Config) witness(undo *teardown) (disk.FS, error) {
+	dir := c.WitnessDir
+	if dir == "" {
+		if _, err := os.Stat(sharedMemory); err != nil {
+			c.Logger.Warn("there is no folder in memory for the witness, so after each start this server needs the others to vouch for its disk")
+			return disk.NewMem(rand.New(rand.NewPCG(0, 0))), nil
+		}
+		dir = filepath.Join(sharedMemory, fmt.Sprintf("driftproof-%s-%d", c.Cluster, c.ID))
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot make the witness folder: %w", err)
+	}
+	if fs := new(unix.Statfs_t); runtime.GOOS == "linux" && unix.Statfs(dir, fs) == nil && fs.Type != tmpfsMagic {
+		c.Logger.Warn("the witness folder is not on tmpfs, so it cannot tell if the machine's disks go back together", "dir", dir)
+	}
+	lock := flock.New(filepath.Join(dir, originFile))
+	if locked, err := lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("cannot lock the witness folder %s: %w", dir, err)
+	} else if !locked {
+		return nil, fmt.Errorf("the witness folder %s is in use by another process: if that is server %d too, stop one of the two; "+
+			"if not, give each server its own --witness-dir", dir, c.ID)
+	}
+	undo.add(lock.Unlock)
+	if err := c.discardIfCopied(dir); err != nil {
+		return nil, fmt.Errorf("cannot use the witness folder %s: %w", dir, err)
+	}
+	return disk.CopyOnWrite(disk.Dir(dir)), nil
+}
+
+// discardIfCopied drops a witness that came from another folder or another boot of a machine. Copied along
+// with a data folder, it would let a clone trust its disk while the original does too.
+func (c *Config) discardIfCopied(dir string) error {
+	var folder unix.Stat_t
+	if err := unix.Stat(dir, &folder); err != nil {
+		return err
+	}
+	boot, _ := os.ReadFile(bootIDFile) // only Linux has it
+	here := fmt.Appendf(nil, "device %d, inode %d, boot %s\n", folder.Dev, folder.Ino, bytes.TrimSpace(boot))
+	path := filepath.Join(dir, originFile)
+	origin, err := os.ReadFile(path)
+	if err != nil || bytes.Equal(origin, here) {
+		return err
+	}
+	if len(origin) > 0 {
+		c.Logger.Warn("ignoring a witness that was made in another folder, on another machine or before a reboot", "dir", dir)
+		err = consensus.DiscardWitness(disk.Dir(dir))
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, here, 0o600)
+}
