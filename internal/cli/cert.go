@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -34,15 +33,6 @@ func (s setupDir) nodes() (names []string) {
 		}
 	}
 	return names
-}
-
-// highest returns the number of the last server or gateway, or 0.
-func (s setupDir) highest(kind string) (highest uint64) {
-	for _, name := range s.nodes() {
-		n, _ := strconv.ParseUint(strings.TrimPrefix(name, kind+"-"), 10, 32)
-		highest = max(highest, n)
-	}
-	return highest
 }
 
 // update changes every node's folder, and says what to do next.

@@ -108,6 +108,9 @@ func (m nodeMaker) write(name string, door doorSpec, config nodeConfig) (string,
 	dir, files := filepath.Join(m.dir, name), security.FilesIn("")
 	config.Cluster, config.Member, config.Listen = m.shared.Cluster, m.shared.Member, door.listen(0)
 	config.TLSCert, config.TLSKey, config.TLSCA = files.Cert, files.Key, files.CA
+	if err := claimName(m.dir, name); err != nil {
+		return "", err
+	}
 	hosts := append([]string{door.host, "localhost", "127.0.0.1"}, m.Name...)
 	if err := m.ca.Issue(dir, security.Identity{Cluster: config.Cluster, Server: config.ID}, hosts, m.now, time.Duration(m.Lifetime)); err != nil {
 		return "", err
@@ -229,7 +232,7 @@ func (c setupFlags) writeAdminFiles(cluster, secret string, members []memberSpec
 
 type enrollCmd struct {
 	setupDir
-	Server  *doorSpec `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new server's door. It gets the next id."`
+	Server  *doorSpec `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new server's door. It gets an id that no server has had."`
 	Gateway *doorSpec `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new gateway."`
 	issueFlags
 }
@@ -250,18 +253,26 @@ func (c enrollCmd) Run(a *app) error {
 	if m.ca, err = c.authority(); err != nil {
 		return err
 	}
-	last := c.highest("server")
+	last := highest("server", c.nodes())
 	if err := configFile(filepath.Join(c.Dir, fmt.Sprintf("server-%d", last), nodeConfigFile)).decode(&m.shared); err != nil {
 		return err
 	}
 	if c.Gateway != nil {
-		dir, err := m.gateway(c.highest("gateway")+1, *c.Gateway)
+		number, err := c.nextNumber("gateway")
+		if err != nil {
+			return err
+		}
+		dir, err := m.gateway(number, *c.Gateway)
 		if err == nil {
 			a.out.printf("Copy %s to its machine, and run `driftproof gateway` with its config file.\n", dir)
 		}
 		return err
 	}
-	member := c.Server.member(last + 1)
+	id, err := c.nextNumber("server")
+	if err != nil {
+		return err
+	}
+	member := c.Server.member(id)
 	// A former member at the same address is of no use as a seed.
 	m.shared.Member = append(slices.DeleteFunc(m.shared.Member, func(old string) bool { return strings.HasSuffix(old, ","+member.door) }), member.String())
 	dir, err := m.server(member.id, *c.Server, nodeConfig{})
