@@ -107,10 +107,10 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte, copied []uint6
 
 // submit commits a command of the server's own, if it still leads in the term of s, in which it decided on the
 // command. After an error the command may still commit.
-func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) (*pb.Response, error) {
+func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) error {
 	l := &r.leader
 	if !s.Leading {
-		return nil, r.unavailable("is not the leader")
+		return r.unavailable("is not the leader")
 	}
 	answered := make(chan *pb.Response, 1)
 	l.mu.Lock()
@@ -128,19 +128,19 @@ func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) (*pb
 	}()
 
 	if err := r.enqueue(ownLink, s.Term, wire.CommandsEntry(wire.KindCommands, number, req), nil); err != nil {
-		return nil, err
+		return err
 	}
 	r.node.Wake()
 	select {
 	case resp := <-answered:
 		if resp.GetError() != nil {
-			return nil, resp.GetError()
+			return resp.GetError()
 		}
-		return resp, nil
+		return nil
 	case <-s.ctx.Done():
-		return nil, r.unavailable("is no longer the leader")
+		return r.unavailable("is no longer the leader")
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 }
 

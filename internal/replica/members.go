@@ -35,8 +35,7 @@ func (a asked) changeMembers(stamp uint64, req *pb.MemberRequest) error {
 }
 
 func (a asked) memberTurn(ctx context.Context, stamp uint64, over bool) error {
-	_, err := a.submit(ctx, a.standing.Load(), &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_MemberTurn{MemberTurn: &pb.MemberTurn{Over: over}}})
-	return err
+	return a.submit(ctx, a.standing.Load(), &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_MemberTurn{MemberTurn: &pb.MemberTurn{Over: over}}})
 }
 
 func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error {

@@ -89,7 +89,7 @@ func (r *Replica) expire() {
 		}
 		// A sweep may be long, and an operator who has lifted a rule must not see it go on deleting.
 		trims.RulesVersion = &version
-		_, err := r.submit(s.ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
+		err := r.submit(s.ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
 		if pb.CodeOf(err) == pb.Code_CODE_SUPERSEDED {
 			return nil // no failure: the next sweep has the new rules
 		}
@@ -124,8 +124,7 @@ func (r *Replica) archive() (more bool) {
 			for _, name := range add {
 				change.Add = append(change.Add, &pb.ArchivedRun{Name: name})
 			}
-			_, err := r.submit(ctx, s, &pb.Request{Body: &pb.Request_Archive{Archive: change}})
-			return err
+			return r.submit(ctx, s, &pb.Request{Body: &pb.Request_Archive{Archive: change}})
 		}
 	}
 	more, _ = r.store.Archive(r.ctx, ledger)

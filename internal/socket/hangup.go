@@ -18,7 +18,7 @@ func HungUp(conn net.Conn) (closed bool) {
 		if err == nil {
 			err = raw.Control(func(fd uintptr) {
 				polled := []unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}
-				for _, err := unix.Poll(polled, 0); err == unix.EINTR; _, err = unix.Poll(polled, 0) { //nolint:errorlint // a bare errno
+				for _, err := unix.Poll(polled, 0); err == unix.EINTR; _, err = unix.Poll(polled, 0) {
 					continue
 				}
 				closed = polled[0].Revents != 0

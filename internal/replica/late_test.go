@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -34,6 +35,18 @@ func TestALateMemberRequestChangesNothing(t *testing.T) {
 		t.Fatal("the last voter was removed")
 	}
 	late(refused, 1)
+}
+
+func TestACommandWhoseCallWasCancelledBeforeItsStampIsDropped(t *testing.T) {
+	r := startAlone(t)
+	cancelled, cancel := context.WithCancel(r.ctx)
+	cancel()
+	_, _ = r.door.Call(cancelled, r.root, putRule(&pb.RetentionRule{Name: "dropped", MaxBytes: 1}))
+	r.call(putRule(&pb.RetentionRule{Name: "kept", MaxBytes: 1}))
+	rules := r.call(&pb.Request{Body: &pb.Request_ListRetention{ListRetention: &pb.ListRetentionRequest{}}}).GetRetention().GetRules()
+	if len(rules) != 1 || rules[0].GetName() != "kept" {
+		t.Errorf("the rules are %v", rules)
+	}
 }
 
 func TestAVouchForAnEarlierProcessIsRefused(t *testing.T) {
