@@ -68,7 +68,9 @@ func (c backupCmd) Run(a *app) error {
 		return nil
 	}
 	if c.File == "-" {
-		err = take(os.Stdout)
+		if err = privateStdout(); err == nil {
+			err = take(os.Stdout)
+		}
 	} else {
 		err = writeWhole(c.File, take)
 	}

@@ -39,6 +39,9 @@ func (c keyCreateCmd) prefix() string {
 }
 
 func (c keyCreateCmd) Run(a *app) error {
+	if err := privateStdout(); err != nil {
+		return err
+	}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		key, secret, err := client.Admin().CreateKey(ctx, driftproof.Key{Name: c.Name, Role: driftproof.Role(c.Role), Prefix: c.prefix()})
 		if err == nil {

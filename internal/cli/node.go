@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -9,7 +10,9 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -48,6 +51,10 @@ func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
 	if f.LogFormat == "json" {
 		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
+	// SIGHUP asks a daemon to read its files again, and by default would end it.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer func() { go reloadOn(a.ctx, hangups, n) }()
 	n = server.Node{Cluster: f.Cluster, Insecure: f.Insecure, Clock: a.clock, Logger: slog.New(handler)}
 	if n.Members, err = membership(f.Member); err != nil {
 		return n, err
@@ -68,6 +75,24 @@ func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
 	return n, err
 }
 
+// reloadOn reads the TLS files at each signal. They are all that a running node can take anew.
+func reloadOn(ctx context.Context, signals <-chan os.Signal, n server.Node) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-signals:
+		}
+		if n.TLS == nil {
+			n.Logger.Info("got SIGHUP, and has no certificates to reload; other settings need a restart")
+		} else if _, err := n.TLS.Reload(); err != nil {
+			n.Logger.Warn("got SIGHUP, and is keeping the old certificates", "err", err)
+		} else {
+			n.Logger.Info("got SIGHUP, and reloaded the certificates; other settings need a restart", "expires", n.TLS.Expires())
+		}
+	}
+}
+
 type serverCmd struct {
 	nodeFlags
 	folderFlags
@@ -79,7 +104,7 @@ type serverCmd struct {
 }
 
 func (serverCmd) Help() string {
-	return `A first server's folder comes from 'driftproof found'. On an empty folder, the server waits for the others to catch it up. SIGTERM hands over leadership and stops it.
+	return `A first server's folder comes from 'driftproof found'. On an empty folder, the server waits for the others to catch it up. SIGTERM hands over leadership and stops it. SIGHUP reloads its certificates.
 
 Examples:
 
