@@ -30,7 +30,10 @@ spec:
   replicas: 5
   # Pod driftproof-N is server N.
   ordinals: { start: 1 }
+  # No server is ready without a majority, so they cannot start one after the other.
   podManagementPolicy: Parallel
+  # A rolling update ignores the PodDisruptionBudget, and stops a server while others are down. Use roll.sh.
+  updateStrategy: { type: OnDelete, rollingUpdate: null } # null clears the default of a set that exists
   selector:
     matchLabels: { app: driftproof }
   template:
@@ -46,6 +49,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app: driftproof }
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: driftproof }
       containers:
         - name: server
           image: driftproof
@@ -54,12 +63,16 @@ spec:
             - name: SERVER
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
+          # AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, for an archive in S3.
+          envFrom:
+            - secretRef: { name: driftproof-archive, optional: true }
           ports:
             - { name: door, containerPort: 7400 }
             - { name: peer, containerPort: 7450 }
           startupProbe:
             httpGet: { path: /livez, port: door, scheme: HTTPS }
             periodSeconds: 2
+            timeoutSeconds: 2
             failureThreshold: 300
           livenessProbe:
             httpGet: { path: /livez, port: door, scheme: HTTPS }
@@ -68,6 +81,7 @@ spec:
           readinessProbe:
             httpGet: { path: /readyz, port: door, scheme: HTTPS }
             periodSeconds: 2
+            timeoutSeconds: 2
           resources:
             requests: { cpu: "2", memory: 4Gi }
           securityContext: { readOnlyRootFilesystem: true, allowPrivilegeEscalation: false }

@@ -15,8 +15,11 @@ groups:
           summary: "No server knows of a leader, so nothing can be appended."
           runbook: docs/runbook.md#driftproofnoleader
 
+      # Learners count on neither side. A server that does not say who votes is taken to have none.
       - alert: DriftproofNoSpareServer
-        expr: sum by (job) (driftproof_sure * driftproof_has_leader) == floor(max by (job) (driftproof_members > 1) / 2) + 1
+        expr: >-
+          sum by (job) (driftproof_sure * driftproof_has_leader > 0 unless driftproof_voter == 0)
+          <= floor(max by (job) ((driftproof_voters or driftproof_members) > 1) / 2) + 1
         for: 10m
         labels: {severity: page}
         annotations:

@@ -1,4 +1,4 @@
-# Run with `promtool test rules alerts_test.yml`. In each case all is well for half an hour, and then not.
+# Run with `promtool test rules alerts_test.yml`. In most cases all is well for half an hour, and then not.
 rule_files: [alerts.yml]
 
 tests:
@@ -53,6 +53,91 @@ tests:
             exp_annotations:
               summary: "One more failure would leave the cluster without a majority."
               runbook: docs/runbook.md#driftproofnospareserver
+
+  - name: NoSpareServer, with two of three voters and an unsure learner
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_sure{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="a"}', values: '3x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="a"}', values: '4x30'}
+      - {series: 'driftproof_sure{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="b"}', values: '3x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="b"}', values: '4x30'}
+      - {series: 'driftproof_sure{job="driftproof",instance="new"}', values: '0x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="new"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="new"}', values: '0x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="new"}', values: '3x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="new"}', values: '4x30'}
+    alert_rule_test:
+      - alertname: DriftproofNoSpareServer
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "One more failure would leave the cluster without a majority."
+              runbook: docs/runbook.md#driftproofnospareserver
+
+  - name: NoSpareServer, with three of four voters and a sure learner
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_sure{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="a"}', values: '4x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="a"}', values: '5x30'}
+      - {series: 'driftproof_sure{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="b"}', values: '4x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="b"}', values: '5x30'}
+      - {series: 'driftproof_sure{job="driftproof",instance="c"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="c"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="c"}', values: '1x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="c"}', values: '4x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="c"}', values: '5x30'}
+      - {series: 'driftproof_sure{job="driftproof",instance="new"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="new"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="new"}', values: '0x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="new"}', values: '4x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="new"}', values: '5x30'}
+    alert_rule_test:
+      - alertname: DriftproofNoSpareServer
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "One more failure would leave the cluster without a majority."
+              runbook: docs/runbook.md#driftproofnospareserver
+
+  - name: NoSpareServer, not with all three voters and an unsure learner
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_sure{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="a"}', values: '3x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="a"}', values: '4x30'}
+      - {series: 'driftproof_sure{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="b"}', values: '1x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="b"}', values: '3x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="b"}', values: '4x30'}
+      - {series: 'driftproof_sure{job="driftproof",instance="c"}', values: '1x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="c"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="c"}', values: '1x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="c"}', values: '3x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="c"}', values: '4x30'}
+      - {series: 'driftproof_sure{job="driftproof",instance="new"}', values: '0x30'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="new"}', values: '1x30'}
+      - {series: 'driftproof_voter{job="driftproof",instance="new"}', values: '0x30'}
+      - {series: 'driftproof_voters{job="driftproof",instance="new"}', values: '3x30'}
+      - {series: 'driftproof_members{job="driftproof",instance="new"}', values: '4x30'}
+    alert_rule_test:
+      - {alertname: DriftproofNoSpareServer, eval_time: 20m}
 
   - name: NodeDown
     interval: 1m

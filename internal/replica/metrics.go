@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/metrics"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
 )
 
@@ -72,6 +73,10 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
 		m.Gauge("unapplied_entries", "Entries that are committed and wait to be applied.", float64(node.Commit-min(node.Applied, node.Commit)))
 		m.Gauge("members", "Servers in the cluster, learners too.", float64(len(node.Members)))
+		// Until the log has named the members, they are only the config file's, which may list a server that has yet to join.
+		voters := slices.DeleteFunc(slices.Clone(node.Members), func(v *pb.Member) bool { return v.Learner || node.MembersIndex == 0 })
+		m.Gauge("voters", "Servers in the cluster that vote, or 0 until this one has learned that.", float64(len(voters)))
+		m.Flag("voter", "1 if the server is a member and not a learner.", slices.ContainsFunc(voters, func(v *pb.Member) bool { return v.Id == r.cfg.ID }))
 		m.Durations("log_sync_seconds", "Time to write and sync one batch of the log.", &r.node.Writes)
 		restored, asked := r.node.Copies()
 		m.Counter("bundle_copies_total", "Bundles of which the leader first sent this follower only the digest.", restored)
