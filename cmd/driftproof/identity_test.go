@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
@@ -69,7 +70,11 @@ func TestACloneIsReportedAndDisturbsNothing(t *testing.T) {
 	args := append(original.Command()[1:], "--dir", "data", "--listen", addrs[0], "--peer-listen", addrs[1])
 	s.pipe("", args...).exits(1, "witness folder", "is in use by another process")
 
+	// The clone does not find the original when it starts, so the others must tell the two apart.
+	s.equal(original.Signal(syscall.SIGSTOP), nil)
 	clone := s.start(append(args, "--witness-dir", "witness")...)
+	eventually(t, "the clone", func() bool { return strings.Contains(clone.stderr.String(), "server started") })
+	s.equal(original.Signal(syscall.SIGCONT), nil)
 	const report = "two processes run as server 1"
 	eventually(t, "the report", func() bool {
 		status := s.pipe("", "status")
@@ -85,6 +90,17 @@ func TestACloneIsReportedAndDisturbsNothing(t *testing.T) {
 	s.healthy()
 	w.finish(s)
 	s.ok("verify")
+}
+
+func TestACloneOfAnOnlyServerDoesNotStart(t *testing.T) {
+	s, c := newCluster(t, 1)
+	n, addrs := c.Servers[0], freeAddrs(t, 2)
+	s.equal(n.Stop(), nil)
+	s.equal(os.CopyFS(filepath.Join(s.dir, "data"), os.DirFS(n.Dir)), nil)
+	s.equal(n.Start(t.Context()), nil)
+	s.pipe("", "server", "--cluster", c.ID, "--id", "1", "--dir", "data", "--witness-dir", "witness", "--member", "1="+addrs[0]+","+addrs[1]).
+		exits(1, "server 1 already runs at "+n.Peer)
+	s.healthy()
 }
 
 // Server 2 is replaced under its own id, on another machine. The first machine then comes back with its witness.

@@ -8,6 +8,9 @@ import (
 	"github.com/driftproof/driftproof/internal/version"
 )
 
+// Members returns the cluster's members, as far as this server knows.
+func (r *Replica) Members() []*pb.Member { return r.node.Status().Members }
+
 // status tells a door how this server sees itself. The door merges all the servers' answers.
 func (r *Replica) status() *pb.Response {
 	totals, known := r.knownTotals()

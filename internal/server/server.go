@@ -103,6 +103,9 @@ func Start(c Config) (_ *Server, err error) {
 		return nil, err
 	}
 	network.Serve(peers)
+	if err := network.CheckUnique(r.Members()); err != nil {
+		return nil, errors.Join(err, r.Stop())
+	}
 	// The replica stops first, so that the door can still pass on its last results.
 	undo.addFunc(c.openDoor(network, c.ID, self.GetDoorAddr(), clients, r.Backup, r.Metrics()))
 	undo.add(r.Stop)

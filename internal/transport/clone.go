@@ -61,15 +61,8 @@ func (n *Network) refuseClone(h hello, remote net.Addr) error {
 	if !known || last.process == h.process || h.service == identify {
 		return nil
 	}
-	ctx, cancel := clock.WithTimeout(n.ctx, n.config.Clock, identifyTimeout)
-	defer cancel()
-	conn, err := n.Dial(ctx, last.member, identify)
-	if err != nil {
+	if !n.anotherAnswers(last.member, h.process) {
 		n.reached(last.member, h.process) // so that its other connections need not wait too
-		return nil
-	}
-	_ = conn.Close()
-	if now, _ := c.answerer(id); now.process == h.process {
 		return nil
 	}
 	host, _, _ := net.SplitHostPort(remote.String())
@@ -77,6 +70,32 @@ func (n *Network) refuseClone(h hello, remote net.Addr) error {
 		"Stop one, and give each new server an id of its own with `driftproof enroll`", id, last.member.GetPeerAddr(), host)
 	n.reportClone(problem)
 	return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%s", problem)
+}
+
+// anotherAnswers reports whether a member's address now leads to that member, but not to the given process.
+func (n *Network) anotherAnswers(m *pb.Member, process uint64) bool {
+	// A start and a handshake wait for this, so it must end even if the node's own clock has been stopped.
+	ctx, cancel := clock.WithTimeout(n.ctx, clock.System{}, identifyTimeout)
+	defer cancel()
+	conn, err := n.dialAddr(ctx, m, identify)
+	if err != nil {
+		return false
+	}
+	_ = conn.Close()
+	now, _ := n.clones.answerer(m.GetId())
+	return now.process != process
+}
+
+// CheckUnique fails if another process answers as this server at its address among the members. A
+// cluster's only server has no peer that could notice. Call it after Serve.
+func (n *Network) CheckUnique(members []*pb.Member) error {
+	for _, m := range members {
+		if m.GetId() == n.config.Self && n.anotherAnswers(m, n.process) {
+			return fmt.Errorf("server %d already runs at %s, so this one is a clone: stop one of the two, "+
+				"and give each new server an id of its own with `driftproof enroll`", m.GetId(), m.GetPeerAddr())
+		}
+	}
+	return nil
 }
 
 // noteRefusal lets the clone, too, say what is wrong.

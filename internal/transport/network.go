@@ -151,6 +151,10 @@ func (n *Network) Dial(ctx context.Context, to *pb.Member, svc Service) (net.Con
 	if to.GetId() == n.config.Self && n.config.SelfAddr != "" {
 		return n.dialSelf(svc)
 	}
+	return n.dialAddr(ctx, to, svc)
+}
+
+func (n *Network) dialAddr(ctx context.Context, to *pb.Member, svc Service) (net.Conn, error) {
 	addr := to.GetPeerAddr()
 	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
 	defer cancel()
