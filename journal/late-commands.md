@@ -67,6 +67,8 @@ An append carried the session's secret but not its key, so a key limited to `b/`
 | The key's id in each head | A byte for each append in every log |
 | **The door XORs the secret with 64 bits of the key's hash** | No byte, and one XOR. The state keeps the same value beside the secret |
 
+With 2 million shards on a busy machine, apply took 167 to 175 ns an append before and 157 to 185 after, in three alternate runs of `BenchmarkFleet`.
+
 The id would not do as the mask, since a client could undo it. The hash is never shown to clients. Old entries have the bare secret, which is why entries have version 2. That also stops a released
 server at the first new entry, where it would otherwise ignore stamps and diverge in silence. The price is that this upgrade cannot be a rolling one.
 
