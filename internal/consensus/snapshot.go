@@ -37,6 +37,8 @@ type snapshots struct {
 	fetch   *Fetch
 	retryAt time.Duration
 	failure error // of the last fetch
+	// short says that the disk is nearly full, so that no log is kept for members that are away.
+	short bool
 }
 
 type span struct{ low, high uint64 }
@@ -160,7 +162,7 @@ func (c *Core) compact() {
 			}
 		}
 	}
-	if c.writer.full != nil {
+	if c.writer.full != nil || c.snapshot.short {
 		through = covered
 	}
 	through = min(through, c.snapshot.others.high)

@@ -126,6 +126,7 @@ func TestAClientCannotSpeakAsANodeOrAnotherKey(t *testing.T) {
 	for _, req := range []*pb.Request{
 		{Body: &pb.Request_TrimMany{TrimMany: &pb.TrimMany{}}},
 		{Body: &pb.Request_Archive{Archive: &pb.ArchiveChange{}}},
+		{Body: &pb.Request_FreeLog{FreeLog: &pb.FreeLog{}}},
 		{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{}}},
 		{Body: &pb.Request_MemberStatus{MemberStatus: &pb.StatusRequest{}}},
 	} {

@@ -49,6 +49,9 @@ func (l *Lanes) Lead(term uint64) {
 // Term returns the term given to Lead.
 func (l *Lanes) Term() uint64 { return l.term }
 
+// Unapplied returns the bytes that wait in the lanes, and those of appends that have left them and are not yet applied.
+func (l *Lanes) Unapplied() int { return l.queued + l.appendBytes }
+
 // Add queues an entry of one of the three kinds that doors make. It reports false if there is no room.
 func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
 	if l.queued+len(entry) > maxQueued {

@@ -16,6 +16,10 @@ type app struct{ *Replica }
 
 // Apply implements consensus.App.
 func (a app) Apply(entries []consensus.Entry) {
+	select {
+	case <-a.started:
+	case <-a.ctx.Done():
+	}
 	a.applying.Store(true)
 	for _, e := range entries {
 		if a.ctx.Err() != nil {
@@ -30,6 +34,9 @@ func (a app) Apply(entries []consensus.Entry) {
 }
 
 func (r *Replica) apply(e consensus.Entry) error {
+	if err := r.store.Confirm(e.Index, e.Term); err != nil {
+		return err
+	}
 	out := &r.outcome
 	mine := e.Term == r.leader.lastTerm.Load()
 
@@ -40,7 +47,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 		return err
 	}
 	batch := store.Batch{Index: e.Index, ServiceTime: r.machine.ServiceTime(), Entry: e.Data,
-		Appends: out.Bundle.Appends, Statuses: out.Statuses, Ended: out.Ended, Cut: len(out.Cuts) > 0}
+		Appends: out.Bundle.Appends, Statuses: out.Statuses, Ended: out.Ended, Cut: len(out.Cuts) > 0 || out.FreeLog}
 	r.index = e.Index
 	if mine {
 		r.leader.appliedTerm.Store(e.Term)

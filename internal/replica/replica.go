@@ -4,6 +4,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -20,11 +21,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	beat = 100 * time.Millisecond
-	// diskReserve is the free space at which appends stop, so that renewals, trims and snapshots can go on.
-	diskReserve = 256 << 20
-)
+const beat = 100 * time.Millisecond
 
 // Config sets up a replica.
 type Config struct {
@@ -68,10 +65,11 @@ type Replica struct {
 	lastTrim          atomic.Uint64 // the machine's
 	verifying         atomic.Pointer[verification]
 	snapshots         snapshots
+	space             space
 	leader            leader
 	doors             doors
 	standing          atomic.Pointer[standing]
-	free              atomic.Uint64 // bytes on the disk
+	free              atomic.Uint64 // bytes on the disk, less what accepted appends will take
 	fillRate          atomic.Int64  // bytes a second by which free has lately shrunk
 	backups           atomic.Uint64 // sent in full
 	replayed          atomic.Uint64 // the commit index that the disk had at the start
@@ -85,16 +83,17 @@ func Start(cfg Config) (*Replica, error) {
 	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
-	r.checkDisk()
+	r.space.recheck = make(chan struct{}, 1)
 
 	var err error
 	r.store, err = store.Open(store.Config{Cluster: cfg.Cluster, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net,
-		Peers: r.peers, Leading: func() bool { return r.standing.Load().Leading },
+		Peers: r.peers, Leading: func() bool { return r.standing.Load().Leading }, Term: func() uint64 { return r.standing.Load().Term },
 		Bounds: r.bounds, LastAppend: r.lastAppend, LastTrim: r.lastTrim.Load, LastTrimOf: r.lastTrimOf, Options: cfg.Store})
 	if err != nil {
 		r.fail(err)
 		return nil, err
 	}
+	r.checkDisk()
 	r.repeats = newRepeats(r)
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
 		Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}})
@@ -104,24 +103,48 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.replayed.Store(r.node.Status().Commit)
+	if err := r.reconcile(); err != nil {
+		r.fail(err)
+		return nil, errors.Join(err, r.Stop())
+	}
 	close(r.started)
 	cfg.Net.Handle(transport.Link, r.serveLink)
 	cfg.Net.Handle(transport.Query, r.serveQueries)
 	r.tasks.Go(func() {
 		clock.Every(r.ctx, cfg.Clock, beat, func() {
 			r.beats.Add(1)
-			r.checkDisk()
+			r.space.checkSoon()
 			r.dropSilentDoors()
 		})
 	})
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, fillEvery, r.fillMeter()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.startUpkeep()
+	r.watchSpace()
 	r.tasks.Go(func() {
 		<-r.node.Done()
 		r.fail(r.node.Err())
 	})
 	return r, nil
+}
+
+// reconcile has the store give up the runs that the log has lost. Nothing is applied before it returns.
+func (r *Replica) reconcile() error {
+	var at store.StateAt
+	r.mu.RLock()
+	m := r.machine // the snapshot's state, and not the cluster's present one that view would give
+	r.mu.RUnlock()
+	if m != nil {
+		at = func(id wire.ShardID) (wire.Token, wire.Seq) {
+			if int(id) >= m.Shards() {
+				return 0, 1
+			}
+			_, next := m.Bounds(id)
+			return m.Token(id), next
+		}
+	}
+	log := r.node.Status()
+	return r.store.Reconcile(store.LogEnd{Commit: log.Commit, Last: log.Last, Term: log.Term}, at)
 }
 
 // Done is closed when the replica has stopped or failed.
@@ -176,18 +199,4 @@ func (r *Replica) peers() []*pb.Member {
 		}
 	}
 	return peers
-}
-
-func (r *Replica) diskFull() bool { return r.free.Load() < diskReserve }
-
-func (r *Replica) checkDisk() {
-	free, err := r.cfg.FS.Free()
-	if err != nil {
-		r.cfg.Logger.Warn("cannot measure the free disk space", "error", err)
-		return
-	}
-	was := r.diskFull()
-	if r.free.Store(free); r.diskFull() != was {
-		r.announce()
-	}
 }

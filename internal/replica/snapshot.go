@@ -44,21 +44,20 @@ func (s *snapshots) due(now time.Duration) bool {
 func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration, runEnds bool) {
 	s := &r.snapshots
 	s.logged += int64(len(e.Data)) + entryCost
-	if !runEnds || !s.due(now) || !s.writing.CompareAndSwap(false, true) {
+	if len(r.outcome.Statuses) > 0 {
+		r.space.noteAppends(len(e.Data))
+	}
+	if !runEnds || !s.due(now) && !r.snapshotFreesSpace() || !s.writing.CompareAndSwap(false, true) {
 		return
 	}
 	s.logged, s.began = 0, now
+	covered := r.space.appended.Swap(0)
 	r.mu.Lock()
 	snapshot := r.machine.BeginSnapshot()
 	r.mu.Unlock()
 	r.tasks.Go(func() {
 		defer s.writing.Store(false)
 		defer r.abort(snapshot)
-		select {
-		case <-r.started:
-		case <-r.ctx.Done():
-			return
-		}
 		err := r.node.SaveSnapshot(e.Index, func(w io.Writer) error {
 			size, err := r.stream(snapshot, w)
 			if err != nil {
@@ -68,6 +67,7 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration, runEnds bo
 			return r.store.WaitSealed(r.ctx, e.Index)
 		})
 		if err != nil && r.ctx.Err() == nil {
+			r.space.appended.Add(covered)
 			r.cfg.Logger.Warn("cannot save a snapshot; the log grows until the next one", "index", e.Index, "error", err)
 		}
 	})

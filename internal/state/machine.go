@@ -92,6 +92,8 @@ type Outcome struct {
 	Verify bool
 	// Cuts has the mark of each request for a run to end at this index.
 	Cuts []uint64
+	// FreeLog says that the leader wants a run to end here, and a snapshot taken.
+	FreeLog bool
 }
 
 const (
@@ -225,6 +227,9 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	// Doors refuse the rest from clients (see wire.Lane), and only the first acts for one.
 	case *pb.Request_MemberTurn:
 		return nil, m.memberTurn(key, r.GetStamp(), b.MemberTurn.GetOver())
+	case *pb.Request_FreeLog:
+		m.out.FreeLog = true
+		return nil, nil
 	case *pb.Request_TrimMany:
 		return nil, m.trimMany(b.TrimMany)
 	case *pb.Request_Archive:

@@ -76,6 +76,9 @@ func (m *Machine) Bounds(id wire.ShardID) (first, next wire.Seq) {
 	return sh.trimmed + 1, sh.last + 1
 }
 
+// Token returns a shard's latest token.
+func (m *Machine) Token(id wire.ShardID) wire.Token { return m.shard(id).token }
+
 // Cursor returns the cursor of a stream's last append. It is valid until the next entry is applied.
 func (m *Machine) Cursor(id wire.ShardID) []byte { return m.cursors.get(m.shard(id)) }
 

@@ -45,6 +45,7 @@ type cutter struct {
 	// Entries through replayed were sealed before the last Resume, and a run ends there.
 	replayed                  uint64
 	weight, logBytes, entries int
+	unwritten                 int64 // the open window's part of Store.unwritten
 }
 
 // step is one piece of work for the goroutine that fills the tail.
@@ -56,6 +57,7 @@ type step struct {
 	ended        []wire.Range
 	sealed       bool   // a run has it already
 	cut          bool   // its window ends with it
+	unwritten    int64  // with cut, the window's part of Store.unwritten
 	restart      uint64 // if not zero, this is a Resume, and the next window follows this index
 }
 
@@ -65,8 +67,11 @@ func (s *Store) Resume(index uint64) {
 	if index < s.cutter.last {
 		panic(fmt.Sprintf("store: going back from log entry %d to %d", s.cutter.last, index))
 	}
+	s.unwritten.Add(-s.cutter.unwritten)
+	s.lineage.term.Store(0)
 	s.cutter = cutter{last: index, replayed: s.catalog.Runs().Reach(index)}
 	s.resumed.Store(index)
+	s.replayed.Store(s.cutter.replayed)
 	s.runsChanged()
 	s.repairs.wake.ring()
 	s.enqueue(step{index: index, restart: s.cutter.replayed})
@@ -90,9 +95,14 @@ func (s *Store) Add(b Batch) (cut bool) {
 	}
 	if !st.sealed {
 		st.ended = slices.Clone(b.Ended)
+		if st.entry != nil {
+			c.unwritten += int64(len(st.entry))
+			s.unwritten.Add(int64(len(st.entry)))
+		}
 		c.weight, c.logBytes, c.entries = c.weight+weight+len(b.Ended)*tail.EndedWeight, c.logBytes+len(b.Entry), c.entries+1
 		if st.cut = b.Cut || max(c.weight, c.logBytes) >= s.cfg.WindowBytes || c.entries == windowEntries; st.cut {
 			c.weight, c.logBytes, c.entries = 0, 0, 0
+			st.unwritten, c.unwritten = c.unwritten, 0
 		}
 	}
 	s.enqueue(st)
@@ -172,9 +182,9 @@ func (f *filler) take(st *step) {
 	if st.cut {
 		select {
 		case f.unsealed <- struct{}{}:
-			w := f.window
+			w, unwritten := f.window, st.unwritten
 			f.window = nil
-			f.tasks.Go(func() { f.seal(w) })
+			f.tasks.Go(func() { f.seal(w, unwritten) })
 		case <-f.ctx.Done():
 			f.dropWindow() // it has no room for what may still be queued
 		}
@@ -194,7 +204,7 @@ func (f *filler) addEvents(st *step) error {
 
 // seal turns a full window into a run. Each window has its own goroutine, so sealing takes more
 // cores exactly when it is behind.
-func (s *Store) seal(w *tail.Window) {
+func (s *Store) seal(w *tail.Window, unwritten int64) {
 	through := w.Through()
 	for s.catalog.Runs().Reach(w.After()) < through && s.ctx.Err() == nil {
 		if s.problems.report(sealing, s.writeWindow(w)) != nil {
@@ -202,6 +212,7 @@ func (s *Store) seal(w *tail.Window) {
 		}
 	}
 	w.Release()
+	s.unwritten.Add(-unwritten)
 	s.runsChanged()
 	// The tail drops windows in order, so one that is stuck must hold up those after it.
 	_ = s.WaitSealed(s.ctx, through)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,8 @@ type Ledger struct {
 //
 // A run moves in three steps. The leader uploads it and reads all of it back. It commits the run's
 // name. Each server then fetches the run's index from the object, which shows that it can reach it,
-// and only then drops its own copy. An object is deleted only once a committed run supersedes it.
+// and only then drops its own copy. The last two steps each wait until a majority of the servers find
+// the object. An object is deleted only once a committed run supersedes it.
 // That stays true for good, so a deposed leader or a late commit cannot delete what is needed.
 func (s *Store) Archive(ctx context.Context, ledger Ledger) (uploaded bool, err error) {
 	if s.archive == nil {
@@ -99,6 +101,17 @@ func (s *Store) adopt(ctx context.Context, info run.Info, leading bool) error {
 		if r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) || leading && improves(r.Info, info) {
 			return nil
 		}
+		// An earlier leader may have put the object where only it can find it.
+		if leading && !r.Archived && r.Info == info && len(s.cfg.Peers()) > 0 && errors.Is(s.find(ctx, info), fs.ErrNotExist) {
+			if err := s.upload(ctx, r); err != nil {
+				return err
+			}
+		}
+	}
+	if slices.ContainsFunc(s.catalog.Runs().Overlap(info.After, info.Through), func(r catalog.Run) bool { return !r.Archived }) {
+		if err := s.checkShared(ctx, info); err != nil {
+			return err
+		}
 	}
 	object := s.object(ctx, info, scan)
 	draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
@@ -129,6 +142,9 @@ func (s *Store) uploadNext(ctx context.Context, archived catalog.Runs, ledger Le
 			if err != nil || h.EndMilli > s.serviceMilli.Load()-s.cfg.KeepLocal.Milliseconds() {
 				return err
 			}
+			if err := s.checkSameArchive(ctx, archived); err != nil {
+				return err
+			}
 			if err := s.upload(ctx, r); err != nil {
 				return err
 			}
@@ -142,6 +158,12 @@ func (s *Store) uploadNext(ctx context.Context, archived catalog.Runs, ledger Le
 }
 
 func (s *Store) upload(ctx context.Context, r catalog.Run) error {
+	// If only the peers were missing last time, sending it all again would not help.
+	if s.find(ctx, r.Info) == nil {
+		if err := s.checkShared(ctx, r.Info); err != nil {
+			return err
+		}
+	}
 	h, err := s.catalog.Hold(r)
 	if err != nil {
 		return err
@@ -162,7 +184,7 @@ func (s *Store) upload(ctx context.Context, r catalog.Run) error {
 	if err != nil {
 		return fmt.Errorf("reading back the upload: %v", err) //nolint:errorlint // the local run is not to blame
 	}
-	return nil
+	return s.checkShared(ctx, r.Info)
 }
 
 // collector is what the leader knows of the objects that are no longer needed.

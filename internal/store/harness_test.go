@@ -182,6 +182,7 @@ type node struct {
 	net     *transport.Network
 	peers   []*pb.Member
 	leading atomic.Bool
+	term    atomic.Uint64
 
 	added, cut, snapshot uint64
 }
@@ -213,7 +214,7 @@ func (n *node) open() {
 	var err error
 	peers := n.peers
 	n.Store, err = Open(Config{Cluster: "test", FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net,
-		Peers: func() []*pb.Member { return peers }, Leading: n.leading.Load,
+		Peers: func() []*pb.Member { return peers }, Leading: n.leading.Load, Term: n.term.Load,
 		Bounds: n.history.bounds, LastAppend: n.history.lastAppend, LastTrim: n.history.lastTrim, LastTrimOf: n.history.lastTrimOf, Options: n.options})
 	must(n.t, err)
 	n.resume(n.snapshot)

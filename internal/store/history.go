@@ -18,9 +18,11 @@ import (
 // The History service copies one file on each connection. Of an archived run that is only the index.
 const (
 	typeWant  = wire.TypePeer + iota // log index u64: send the run that goes on after it
-	typeFile                         // the file's name; chunks follow
+	typeFile                         // term u64 (see termToOffer), and the file's name; chunks follow
 	typeChunk                        // bytes of the file; an empty one ends it
 	typeNone                         // text: why not
+	typeFind                         // a run's name: look for its object in the archive
+	typeFound
 
 	chunkBytes = 256 << 10
 	// Either side gives up after this long with no progress.
@@ -42,29 +44,40 @@ func (s *Store) serveHistory(conn net.Conn, _ uint64) {
 	progress, done := s.guard(s.ctx, conn)
 	defer done()
 	t, body, err := wire.NewReader(conn).Next()
-	if err != nil || t != typeWant {
-		return
-	}
-	after, _, err := wire.SplitID(body)
 	if err != nil {
 		return
 	}
+	if t == typeFind {
+		s.serveFind(conn, string(body))
+	} else if after, _, err := wire.SplitID(body); err == nil && t == typeWant {
+		s.serveRun(conn, after, progress)
+	}
+}
+
+func refuse(conn net.Conn, why error) {
+	_, _ = conn.Write(wire.AppendFrame(nil, typeNone, []byte(why.Error())))
+}
+
+func (s *Store) serveRun(conn net.Conn, after uint64, progress func()) {
 	var r catalog.Run
 	var h *catalog.Handle
-	err = s.attempt(s.ctx, func() (err error) {
+	var term uint64
+	err := s.attempt(s.ctx, func() (err error) {
 		var ok bool
 		if r, ok = s.catalog.Runs().Next(after); !ok {
 			return errMissing(after + 1)
 		}
-		h, err = s.catalog.Hold(r)
+		if term, err = s.termToOffer(r); err == nil {
+			h, err = s.catalog.Hold(r)
+		}
 		return err
 	})
 	if err != nil {
-		_, _ = conn.Write(wire.AppendFrame(nil, typeNone, []byte(err.Error())))
+		refuse(conn, err)
 		return
 	}
 	defer h.Release()
-	_, err = conn.Write(wire.AppendFrame(nil, typeFile, []byte(r.File())))
+	_, err = conn.Write(wire.AppendFrame(nil, typeFile, append(wire.AppendID(nil, term), r.File()...)))
 	frame := append(wire.BeginFrame(nil, typeChunk), make([]byte, chunkBytes)...)
 	for offset, n := int64(0), 1; err == nil && n > 0; offset += int64(n) {
 		if n, err = h.File.ReadAt(frame[wire.FrameHeader:], offset); err == nil || errors.Is(err, io.EOF) {
@@ -82,36 +95,85 @@ type order struct {
 	check func(catalog.Run) error // if set, it may turn down the run before it is copied
 }
 
-// download copies a run from a peer, and checks all of it.
-func (s *Store) download(ctx context.Context, peer *pb.Member, o order) (*catalog.Draft, error) {
+// reply is a peer's first frame, and the connection that the rest comes on. Call done.
+type reply struct {
+	body           []byte
+	frames         *wire.Reader
+	progress, done func()
+}
+
+// request sends a peer one frame. A refusal is an error.
+func (s *Store) request(ctx context.Context, peer *pb.Member, t wire.Type, body []byte) (r reply, _ error) {
 	dialing, cancel := clock.WithTimeout(ctx, s.cfg.Clock, 2*time.Second)
 	defer cancel()
 	conn, err := s.cfg.Net.Dial(dialing, peer, transport.History)
 	if err != nil {
-		return nil, err
+		return r, err
 	}
-	progress, done := s.guard(ctx, conn)
-	defer done()
-	if _, err := conn.Write(wire.AppendFrame(nil, typeWant, wire.AppendID(nil, o.after))); err != nil {
-		return nil, err
+	r.frames = wire.NewReader(conn)
+	r.progress, r.done = s.guard(ctx, conn)
+	if _, err = conn.Write(wire.AppendFrame(nil, t, body)); err == nil {
+		t, r.body, err = r.frames.Next()
 	}
-	frames := wire.NewReader(conn)
-	t, body, err := frames.Next()
+	if err == nil && t == typeNone {
+		err = errors.New(string(r.body))
+	}
+	if err != nil {
+		r.done()
+	}
+	return r, err
+}
+
+// offer is a peer's run, whose chunks follow the reply.
+type offer struct {
+	reply
+	run  catalog.Run
+	term uint64
+}
+
+// ask requests the run that goes on after a log index.
+func (s *Store) ask(ctx context.Context, peer *pb.Member, after uint64) (o offer, err error) {
+	if o.reply, err = s.request(ctx, peer, typeWant, wire.AppendID(nil, after)); err != nil {
+		return o, err
+	}
+	term, name, err := wire.SplitID(o.body)
+	r, ok := catalog.ParseFile(string(name))
+	if err != nil || !ok || r.After > after || r.Through <= after {
+		err = fmt.Errorf("%w: it offered %q", wire.ErrGarbled, name)
+	} else {
+		o.run, o.term, err = r, term, s.checkTerm(term)
+	}
+	if err != nil {
+		o.done()
+	}
+	return o, err
+}
+
+// askAny returns what the first peer that has a run after a log index says of it.
+func (s *Store) askAny(ctx context.Context, peers []*pb.Member, after uint64) (_ catalog.Run, term uint64, _ error) {
+	o, err := fromAny(ctx, peers, func(peer *pb.Member) (offer, error) { return s.ask(ctx, peer, after) })
+	if err == nil {
+		o.done()
+	}
+	return o.run, o.term, err
+}
+
+// download copies a run from a peer, and checks all of it.
+func (s *Store) download(ctx context.Context, peer *pb.Member, o order) (*catalog.Draft, error) {
+	offered, err := s.ask(ctx, peer, o.after)
 	if err != nil {
 		return nil, err
 	}
-	r, ok := catalog.ParseFile(string(body))
-	if t != typeFile || !ok || r.After > o.after || r.Through <= o.after {
-		return nil, errors.New(string(body))
-	}
+	defer offered.done()
+	r := offered.run
 	if o.check != nil {
 		if err := o.check(r); err != nil {
 			return nil, err
 		}
 	}
 	draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
-		for size := int64(0); ; progress() {
-			t, chunk, err := frames.Next()
+		for size := int64(0); ; offered.progress() {
+			t, chunk, err := offered.frames.Next()
 			if size += int64(len(chunk)); err == nil && (t != typeChunk || size > r.Bytes) {
 				err = fmt.Errorf("%w: it sent more than the run", wire.ErrGarbled)
 			}
@@ -129,7 +191,10 @@ func (s *Store) download(ctx context.Context, peer *pb.Member, o order) (*catalo
 	if err != nil {
 		return nil, err
 	}
-	if err := draft.Verify(ctx); err != nil {
+	if err = draft.Verify(ctx); err == nil {
+		err = s.accept(r, offered.term)
+	}
+	if err != nil {
 		draft.Discard()
 		return nil, err
 	}
@@ -138,14 +203,18 @@ func (s *Store) download(ctx context.Context, peer *pb.Member, o order) (*catalo
 
 // downloadAny is download from the first peer that has a sound copy.
 func (s *Store) downloadAny(ctx context.Context, peers []*pb.Member, after uint64) (*catalog.Draft, error) {
+	return fromAny(ctx, peers, func(peer *pb.Member) (*catalog.Draft, error) { return s.download(ctx, peer, order{after: after}) })
+}
+
+func fromAny[T any](ctx context.Context, peers []*pb.Member, get func(*pb.Member) (T, error)) (none T, _ error) {
 	why := "it has no peers"
 	for i, peer := range peers {
-		draft, err := s.download(ctx, peer, order{after: after})
+		got, err := get(peer)
 		if err == nil {
-			return draft, nil
+			return got, nil
 		}
 		if ctx.Err() != nil {
-			return nil, ctx.Err()
+			return none, ctx.Err()
 		}
 		if reason := fmt.Sprintf("server %d: %v", peer.GetId(), err); i == 0 {
 			why = reason
@@ -153,7 +222,7 @@ func (s *Store) downloadAny(ctx context.Context, peers []*pb.Member, after uint6
 			why += "; " + reason
 		}
 	}
-	return nil, fmt.Errorf("no peer gave a copy (%s)", why)
+	return none, fmt.Errorf("no peer gave a copy (%s)", why)
 }
 
 // Fetch copies what this server lacks of the history through a log index. It asks from first, and
@@ -168,15 +237,25 @@ func (s *Store) Fetch(ctx context.Context, from *pb.Member, through uint64) erro
 			peers = append(peers, p)
 		}
 	}
-	return s.fillHoles(ctx, peers, through)
+	return s.fetching(ctx, func() error {
+		if err := s.askAboutRuns(ctx, peers, through); err != nil {
+			return err
+		}
+		return s.fillHoles(ctx, peers, through)
+	})
 }
 
-// fillHoles goes on past a hole that it cannot fill, and returns the first such failure.
-func (s *Store) fillHoles(ctx context.Context, peers []*pb.Member, through uint64) (failure error) {
+// fetching runs one filler of holes at a time, or they would copy the same runs.
+func (s *Store) fetching(ctx context.Context, fill func() error) error {
 	if err := s.repairs.fetching.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.repairs.fetching.Release(1)
+	return fill()
+}
+
+// fillHoles goes on past a hole that it cannot fill, and returns the first such failure.
+func (s *Store) fillHoles(ctx context.Context, peers []*pb.Member, through uint64) (failure error) {
 	for at := uint64(catalog.Origin); ; {
 		runs := s.catalog.Runs()
 		if at = runs.Reach(at); at >= through {

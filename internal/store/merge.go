@@ -21,9 +21,8 @@ const (
 	// A level gets one more merge at a time for each so many groups that wait.
 	backlogGroups = 16
 	mergeRetry    = time.Second
-	// A merge must leave this many windows' worth of the disk free. Reclaiming may go lower, since it
-	// is the way out of a full disk.
-	mergeReserve, reclaimReserve = 8, 1
+	// A merge must leave this many windows' worth of the disk free.
+	mergeReserve = 8
 )
 
 // merges are the merges under way.
@@ -38,6 +37,9 @@ type merges struct {
 // a burst is merged afterward. A lasting backlog gets up to a quarter of the cores.
 func (s *Store) planMerges() {
 	for s.merges.wake.wait(s.ctx) {
+		if _, unaligned := s.catalog.FindMark(catalog.Shortened); unaligned {
+			continue
+		}
 		var waiting [topLevel][]catalog.Runs
 		for group := range s.catalog.Runs().Groups(s.cfg.FanIn) {
 			if level := group[0].Level; level < topLevel && group[len(group)-1].Through <= s.visible.index.Load() {

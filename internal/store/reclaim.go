@@ -11,6 +11,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// keptPerDeadWhenShort is how many bytes a disk that is too full to merge copies, to free one.
+const keptPerDeadWhenShort = 15
+
 // survey is what a walk through a run's index found.
 type survey struct {
 	lastTrim uint64 // as it was then
@@ -21,8 +24,8 @@ type survey struct {
 }
 
 // Reclaim frees the space of trimmed events. It rewrites each run that is at least half trimmed, so
-// all the rewrites of a run together write less than the run had. Fully merged runs that are left with
-// little but the marks of trimmed spans are merged further, so that those do not pile up.
+// all the rewrites of a run together write less than the run had. When space is short, a sixteenth is enough.
+// Fully merged runs that are left with little but the marks of trimmed spans are merged further, so that those do not pile up.
 //
 // Only the leader rewrites archived runs. One goroutine calls Reclaim.
 func (s *Store) Reclaim(ctx context.Context, leading bool) error {
@@ -30,6 +33,10 @@ func (s *Store) Reclaim(ctx context.Context, leading bool) error {
 		return r.Through <= s.visible.index.Load() && (leading || !r.Archived) && s.keepTrimmed.Load() == 0
 	}
 	lastTrim := s.cfg.LastTrim()
+	keptPerDead := uint64(1)
+	if !s.hasRoom(0, mergeReserve) {
+		keptPerDead = keptPerDeadWhenShort
+	}
 	surveys := map[run.Info]survey{}
 	var failure error
 	for _, r := range s.catalog.Runs() {
@@ -44,7 +51,7 @@ func (s *Store) Reclaim(ctx context.Context, leading bool) error {
 		}
 		if err == nil {
 			surveys[r.Info] = v
-			if v.dead > 0 && v.dead >= v.kept {
+			if v.dead > 0 && v.dead*keptPerDead >= v.kept {
 				err = s.shrink(ctx, r, v)
 			}
 		}
@@ -67,8 +74,10 @@ func (s *Store) Reclaim(ctx context.Context, leading bool) error {
 }
 
 func (s *Store) shrink(ctx context.Context, r catalog.Run, v survey) error {
-	need := v.indexBytes + int64(float64(r.Bytes-v.indexBytes)*float64(v.kept)/float64(v.kept+v.dead))
-	if !s.hasRoom(need, reclaimReserve) {
+	kept := int64(float64(r.Bytes-v.indexBytes) * float64(v.kept) / float64(v.kept+v.dead))
+	// A window's worth stays free for the log. But this is the way out of a full disk, so a run that keeps next to nothing needs less.
+	need, margin := v.indexBytes+kept, min(16*kept, int64(s.cfg.WindowBytes))
+	if !s.hasRoom(need+margin, 0) {
 		return fmt.Errorf("the disk has no room for the %d MiB that run %s keeps: trim more, or add space", need>>20+1, r.Name())
 	}
 	return s.rewrite(ctx, catalog.Runs{r}, r.Level)

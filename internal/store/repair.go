@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/store/run"
 )
@@ -28,7 +29,7 @@ const (
 // repairs are the runs that failed to read.
 type repairs struct {
 	wake     bell
-	fetching *semaphore.Weighted // one filler of holes at a time, or they would copy the same runs
+	fetching *semaphore.Weighted
 
 	mu       sync.Mutex
 	suspects map[catalog.Run]bool
@@ -80,37 +81,42 @@ func (s *Store) repairAll() (failure error) {
 		delete(s.repairs.suspects, r)
 		s.repairs.mu.Unlock()
 	}
-	if resumed := s.resumed.Load(); s.catalog.Runs().Reach(catalog.Origin) < resumed {
-		failure = cmp.Or(failure, s.fillHoles(s.ctx, s.cfg.Peers(), resumed))
+	if owed := s.replayed.Load(); s.catalog.Runs().Reach(catalog.Origin) < owed {
+		failure = cmp.Or(failure, s.fetching(s.ctx, func() error { return s.fillHoles(s.ctx, s.cfg.Peers(), owed) }))
 	}
-	return failure
+	return cmp.Or(failure, s.realign())
 }
 
 // repairRun keeps a damaged run until all of its replacement is here: it may be the only copy, and
-// its sound blocks can still be read. A peer that has merged less gives several runs for it.
+// its sound blocks can still be read.
 func (s *Store) repairRun(r catalog.Run) error {
 	damage := s.catalog.Verify(s.ctx, r, nil)
 	if damage == nil || s.ctx.Err() != nil || !s.catalog.Has(r) {
 		return s.ctx.Err()
 	}
+	if err := s.replace(r, s.cfg.Peers()); err != nil {
+		return fmt.Errorf("%w, and %w", damage, err)
+	}
+	s.cfg.Logger.Warn("replaced a damaged run by a peer's copy", "damage", damage)
+	return nil
+}
+
+// replace installs the peers' copy of a run. A peer that has merged less gives several runs for it.
+func (s *Store) replace(r catalog.Run, peers []*pb.Member) error {
 	var drafts []*catalog.Draft
 	for at := r.After; at < r.Through; {
-		draft, err := s.downloadAny(s.ctx, s.cfg.Peers(), at)
+		draft, err := s.downloadAny(s.ctx, peers, at)
 		// The peers may merge meanwhile, or another one may answer.
 		for len(drafts) > 0 && (err != nil || drafts[len(drafts)-1].After >= draft.After) {
 			drafts[len(drafts)-1].Discard()
 			drafts = drafts[:len(drafts)-1]
 		}
 		if err != nil {
-			return fmt.Errorf("%w, and %w", damage, err)
+			return err
 		}
 		drafts, at = append(drafts, draft), draft.Through
 	}
-	if err := s.install(drafts...); err != nil {
-		return err
-	}
-	s.cfg.Logger.Warn("replaced a damaged run by a peer's copy", "damage", damage)
-	return nil
+	return s.install(drafts...)
 }
 
 // scrub slowly checks every run, over and over, so that damage is found while a peer still has a
@@ -151,6 +157,5 @@ func (s *Store) reach(r catalog.Run) error {
 	if !r.Archived || !s.catalog.Has(r) {
 		return nil
 	}
-	_, err := run.Open(r.Info, s.object(s.ctx, r.Info, oneStream))
-	return err
+	return s.find(s.ctx, r.Info)
 }

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// watermark is a log index that only rises. Raising it costs little while nobody waits.
+// watermark is a log index that can be waited for. Raising it costs little while nobody waits.
 type watermark struct {
 	index atomic.Uint64
 	mu    sync.Mutex
@@ -23,6 +23,12 @@ func (w *watermark) raise(index uint64) {
 			w.rose = nil
 		}
 	}
+}
+
+func (w *watermark) lower(index uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.index.Store(min(index, w.index.Load()))
 }
 
 func (w *watermark) wait(ctx context.Context, closed <-chan struct{}, index uint64) error {

@@ -43,6 +43,8 @@ type Config struct {
 	Peers func() []*pb.Member
 	// Leading reports whether this server is the leader.
 	Leading func() bool
+	// Term returns the highest Raft term that this server knows of.
+	Term func() uint64
 	// Bounds returns the state machine's first kept and next number of a stream. The store holds
 	// no lock when it calls this, and Add never waits for a call of it.
 	Bounds func(wire.ShardID) (first, next wire.Seq)
@@ -91,13 +93,17 @@ type Store struct {
 	visible      watermark
 	serviceMilli atomic.Int64
 	// Runs hold the log above resumed, through sealed. They should hold it through resumed too,
-	// and what is missing there is being repaired.
-	resumed atomic.Uint64
-	sealed  watermark
+	// and through replayed, and what is missing there is being repaired.
+	resumed, replayed atomic.Uint64
+	sealed            watermark
+	changing          sync.Mutex // keeps an older value of sealed from following a newer one
+	// unwritten is the size in the log of the events that are not yet in runs.
+	unwritten atomic.Int64
 
 	// While keepTrimmed is above zero, no trimmed event is dropped.
 	keepTrimmed atomic.Int32
 
+	lineage   lineage
 	followers followers
 	merges    merges
 	repairs   repairs
@@ -155,6 +161,9 @@ func (s *Store) WaitSealed(ctx context.Context, index uint64) error {
 	return s.sealed.wait(ctx, s.ctx.Done(), index)
 }
 
+// Unwritten estimates the disk space that the events added so far have yet to take in runs.
+func (s *Store) Unwritten() int64 { return s.unwritten.Load() }
+
 // Stats describes a Store.
 type Stats struct {
 	// SealedBytes and SealedEvents count all Runs, and ArchivedBytes those in object storage.
@@ -186,8 +195,11 @@ func (s *Store) install(drafts ...*catalog.Draft) error {
 }
 
 func (s *Store) runsChanged() {
+	s.changing.Lock()
+	defer s.changing.Unlock()
 	sealed := s.catalog.Runs().Reach(s.resumed.Load())
 	s.tail.Sealed(sealed)
+	s.sealed.lower(sealed)
 	s.sealed.raise(sealed)
 	s.merges.wake.ring()
 }

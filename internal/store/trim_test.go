@@ -191,3 +191,28 @@ func TestReclaimTakesNoMoreRoomThanThereIs(t *testing.T) {
 		t.Errorf("after a full trim the runs are %v, and the problem %q", n.catalog.Runs(), n.Stats().Problem)
 	}
 }
+
+func TestAFullDiskIsFreedWithNextToNoRoom(t *testing.T) {
+	h, fs := newHistory(4, 6), crowdedFS{newMem(1), new(atomic.Uint64)}
+	fs.free.Store(1 << 30)
+	n := newNode(t, h, fs, small)
+	h.grow(400)
+	n.settle()
+	h.trim(1, 1<<40) // well under half of each run
+	n.settle()
+	before := n.Stats().SealedEvents
+	if n.reclaim(false); n.Stats().SealedEvents != before {
+		t.Fatal("runs that are mostly kept were written again, on a disk with room")
+	}
+	fs.free.Store(uint64(4 * small.WindowBytes))
+	if n.reclaim(false); n.Stats().SealedEvents > before*9/10 {
+		t.Errorf("a disk that is short of room keeps %d of %d events", n.Stats().SealedEvents, before)
+	}
+	n.check()
+	h.trimAll()
+	n.apply()
+	fs.free.Store(1000)
+	if n.reclaim(false); n.Stats().SealedEvents != 0 {
+		t.Errorf("after a full trim the runs are %v", n.catalog.Runs())
+	}
+}

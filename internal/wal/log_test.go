@@ -388,3 +388,24 @@ func BenchmarkOpen(b *testing.B) {
 		check(b, open(b, dir, Options{}).Close())
 	}
 }
+
+func TestReleaseSpaceKeepsEnoughToGoOn(t *testing.T) {
+	mem := newDisk(1)
+	l := open(t, mem, tiny)
+	fill(t, l, 300)
+	check(t, saveSnapshot(l, 300, 10))
+	l.Compact(300)
+	check(t, errors.Join(l.Save(State{Term: 10}, nil), l.ReleaseSpace()))
+	if names, _ := mem.List(logDir); len(names) != len(l.segments)+freeWhenFull || len(l.segments) > 2 {
+		t.Errorf("the log keeps %v", names)
+	}
+	mem.SetFull(true)
+	var more []Entry
+	for last := l.active.id + freeWhenFull; l.active.id < last; {
+		more = append(more, entry(301+uint64(len(more)), 10))
+		check(t, l.Save(State{Term: 10}, more[len(more)-1:]))
+		_ = l.Maintain() // it fails once it has to make a new file
+	}
+	mem.Crash()
+	wantLog(t, open(t, mem, tiny), more)
+}

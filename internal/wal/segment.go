@@ -14,9 +14,10 @@ const (
 	segmentFormat = logDir + "/%08x.seg"
 	freeFormat    = logDir + "/%08x.free"
 	// maxFree is how many dropped segments wait to be used again. A snapshot drops many at once, and
-	// writing new ones in their place would double the disk's work. They stay when the disk is full, and
-	// are then what the log goes on in.
+	// writing new ones in their place would double the disk's work.
 	maxFree = 32
+	// freeWhenFull of them stay when the disk is full, and are then what the log goes on in.
+	freeWhenFull = 2
 )
 
 // segment is one file of the log. Ids start at 1 and rise.
@@ -163,6 +164,21 @@ func (l *Log) recycle() error {
 		return err
 	}
 	return l.add(&segment{id: id, file: file, size: free.size})
+}
+
+// ReleaseSpace gives the disk back all but the largest few of the dropped segments. It suits a full disk only.
+func (l *Log) ReleaseSpace() error {
+	l.maintaining.Lock()
+	defer l.maintaining.Unlock()
+	if err := l.Err(); err != nil {
+		return err
+	}
+	err := l.dropObsolete()
+	slices.SortStableFunc(l.free, func(a, b freeSegment) int { return cmp.Compare(b.size, a.size) })
+	for ; len(l.free) > freeWhenFull && err == nil; l.free = l.free[:len(l.free)-1] {
+		err = l.fs.Remove(l.free[len(l.free)-1].name)
+	}
+	return err
 }
 
 func (l *Log) dropObsolete() (err error) {

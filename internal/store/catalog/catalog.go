@@ -35,6 +35,9 @@ type Catalog struct {
 
 	installing sync.Mutex
 	runs       atomic.Pointer[Runs] // a published slice never changes
+
+	marking sync.Mutex
+	marks   atomic.Pointer[[]Mark]
 }
 
 // Open lists the runs, and removes what a crash left behind. It opens no file.
@@ -52,9 +55,12 @@ func Open(fsys disk.FS) (*Catalog, error) {
 	}
 	var found, runs Runs
 	var leftovers []string
+	var marks []Mark
 	for _, name := range names {
 		if r, ok := ParseFile(name); ok {
 			found = append(found, r)
+		} else if m, ok := parseMark(name); ok {
+			marks = append(marks, m)
 		} else if strings.HasSuffix(name, draftExt) {
 			leftovers = append(leftovers, name)
 		}
@@ -78,6 +84,7 @@ func Open(fsys disk.FS) (*Catalog, error) {
 	}
 	c := &Catalog{fs: fsys, open: newHandles()}
 	c.runs.Store(&runs)
+	c.marks.Store(&marks)
 	return c, nil
 }
 

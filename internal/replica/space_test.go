@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// fillDisk appends so many MiB that do not compress, and returns the next number.
+func (r *rig) fillDisk(l lease, mib wire.Seq) wire.Seq {
+	noise, event := rand.NewChaCha8([32]byte{}), make([]byte, 512<<10)
+	for seq := range 2 * mib {
+		_, _ = noise.Read(event)
+		if got := r.append(l, seq+1, string(event)); got != wire.Stored {
+			r.t.Fatal(got)
+		}
+	}
+	return 2*mib + 1
+}
+
+func (r *rig) bytesIn(dir string) (sum int64) {
+	for _, name := range must(r.cfg.FS.List(dir)) {
+		if data, err := disk.ReadFile(r.cfg.FS, dir+"/"+name); err == nil {
+			sum += int64(len(data))
+		}
+	}
+	return sum
+}
+
+func TestEventsThatAreNotYetInRunsCountAsUsedSpace(t *testing.T) {
+	r := startAlone(t)
+	r.fillDisk(r.acquire("a"), 4)
+	r.until("they are counted", func() bool {
+		owed := 2*diskReserve - r.free.Load()
+		return owed >= 4<<20 && owed < 5<<20
+	})
+}
+
+func TestAFullDiskGetsBackTheSpaceOfTheLogAndOfUnsealedEvents(t *testing.T) {
+	r := startAlone(t)
+	l := r.acquire("a")
+	next := r.fillDisk(l, worthFreeing>>20+1)
+	files := len(must(r.cfg.FS.List("log")))
+	r.low.Store(true)
+	r.until("the events are sealed", func() bool { return r.store.Stats().SealedEvents == uint64(next-1) })
+	r.until("the log has given files back", func() bool { return len(must(r.cfg.FS.List("log"))) < files-1 })
+	r.call(trim("a", uint64(next)))
+	r.until("the runs are empty", func() bool { return r.bytesIn("runs") < 1<<10 })
+}
