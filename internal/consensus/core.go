@@ -332,7 +332,10 @@ func (c *Core) contradicts(m *Message) bool {
 		e := m.Entries[min(c.state.Commit-p.index, uint64(len(m.Entries)))-1]
 		p = position{e.GetIndex(), e.GetTerm()}
 	}
-	return p.index > 0 && p.index >= c.log.base.index && p.index <= c.state.Commit && !c.log.holds(p)
+	if p.index < c.log.base.index { // the entry is in the snapshot, but terms never go down along a log
+		return p.term > c.log.base.term
+	}
+	return p.index > 0 && p.index <= c.state.Commit && !c.log.holds(p)
 }
 
 // peer is what a server remembers of another.

@@ -41,7 +41,7 @@ func (d lowDisk) Free() (uint64, error) {
 	if d.low.Load() {
 		return diskReserve - 1, nil
 	}
-	return 2 * diskReserve, nil
+	return ballastBelow, nil
 }
 
 type steppedClock struct {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -56,9 +57,10 @@ func (r *Replica) watchSpace() {
 		}
 	})
 	r.tasks.Go(func() {
+		ballast := ballast{fs: r.cfg.FS}
 		clock.Every(r.ctx, r.cfg.Clock, freeEvery, func() {
-			if err := r.node.SpareSpace(r.diskFull()); err != nil && r.ctx.Err() == nil {
-				r.cfg.Logger.Warn("cannot free the log's unused files", "error", err)
+			if err := errors.Join(r.node.SpareSpace(r.diskFull()), ballast.tend()); err != nil && r.ctx.Err() == nil {
+				r.cfg.Logger.Warn("cannot manage the disk's spare space", "error", err)
 			}
 		})
 	})
@@ -102,7 +104,7 @@ func (r *Replica) logCutter() func() {
 		}
 		s := r.standing.Load()
 		if s.Leading && r.logWorthFreeing() && !r.snapshots.writing.Load() && (quiet >= quietRounds || quiet > 0 && r.diskFull()) {
-			_, _ = r.submit(s.ctx, s, &pb.Request{Body: &pb.Request_FreeLog{FreeLog: &pb.FreeLog{}}}) // or else the next round does
+			_ = r.submit(s.ctx, s, &pb.Request{Body: &pb.Request_FreeLog{FreeLog: &pb.FreeLog{}}}) // or else the next round does
 			quiet = 0
 		}
 	}

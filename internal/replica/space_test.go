@@ -33,7 +33,7 @@ func TestEventsThatAreNotYetInRunsCountAsUsedSpace(t *testing.T) {
 	r := startAlone(t)
 	r.fillDisk(r.acquire("a"), 4)
 	r.until("they are counted", func() bool {
-		owed := 2*diskReserve - r.free.Load()
+		owed := ballastBelow - r.free.Load()
 		return owed >= 4<<20 && owed < 5<<20
 	})
 }
@@ -48,4 +48,25 @@ func TestAFullDiskGetsBackTheSpaceOfTheLogAndOfUnsealedEvents(t *testing.T) {
 	r.until("the log has given files back", func() bool { return len(must(r.cfg.FS.List("log"))) < files-1 })
 	r.call(trim("a", uint64(next)))
 	r.until("the runs are empty", func() bool { return r.bytesIn("runs") < 1<<10 })
+}
+
+type measuredDisk struct {
+	disk.FS
+	free uint64
+}
+
+func (d *measuredDisk) Free() (uint64, error) { return d.free, nil }
+
+func TestBallastIsGivenUpOnlyWhenTheReserveIsGone(t *testing.T) {
+	fs := &measuredDisk{FS: disk.Dir(t.TempDir())}
+	b := ballast{fs: fs}
+	for _, step := range []struct{ free, held uint64 }{
+		{ballastBelow, 0}, {ballastBelow - 1, ballastBytes}, {diskReserve / 2, ballastBytes}, {0, 0}, {diskReserve, 0}, {2 * diskReserve, ballastBytes},
+	} {
+		fs.free = step.free
+		must(0, b.tend())
+		if data, _ := disk.ReadFile(fs, "spare/ballast"); uint64(len(data)) != step.held {
+			t.Errorf("with %d bytes free the ballast has %d, not %d", step.free, len(data), step.held)
+		}
+	}
 }
