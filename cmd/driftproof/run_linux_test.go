@@ -31,7 +31,7 @@ type escaped struct {
 
 func startEscaped(s shell, shard, lease string) escaped {
 	s.dir = s.TempDir()
-	script := `echo $PPID >guard; trap '' USR1 TERM; `
+	script := `echo $PPID >guard; echo $$ >>pids; trap '' USR1 TERM; `
 	for _, escape := range escapes {
 		script += escape + " "
 	}
@@ -53,7 +53,7 @@ func startEscaped(s shell, shard, lease string) escaped {
 	// The guard looks for new groups before it passes on a signal.
 	_ = e.Signal(syscall.SIGUSR1)
 	e.shows("signalled")
-	s.equal(len(e.alive()), len(escapes))
+	s.equal(len(e.alive()), len(escapes)+1)
 	return e
 }
 
