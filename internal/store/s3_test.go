@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/store/archive"
 )
 
@@ -29,7 +30,7 @@ func TestArchivingToS3(t *testing.T) { testArchiving(t, s3Bucket(t)) }
 func TestS3TakesAnObjectInSeveralParts(t *testing.T) {
 	bucket, data := s3Bucket(t), make([]byte, 40<<20)
 	_, _ = rand.Read(data)
-	must(t, bucket.Put(t.Context(), "large", io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))))
+	must(t, archive.New(bucket, clock.System{}).Put(t.Context(), "large", io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))))
 	got := make([]byte, len(data)-5)
 	if must(t, bucket.Get(t.Context(), "large", got, 5)); !bytes.Equal(got, data[5:]) {
 		t.Error("the object came back changed")
