@@ -45,7 +45,7 @@ because a copied witness would make two processes one incarnation.
   seeds. All machines had rebooted, so nobody remembered the ranks used in that term, and a late message brought back a dead
   incarnation that outranked the live one. We made each new leader enter the members again in its own term, and ignored the tables
   of replaced senders. That still left 8 of 4,000 seeds, and the six that we traced had no leader between the reboots. So a replaced
-  server now becomes unsure and goes on running. A false alarm costs it one catching up, and all 4,000 pass.
+  server now becomes unsure and goes on running. A false alarm costs it one catching up, and 20,000 seeds pass.
 - **Naming the incarnation after the run that became sure.** A run on an empty disk, followed by the right disk, then looked like
   a clone. The witness already decides among the runs that share it.
 
