@@ -86,6 +86,7 @@ func (c *Client) read(ctx context.Context, shard string, o ReadOptions, ask func
 			return err
 		}
 		var end uint64 // of the stream when the read began
+		since := r.SinceUnixMs
 		for {
 			began := c.clock.Now()
 			page, err := ask(r)
@@ -95,6 +96,7 @@ func (c *Client) read(ctx context.Context, shard string, o ReadOptions, ask func
 			if end == 0 {
 				end = page.GetEnd()
 			}
+			since = page.DropBefore(since)
 			for _, e := range page.GetEvents() {
 				if !o.Follow && e.Seq >= end || !yield(eventOf(shard, e)) {
 					return nil

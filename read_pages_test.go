@@ -1,8 +1,10 @@
 package driftproof
 
 import (
+	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -27,6 +29,31 @@ func TestAStaleReadWaitsForAServerThatIsBehind(t *testing.T) {
 		got = append(got, e.Seq)
 	}
 	if !slices.Equal(got, []Seq{1, 2, 3, 4, 5}) {
+		t.Fatalf("got %v", got)
+	}
+}
+
+func TestAFollowFromATimeToComeStartsThere(t *testing.T) {
+	// The stream is empty at first. The last label goes back, as after a change of leader, and must leave no gap.
+	pages := []*pb.ReadResponse{
+		{Next: 1, End: 1},
+		{Events: []*pb.Event{{Seq: 1, TimeUnixMs: 10}}, Next: 2, End: 2},
+		{Events: []*pb.Event{{Seq: 2, TimeUnixMs: 99}, {Seq: 3, TimeUnixMs: 100}, {Seq: 4, TimeUnixMs: 50}}, Next: 5, End: 5},
+	}
+	c := &Client{clock: clock.System{}}
+	var got []Seq
+	for e, err := range c.read(t.Context(), "s", ReadOptions{Since: time.UnixMilli(100), Follow: true}, func(*pb.ReadRequest) (page *pb.ReadResponse, _ error) {
+		if len(pages) == 0 {
+			return nil, io.EOF
+		}
+		page, pages = pages[0], pages[1:]
+		return page, nil
+	}) {
+		if err == nil {
+			got = append(got, e.Seq)
+		}
+	}
+	if !slices.Equal(got, []Seq{3, 4}) {
 		t.Fatalf("got %v", got)
 	}
 }

@@ -48,7 +48,10 @@ func (a asked) read(id uint64, req *pb.ReadRequest) error {
 		if err := a.freshen(a.waitForEvent(req, s, from) || req.GetStale()); err != nil {
 			return err
 		}
-		if s, err = a.lookUp(req.GetShard()); err != nil {
+		if s, err = a.lookUp(req.GetShard()); err == nil && req.GetSinceUnixMs() != 0 {
+			from, err = a.start(req, s) // what came during the wait may still be too early
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ func TestAPI(t *testing.T) {
 		for _, grpc := range []bool{false, true} {
 			for name, story := range map[string]func(apiClient, string){
 				"sessions": apiSessions, "appends": apiAppends, "fencing": apiFencing, "pools": apiPools, "reads": apiReads, "sizes": apiSizes,
-				"cursors": apiRepeatedCursors, "trims": apiFeedBehindATrim,
+				"cursors": apiRepeatedCursors, "trims": apiFeedBehindATrim, "since": apiFromATimeToCome,
 			} {
 				t.Run(fmt.Sprintf("tls=%v/grpc=%v/%s", secure, grpc, name), func(t *testing.T) {
 					story(apiDial(t, cluster, cluster.Gateways()[0], cluster.Config().Key, grpc), t.Name())

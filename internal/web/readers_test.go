@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -47,4 +48,34 @@ func apiFeedBehindATrim(c apiClient, shard string) {
 	page := apiMust(c, c.Feed, req)
 	apiEqual(c.t, "what is left", apiText(page.GetStreams()[0].GetEvents()), "c")
 	apiEqual(c.t, "missed", fmt.Sprint(len(page.GetMissed()), page.GetMissed()[0].GetBefore()), "1 3")
+}
+
+func apiFromATimeToCome(c apiClient, shard string) {
+	g := c.acquire(shard)
+	req := &pb.ReadRequest{Shard: shard, SinceUnixMs: time.Now().Add(time.Hour).UnixMilli()}
+	pages := c.follow(req)
+	apiEqual(c.t, "a first page", pages.Receive(), true)
+	apiMust(c, c.Append, g.batch(1, "early"))
+	for pages.Msg().GetNext() < 2 {
+		apiEqual(c.t, "another page", pages.Receive(), true)
+	}
+	apiEqual(c.t, "a follow's events", len(pages.Msg().GetEvents()), 0)
+
+	// A read that waits must not return the event that ends its wait.
+	req.Shard, req.WaitMs = shard+"/new", 30_000
+	replies := make(chan *pb.ReadResponse, 1)
+	go func() {
+		reply, _ := c.Read(c.ctx, req)
+		replies <- reply
+	}()
+	g = c.acquire(req.GetShard())
+	for seq := uint64(1); ; seq++ {
+		apiMust(c, c.Append, g.batch(seq, "early"))
+		select {
+		case page := <-replies:
+			apiEqual(c.t, "a waiting read's events", fmt.Sprint(page != nil, len(page.GetEvents())), "true 0")
+			return
+		default:
+		}
+	}
 }

@@ -90,6 +90,7 @@ func appendError(status wire.Status, req *pb.AppendRequest) error {
 
 // Follow goes on through a failover. If the door stays cut off it fails, so that the caller tries another.
 func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect.ServerStream[pb.ReadResponse]) error {
+	since := req.GetSinceUnixMs()
 	for failures := 0; ; {
 		page, err := s.Read(ctx, req)
 		if err != nil {
@@ -97,6 +98,7 @@ func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect
 				return err
 			}
 		} else {
+			since = page.DropBefore(since)
 			if err := pages.Send(page); err != nil {
 				return err
 			}
