@@ -3,7 +3,7 @@
 ## Problem
 
 Trying release 59b2783 from outside found five ways in which a caller got less than the truth, and no error. Looking for more of
-the kind found three others. Each now has a test.
+the kind found four others. Each now has a test.
 
 | Fault | Seen as |
 | --- | --- |
@@ -14,6 +14,7 @@ the kind found three others. Each now has a test.
 | A repeat over HTTP was "stored" with other bytes once trimmed, or with another cursor | |
 | Found later: a feed's page could be "caught up" inside a batch | Caught up after 3 events of 8 |
 | Found later: a stale read stopped early if it moved to a server that was behind | It ended at 3 in a batch of 5 |
+| Found later: a follow from a time to come went on by number from the stream's end | It gave every new event at once |
 | Found later: `--skip-trimmed` named one stream of each page, and counted some twice | |
 
 ## Where a read ends
@@ -54,8 +55,9 @@ Removing the excuse for a feed with no event yet would have made a false alarm m
 The state machine now notes the log index of each stream's last trim, at 8 bytes a stream in chunks that have one. That is exact. If the stream was trimmed after the feed began, and the feed
 is still passing deleted events of it, then that trim took events that the feed had not delivered.
 
-The index is not in snapshots. Servers that loaded released snapshots at different indexes would differ in it for good. After a load the snapshot's index
-stands in, which can raise a false alarm and never hides a gap.
+At first the index was left out of snapshots, since servers that loaded released snapshots at different indexes would differ in it for good. The snapshot's
+index stood in, so a restart made a feed fail on trims that were older than the feed. Snapshots now hold the index of every trim since the first entry of
+version 2, on which all servers agree. For an earlier trim they hold 0, and that entry's index stands in, which never hides a gap.
 
 The native protocol still sends the list, and the Go client makes the error, so that released clients with `SkipTrimmed` keep working.
 

@@ -59,9 +59,10 @@ type Machine struct {
 	// rulesVersion is the stamp of the last change to the rules.
 	rulesVersion uint64
 
-	// Snapshots leave these out: see LastTrim.
-	lastTrim  uint64
-	trimmedAt table[uint64] // by shard
+	lastTrim  uint64        // snapshots leave it out: see LastTrim
+	trimmedAt table[uint64] // by shard: the log index of its last trim. It changes only after editShard.
+	// upgraded is the index of the first entry of version 2, or 0. See recordedTrim.
+	upgraded uint64
 
 	snapshots []*Snapshot
 	hasWork   bool
@@ -143,6 +144,9 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 		return fmt.Errorf("log entry %d: %w", index, err)
 	}
 	m.index, m.out = index, out
+	if m.upgraded == 0 && e.Version > wire.FirstEntryVersion {
+		m.upgraded = index
+	}
 	switch e.Kind {
 	case wire.KindAppends:
 		m.applyBundle(e.Version, e.Body)

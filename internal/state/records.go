@@ -32,7 +32,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 	for _, e := range m.extents {
 		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count))
 	}
-	return varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)))
+	return varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)), m.upgraded)
 }
 
 func (m *Machine) readHead(d *decoder) counts {
@@ -62,6 +62,7 @@ func (m *Machine) readHead(d *decoder) counts {
 	}
 	if d.version >= 2 {
 		m.rulesVersion, m.stamps.issued, m.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
+		m.upgraded = d.upTo(m.index)
 	}
 	return n
 }
@@ -74,6 +75,9 @@ func (m *Machine) appendShard(b []byte, id wire.ShardID) []byte {
 	}
 	b = varint.Append(b, uint64(sh.token), uint64(sh.last), uint64(sh.before), uint64(sh.trimmed),
 		uint64(sh.holder), uint64(sh.pos), uint64(sh.granted), m.LastAppend(id))
+	if sh.trimmed > 0 {
+		b = varint.Append(b, m.recordedTrim(id))
+	}
 	return appendBytes(append(b, byte(sh.phase), sh.strikes), m.cursors.get(sh))
 }
 
@@ -95,11 +99,13 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	}
 	sh, last := m.editShard(id), d.count()
 	sh.token, sh.last, sh.before, sh.trimmed = token, wire.Seq(last), wire.Seq(d.upTo(last)), wire.Seq(d.upTo(last))
-	if sh.trimmed > 0 {
-		m.noteTrim(id)
-	}
 	sh.holder, sh.pos, sh.granted = slot(d.uint32()), d.uint32(), d.uint32()
 	*m.appended.at(uint32(id)) = d.count()
+	if sh.trimmed > 0 && d.version >= 2 {
+		m.loadTrim(id, d.upTo(m.index))
+	} else if sh.trimmed > 0 {
+		m.loadTrim(id, 0)
+	}
 	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(maxStrikes))
 	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
 	d.require((sh.phase == vacant) == (sh.holder == 0), "a shard's phase does not match its holder")

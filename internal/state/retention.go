@@ -43,19 +43,33 @@ func (m *Machine) trimMany(r *pb.TrimMany) error {
 func (m *Machine) trim(id wire.ShardID, before wire.Seq) {
 	if first, next := m.Bounds(id); first < before && before <= next {
 		m.editShard(id).trimmed = before - 1
-		m.noteTrim(id)
+		m.noteTrim(id, m.index)
 	}
 }
 
-func (m *Machine) noteTrim(id wire.ShardID) {
-	m.lastTrim, *m.trimmedAt.at(uint32(id)) = m.index, m.index
+func (m *Machine) noteTrim(id wire.ShardID, index uint64) {
+	m.lastTrim, *m.trimmedAt.at(uint32(id)) = m.index, index
+}
+
+// recordedTrim is LastTrimOf as a snapshot holds it. Snapshots of version 1 lack it, so servers may differ
+// about the trims of that version's entries, and all write 0 for those.
+func (m *Machine) recordedTrim(id wire.ShardID) uint64 {
+	if index := m.LastTrimOf(id); m.upgraded != 0 && index >= m.upgraded {
+		return index
+	}
+	return 0
+}
+
+// loadTrim takes what recordedTrim gave. For 0, the latest index at which the trim can have been stands in.
+func (m *Machine) loadTrim(id wire.ShardID, recorded uint64) {
+	m.noteTrim(id, cmp.Or(recorded, max(m.upgraded, 1)-1, m.index))
 }
 
 // LastTrim returns the log index of the last trim, or zero if there never was one. After Load it
 // may be too high: the snapshot's index stands in for it.
 func (m *Machine) LastTrim() uint64 { return m.lastTrim }
 
-// LastTrimOf is LastTrim for one stream.
+// LastTrimOf returns the log index of a stream's last trim, or zero. It may be too high only for an entry of version 1.
 func (m *Machine) LastTrimOf(id wire.ShardID) uint64 { return *m.trimmedAt.peek(uint32(id)) }
 
 // Rules returns the retention rules, which the caller must not change, and their version for a TrimMany.

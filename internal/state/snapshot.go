@@ -12,7 +12,7 @@ import (
 
 // A snapshot is its magic and version, then blocks: length u32, CRC-32C u32, whole items. The items
 // are the head; the keys, retention rules, archived runs and stamps; the shards by id, a chunk to an
-// item; and the sessions by slot. records.go has their layouts. Version 1 has no stamps.
+// item; and the sessions by slot. records.go has their layouts. Version 1 has no stamps, and no indexes of trims.
 const (
 	snapshotMagic   = "DPSTATE"
 	snapshotVersion = 2
@@ -160,7 +160,7 @@ func (s *Snapshot) saveShard(id wire.ShardID) {
 		saved.has[i/64] |= 1 << (i % 64)
 		b := append(binary.LittleEndian.AppendUint16(saved.records, uint16(i)), 0)
 		saved.records = s.m.appendShard(b, id)
-		saved.records[len(b)-1] = byte(len(saved.records) - len(b)) // at most 200
+		saved.records[len(b)-1] = byte(len(saved.records) - len(b)) // at most 210
 	}
 }
 
