@@ -838,7 +838,9 @@ type Response struct {
 	//	*Response_Activity
 	//	*Response_Stamp
 	//	*Response_Verdict
-	Body          isResponse_Body `protobuf_oneof:"body"`
+	Body isResponse_Body `protobuf_oneof:"body"`
+	// A door adds this to its answer to an open or a renewal, if the client lacks the latest.
+	Pass          *Pass `protobuf:"bytes,70,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1026,13 @@ func (x *Response) GetVerdict() *KeyVerdict {
 	return nil
 }
 
+func (x *Response) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1124,6 +1133,60 @@ func (*Response_Stamp) isResponse_Body() {}
 
 func (*Response_Verdict) isResponse_Body() {}
 
+// Pass lets a client send renewals to any door as datagrams, with no handshake. See internal/datagram.
+type Pass struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Goes with each datagram in the clear. A door works out the key from it.
+	Ticket        []byte `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pass) Reset() {
+	*x = Pass{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pass) ProtoMessage() {}
+
+func (x *Pass) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
+func (*Pass) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Pass) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *Pass) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // Commands is the body of a log entry of kind Renewals or Commands.
 type Commands struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1134,7 +1197,7 @@ type Commands struct {
 
 func (x *Commands) Reset() {
 	*x = Commands{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1209,7 @@ func (x *Commands) String() string {
 func (*Commands) ProtoMessage() {}
 
 func (x *Commands) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1222,7 @@ func (x *Commands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commands.ProtoReflect.Descriptor instead.
 func (*Commands) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{4}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Commands) GetRequests() []*Request {
@@ -1179,7 +1242,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1254,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1267,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -1224,7 +1287,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1299,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1312,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuthenticateRequest) GetHash() []byte {
@@ -1272,7 +1335,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1347,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1360,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyVerdict) GetIndex() uint64 {
@@ -1327,7 +1390,7 @@ type TrimMany struct {
 
 func (x *TrimMany) Reset() {
 	*x = TrimMany{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1402,7 @@ func (x *TrimMany) String() string {
 func (*TrimMany) ProtoMessage() {}
 
 func (x *TrimMany) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1415,7 @@ func (x *TrimMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimMany.ProtoReflect.Descriptor instead.
 func (*TrimMany) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TrimMany) GetShardIds() []uint32 {
@@ -1387,7 +1450,7 @@ type MemberTurn struct {
 
 func (x *MemberTurn) Reset() {
 	*x = MemberTurn{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1462,7 @@ func (x *MemberTurn) String() string {
 func (*MemberTurn) ProtoMessage() {}
 
 func (x *MemberTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1475,7 @@ func (x *MemberTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
 func (*MemberTurn) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberTurn) GetOver() bool {
@@ -1432,7 +1495,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1507,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1520,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -1481,7 +1544,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1556,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1569,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -1542,7 +1605,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1617,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1630,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -1594,7 +1657,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1669,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1682,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -1647,7 +1710,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1722,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1735,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -1692,7 +1755,7 @@ type FreeLog struct {
 
 func (x *FreeLog) Reset() {
 	*x = FreeLog{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1767,7 @@ func (x *FreeLog) String() string {
 func (*FreeLog) ProtoMessage() {}
 
 func (x *FreeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1780,7 @@ func (x *FreeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeLog.ProtoReflect.Descriptor instead.
 func (*FreeLog) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 // VerifyRequest has every server begin a Digest at the log index that the request gets.
@@ -1729,7 +1792,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1804,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1817,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -1768,7 +1831,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1843,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1856,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -1829,7 +1892,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1904,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1917,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1919,7 +1982,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +1994,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2007,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -1972,7 +2035,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2047,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2060,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -2023,14 +2086,16 @@ type Topology struct {
 	// The sender has lately been slow to apply the log, so another server would answer sooner.
 	Lagging bool `protobuf:"varint,8,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// The committed log entry that set `members`, or 0 if they are only the sender's seeds.
-	MembersIndex  uint64 `protobuf:"varint,12,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	MembersIndex uint64 `protobuf:"varint,12,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	// Random, and new each time that the sender starts. Doors derive passes from it.
+	PassSecret    []byte `protobuf:"bytes,70,opt,name=pass_secret,json=passSecret,proto3" json:"pass_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2107,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2120,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Topology) GetServer() uint64 {
@@ -2121,6 +2186,13 @@ func (x *Topology) GetMembersIndex() uint64 {
 	return 0
 }
 
+func (x *Topology) GetPassSecret() []byte {
+	if x != nil {
+		return x.PassSecret
+	}
+	return nil
+}
+
 // Membership is the whole list of members, as one log entry set it.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2136,7 +2208,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2220,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2233,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2197,7 +2269,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2281,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2294,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -2301,7 +2373,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x126\n" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
 	"checkAdminB\x06\n" +
-	"\x04body\"\x86\a\n" +
+	"\x04body\"\xb5\a\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -2319,8 +2391,12 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06digest\x18\x13 \x01(\v2\x1b.driftproof.internal.DigestH\x00R\x06digest\x12=\n" +
 	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivity\x124\n" +
 	"\x05stamp\x18< \x01(\v2\x1c.driftproof.v1.StampResponseH\x00R\x05stamp\x12;\n" +
-	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdictB\x06\n" +
-	"\x04body\"D\n" +
+	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12-\n" +
+	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04passB\x06\n" +
+	"\x04body\"0\n" +
+	"\x04Pass\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"D\n" +
 	"\bCommands\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.driftproof.internal.RequestR\brequests\"H\n" +
 	"\tResponses\x12;\n" +
@@ -2371,7 +2447,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\x93\x02\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xb4\x02\n" +
 	"\bTopology\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -2381,7 +2457,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1b\n" +
 	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12\x18\n" +
 	"\alagging\x18\b \x01(\bR\alagging\x12#\n" +
-	"\rmembers_index\x18\f \x01(\x04R\fmembersIndex\"g\n" +
+	"\rmembers_index\x18\f \x01(\x04R\fmembersIndex\x12\x1f\n" +
+	"\vpass_secret\x18F \x01(\fR\n" +
+	"passSecret\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2403,139 +2481,141 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
 	(*Request)(nil),               // 2: driftproof.internal.Request
 	(*Response)(nil),              // 3: driftproof.internal.Response
-	(*Commands)(nil),              // 4: driftproof.internal.Commands
-	(*Responses)(nil),             // 5: driftproof.internal.Responses
-	(*AuthenticateRequest)(nil),   // 6: driftproof.internal.AuthenticateRequest
-	(*KeyVerdict)(nil),            // 7: driftproof.internal.KeyVerdict
-	(*TrimMany)(nil),              // 8: driftproof.internal.TrimMany
-	(*MemberTurn)(nil),            // 9: driftproof.internal.MemberTurn
-	(*IncarnationRequest)(nil),    // 10: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                // 11: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),           // 12: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 13: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 14: driftproof.internal.CutRequest
-	(*FreeLog)(nil),               // 15: driftproof.internal.FreeLog
-	(*VerifyRequest)(nil),         // 16: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 17: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 18: driftproof.internal.Digest
-	(*Genesis)(nil),               // 19: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 20: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 21: driftproof.internal.Topology
-	(*Membership)(nil),            // 22: driftproof.internal.Membership
-	(*Memberships)(nil),           // 23: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 24: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 25: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 26: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 27: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 28: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 29: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 30: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 31: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 32: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 33: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 34: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 35: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 36: driftproof.v1.StampRequest
-	(*ChangesRequest)(nil),        // 37: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 38: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 39: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 40: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 41: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 42: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 43: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 44: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 45: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 46: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 47: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 48: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 49: driftproof.v1.Done
-	(*Error)(nil),                 // 50: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 51: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 52: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 53: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 54: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 55: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 56: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 57: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 58: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 59: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 60: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 61: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 62: driftproof.v1.StampResponse
-	(*Member)(nil),                // 63: driftproof.v1.Member
+	(*Pass)(nil),                  // 4: driftproof.internal.Pass
+	(*Commands)(nil),              // 5: driftproof.internal.Commands
+	(*Responses)(nil),             // 6: driftproof.internal.Responses
+	(*AuthenticateRequest)(nil),   // 7: driftproof.internal.AuthenticateRequest
+	(*KeyVerdict)(nil),            // 8: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),              // 9: driftproof.internal.TrimMany
+	(*MemberTurn)(nil),            // 10: driftproof.internal.MemberTurn
+	(*IncarnationRequest)(nil),    // 11: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                // 12: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),           // 13: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),         // 14: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),            // 15: driftproof.internal.CutRequest
+	(*FreeLog)(nil),               // 16: driftproof.internal.FreeLog
+	(*VerifyRequest)(nil),         // 17: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 18: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 19: driftproof.internal.Digest
+	(*Genesis)(nil),               // 20: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 21: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 22: driftproof.internal.Topology
+	(*Membership)(nil),            // 23: driftproof.internal.Membership
+	(*Memberships)(nil),           // 24: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 25: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 26: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 27: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 28: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 29: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 30: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 31: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 32: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 33: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 34: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 35: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 36: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 37: driftproof.v1.StampRequest
+	(*ChangesRequest)(nil),        // 38: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 39: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 40: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 41: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 42: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 43: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 44: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 45: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 46: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 47: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 48: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 49: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 50: driftproof.v1.Done
+	(*Error)(nil),                 // 51: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 52: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 53: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 54: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 55: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 56: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 57: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 58: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 59: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 60: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 61: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 62: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 63: driftproof.v1.StampResponse
+	(*Member)(nil),                // 64: driftproof.v1.Member
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	24, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	25, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	26, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	27, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	28, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	29, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	30, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	31, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	32, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	33, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	34, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	35, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	14, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	16, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	36, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	8,  // 15: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	13, // 16: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	9,  // 17: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	15, // 18: driftproof.internal.Request.free_log:type_name -> driftproof.internal.FreeLog
-	37, // 19: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	38, // 20: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	39, // 21: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	40, // 22: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	41, // 23: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	42, // 24: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	43, // 25: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	44, // 26: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	45, // 27: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	46, // 28: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	47, // 29: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	17, // 30: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	48, // 31: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	10, // 32: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 33: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	46, // 34: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	49, // 35: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	50, // 36: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	51, // 37: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	52, // 38: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	53, // 39: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	54, // 40: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	55, // 41: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	56, // 42: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	57, // 43: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	58, // 44: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	34, // 45: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	59, // 46: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	60, // 47: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	18, // 48: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	61, // 49: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	62, // 50: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	7,  // 51: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	2,  // 52: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 53: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	50, // 54: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	12, // 55: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	34, // 56: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	63, // 57: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	63, // 58: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	22, // 59: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	25, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	26, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	27, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	28, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	29, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	30, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	31, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	32, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	33, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	34, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	35, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	36, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	15, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	17, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	37, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	9,  // 15: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	14, // 16: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	10, // 17: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	16, // 18: driftproof.internal.Request.free_log:type_name -> driftproof.internal.FreeLog
+	38, // 19: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	39, // 20: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	40, // 21: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	41, // 22: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	42, // 23: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	43, // 24: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	44, // 25: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	45, // 26: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	46, // 27: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	47, // 28: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	48, // 29: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	18, // 30: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	49, // 31: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	11, // 32: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	7,  // 33: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	47, // 34: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	50, // 35: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	51, // 36: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	52, // 37: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	53, // 38: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	54, // 39: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	55, // 40: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	56, // 41: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	57, // 42: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	58, // 43: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	59, // 44: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	35, // 45: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	60, // 46: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	61, // 47: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	19, // 48: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	62, // 49: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	63, // 50: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	8,  // 51: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	4,  // 52: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	2,  // 53: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 54: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	51, // 55: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	13, // 56: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	35, // 57: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	64, // 58: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	64, // 59: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	23, // 60: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2600,14 +2680,14 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Stamp)(nil),
 		(*Response_Verdict)(nil),
 	}
-	file_driftproof_internal_protocol_proto_msgTypes[8].OneofWrappers = []any{}
+	file_driftproof_internal_protocol_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
