@@ -55,7 +55,7 @@ type Client struct {
 // without TLS (ErrInvalid), or Config.Cluster names another cluster or the addresses leave it unclear
 // which is meant (ErrWrongCluster). The context bounds only the call.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	clk, err := clock.FromEnv()
+	clk, err := clock.FromContext(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -75,8 +75,7 @@ func (b *Backup) checkRun(ctx context.Context, info run.Info, file io.ReaderAt) 
 }
 
 // Unpack puts the runs in a data folder. Each folder gets files of its own, since a server reuses the files that it drops.
-func (b *Backup) Unpack(dir string) error {
-	folder := disk.Dir(dir)
+func (b *Backup) Unpack(folder disk.FS) error {
 	if err := folder.MkdirAll(catalog.Dir); err != nil {
 		return err
 	}

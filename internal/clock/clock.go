@@ -63,3 +63,11 @@ func WithTimeout(ctx context.Context, c Clock, d time.Duration) (context.Context
 		cancel(nil)
 	}
 }
+
+// Steady returns the clock beneath c, which no fault stops or steps. It is System, unless c names another.
+func Steady(c Clock) Clock {
+	if virtual, ok := c.(interface{ Steady() Clock }); ok {
+		return virtual.Steady()
+	}
+	return System{}
+}

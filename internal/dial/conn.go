@@ -54,7 +54,7 @@ func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn,
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), clock: f.config.Clock, door: doorAt(addr)}
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), clock: f.config.Clock, door: f.doorAt(addr)}
 
 	stop := context.AfterFunc(ctx, c.Close)
 	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)

@@ -76,7 +76,7 @@ func TestADoorThatAnswersOthersIsBorneWithForAWhile(t *testing.T) {
 		alone(t)
 		synctest.Test(t, func(t *testing.T) {
 			_, f, at := connect(t, false)
-			d := doorAt(at)
+			d := f.doorAt(at)
 			var others sync.WaitGroup
 			others.Go(func() {
 				for began := time.Now(); time.Since(began) <= worksFor; time.Sleep(50 * time.Millisecond) {

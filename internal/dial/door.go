@@ -32,10 +32,16 @@ func (d *door) shunFor(now clock.Instant) time.Duration {
 	return firstGap
 }
 
-var knownDoors sync.Map // a *door for each address
+// knownDoors has a *door for each doorKey. A process has one clock, but a simulation holds many processes.
+var knownDoors sync.Map
 
-func doorAt(addr string) *door {
-	d, _ := knownDoors.LoadOrStore(addr, new(door))
+type doorKey struct {
+	clock clock.Clock
+	addr  string
+}
+
+func (f *Finder) doorAt(addr string) *door {
+	d, _ := knownDoors.LoadOrStore(doorKey{f.config.Clock, addr}, new(door))
 	return d.(*door)
 }
 

@@ -216,7 +216,7 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		s.needLeader, s.needListed, s.slow, s.longestGap, jitter = true, true, true, time.Minute, evenOutOver
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
-	clk, old := f.config.Clock, doorAt(from)
+	clk, old := f.config.Clock, f.doorAt(from)
 	if why.flees() {
 		old.fleeing.Add(1)
 		defer old.fleeing.Add(-1)

@@ -95,7 +95,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			if !s.once {
 				wait = max(wait, min(firstGap<<min(running-1, 8), longestHedge))
 			}
-			if doorAt(addr).atWorkFor(s.finder.config.Clock.Now()) > 0 {
+			if s.finder.doorAt(addr).atWorkFor(s.finder.config.Clock.Now()) > 0 {
 				wait = max(wait, busyPatience)
 			}
 			timer.Reset(wait - rand.N(wait/4))
@@ -165,9 +165,9 @@ func (s search) open(ctx context.Context, addr string) (*Conn, error) {
 		return open()
 	}
 	if addr != s.from {
-		if err := s.finder.bearWith(ctx, doorAt(addr).shunFor); err != nil {
+		if err := s.finder.bearWith(ctx, s.finder.doorAt(addr).shunFor); err != nil {
 			return nil, err
 		}
 	}
-	return doorAt(addr).pass(ctx, open)
+	return s.finder.doorAt(addr).pass(ctx, open)
 }

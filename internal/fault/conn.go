@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/socket"
 )
 
 // Side says who is at the far end of a connection.
@@ -46,7 +48,7 @@ func Identify(c net.Conn, far Side) {
 
 // Dial opens and wraps a TCP connection. Across a partition it hangs, where a plain dial would
 // learn whether anyone is listening.
-func (inj *Injector) Dial(ctx context.Context, d *net.Dialer, addr string, far Side) (net.Conn, error) {
+func (inj *Injector) Dial(ctx context.Context, d socket.Dialer, addr string, far Side) (net.Conn, error) {
 	for inj != nil {
 		n := inj.net()
 		if !(n.CutOut | n.CutIn).covers(far) {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"runtime"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -21,7 +20,7 @@ const (
 )
 
 // readSlots leaves cores for appends however many reads there are.
-func readSlots() int { return max(runtime.GOMAXPROCS(0)/2, 2) }
+func readSlots(cores int) int { return max(cores/2, 2) }
 
 func field(m proto.Message, name protoreflect.Name) protowire.Number {
 	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()

@@ -38,7 +38,7 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	frames, out := wire.NewReader(conn), wire.NewOutbox(conn, maxDoorSend)
-	turns := make(chan struct{}, readSlots())
+	turns := make(chan struct{}, readSlots(r.cfg.Limits.Cores))
 	for {
 		t, body, err := frames.Next()
 		if err != nil || t != wire.TypeRequest {

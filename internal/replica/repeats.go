@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"crypto/sha256"
-	"runtime"
 	"sync"
 	"time"
 
@@ -43,7 +42,7 @@ type repeat struct {
 
 func newRepeats(r *Replica) *repeats {
 	logged := func(index uint64) ([]byte, bool, error) { return r.node.Logged(index) } // the node starts later
-	return &repeats{read: r.store.Read, logged: logged, working: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)),
+	return &repeats{read: r.store.Read, logged: logged, working: make(chan struct{}, max(r.cfg.Limits.Cores/4, 1)),
 		lingering: make(chan struct{}, maxLingering), verdicts: map[repeat]wire.Status{}}
 }
 

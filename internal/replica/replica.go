@@ -3,10 +3,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +36,16 @@ type Config struct {
 	Clock       clock.Clock
 	Logger      *slog.Logger
 	Store       store.Options
+	Limits      Limits
+}
+
+// Limits are thresholds that tests make small, so that a little load reaches them. Zero means the default.
+type Limits struct {
+	// SnapshotBytes is the growth of the log at which a snapshot is due.
+	SnapshotBytes int64
+	// Cores is how many cores the replica sizes its background work for.
+	Cores int
+	Log   consensus.Limits
 }
 
 // Replica is a running copy of the service.
@@ -79,10 +91,12 @@ type Replica struct {
 
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
 func Start(cfg Config) (*Replica, error) {
-	r := &Replica{cfg: cfg, started: make(chan struct{}), reading: make(chan struct{}, readSlots())}
+	cfg.Limits.Cores = cmp.Or(cfg.Limits.Cores, runtime.GOMAXPROCS(0))
+	r := &Replica{cfg: cfg, started: make(chan struct{}), reading: make(chan struct{}, readSlots(cfg.Limits.Cores))}
 	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
+	r.snapshots.every = cfg.Limits.SnapshotBytes
 	r.space.recheck = make(chan struct{}, 1)
 
 	var err error
@@ -96,7 +110,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.checkDisk()
 	r.repeats = newRepeats(r)
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
-		Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}})
+		Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log})
 	if err != nil {
 		r.fail(err)
 		_ = r.store.Close()

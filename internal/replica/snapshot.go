@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"io"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ const (
 )
 
 type snapshots struct {
+	every int64 // takes the place of snapshotEvery, unless it is zero
+
 	// The apply goroutine has these: the bytes since the last one began, and the service time then.
 	logged int64
 	began  time.Duration
@@ -35,7 +38,7 @@ type snapshots struct {
 }
 
 func (s *snapshots) due(now time.Duration) bool {
-	enough := max(snapshotEvery, snapshotRatio*s.size.Load())
+	enough := max(cmp.Or(s.every, snapshotEvery), snapshotRatio*s.size.Load())
 	return s.logged >= enough && now-s.began >= snapshotGap || s.logged >= snapshotStretch*enough
 }
 

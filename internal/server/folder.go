@@ -28,24 +28,22 @@ const (
 	lostAndFound = "lost+found"
 )
 
-// folder is a data folder that this process has locked.
+// folder is a data folder that this process has to itself.
 type folder struct {
-	dir   disk.Dir
-	lock  *flock.Flock
+	dir   string // its name in messages
+	fs    disk.FS
+	lock  *flock.Flock // nil unless it is in the machine's own file system
 	label string // the one that it should have
 	empty bool
 }
 
-func openFolder(dir, cluster string, id uint64) (*folder, error) {
-	if err := disk.Dir(dir).MkdirAll("."); err != nil {
-		return nil, fmt.Errorf("cannot make the data folder: %w", err)
-	}
-	f := &folder{dir: disk.Dir(dir), lock: flock.New(filepath.Join(dir, lockFile)),
-		label: labelPrefix + folderFormat + "." + cluster + "." + strconv.FormatUint(id, 10)}
-	if locked, err := f.lock.TryLock(); err != nil {
-		return nil, fmt.Errorf("cannot lock the data folder %s: %w", dir, err)
-	} else if !locked {
-		return nil, fmt.Errorf("the data folder %s is in use by another process: stop that one, or choose another folder", dir)
+// openFolder opens the folder at dir, or else fs if that is not nil.
+func openFolder(dir string, fs disk.FS, cluster string, id uint64) (*folder, error) {
+	f := &folder{dir: dir, fs: fs, label: labelPrefix + folderFormat + "." + cluster + "." + strconv.FormatUint(id, 10)}
+	if fs == nil {
+		if err := f.claim(); err != nil {
+			return nil, err
+		}
 	}
 	if err := f.check(); err != nil {
 		return nil, errors.Join(err, f.close())
@@ -53,8 +51,22 @@ func openFolder(dir, cluster string, id uint64) (*folder, error) {
 	return f, nil
 }
 
+// claim makes the folder in the machine's file system, and locks it.
+func (f *folder) claim() error {
+	f.fs, f.lock = disk.Dir(f.dir), flock.New(filepath.Join(f.dir, lockFile))
+	if err := f.fs.MkdirAll("."); err != nil {
+		return fmt.Errorf("cannot make the data folder: %w", err)
+	}
+	if locked, err := f.lock.TryLock(); err != nil {
+		return fmt.Errorf("cannot lock the data folder %s: %w", f.dir, err)
+	} else if !locked {
+		return fmt.Errorf("the data folder %s is in use by another process: stop that one, or choose another folder", f.dir)
+	}
+	return nil
+}
+
 func (f *folder) check() error {
-	names, err := f.dir.List(".")
+	names, err := f.fs.List(".")
 	if err != nil {
 		return err
 	}
@@ -93,14 +105,22 @@ func (f *folder) checkLabel(names []string) error {
 }
 
 func (f *folder) writeLabel() error {
-	file, err := f.dir.Create(f.label)
+	file, err := f.fs.Create(f.label)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), f.dir.SyncDir("."), f.dir.SyncDir(".."))
+	if err = errors.Join(file.Close(), f.fs.SyncDir(".")); f.lock == nil {
+		return err
+	}
+	return errors.Join(err, f.fs.SyncDir("..")) // claim may have made the folder
 }
 
-func (f *folder) close() error { return f.lock.Unlock() }
+func (f *folder) close() error {
+	if f.lock == nil {
+		return nil
+	}
+	return f.lock.Unlock()
+}
 
 // Founding describes a new cluster, and which of its members a folder is for.
 type Founding struct {
@@ -110,10 +130,12 @@ type Founding struct {
 	Genesis *pb.Genesis
 	// Backup, if set, is what the cluster starts with. It has been renewed, and Genesis only adds keys.
 	Backup *backup.Backup
+	// FS, if set, takes the place of the folder, as in Config.
+	FS disk.FS
 }
 
 // begin returns the cluster's first state and its log index, and puts any history in the folder.
-func (c Founding) begin(dir string) (*state.Machine, uint64, error) {
+func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
 	b := c.Backup
 	if b == nil {
 		return state.New(c.Genesis), catalog.Origin, nil
@@ -123,7 +145,7 @@ func (c Founding) begin(dir string) (*state.Machine, uint64, error) {
 			return nil, 0, err
 		}
 	}
-	return b.State, b.Index, b.Unpack(dir)
+	return b.State, b.Index, b.Unpack(folder)
 }
 
 // Found prepares an empty folder for a founding member. Every member must be given the same
@@ -135,7 +157,7 @@ func Found(dir string, c Founding) error {
 	if _, err := findMember(c.Members, c.ID); err != nil {
 		return err
 	}
-	f, err := openFolder(dir, c.Cluster, c.ID)
+	f, err := openFolder(dir, c.FS, c.Cluster, c.ID)
 	if err != nil {
 		return err
 	}
@@ -143,12 +165,12 @@ func Found(dir string, c Founding) error {
 	if !f.empty {
 		return fmt.Errorf("the data folder %s is already in use by this cluster: start it with `driftproof server`", dir)
 	}
-	machine, index, err := c.begin(dir)
+	machine, index, err := c.begin(f.fs)
 	if err != nil {
 		return err
 	}
 	snapshot := machine.BeginSnapshot()
-	err = consensus.Found(f.dir, c.Members, index, func(w io.Writer) (err error) {
+	err = consensus.Found(f.fs, c.Members, index, func(w io.Writer) (err error) {
 		var chunk []byte
 		for done := false; !done && err == nil; {
 			chunk, done = snapshot.Next(chunk)

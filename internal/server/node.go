@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/version"
 	"github.com/driftproof/driftproof/internal/web"
@@ -38,6 +39,8 @@ type Node struct {
 	Clock  clock.Clock
 	Faults *fault.Injector
 	Logger *slog.Logger
+	// Sockets is TCP by default.
+	Sockets socket.Network
 }
 
 var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
@@ -72,6 +75,9 @@ func (n *Node) complete() error {
 	if n.Clock == nil {
 		n.Clock = clock.System{}
 	}
+	if n.Sockets == nil {
+		n.Sockets = socket.TCP{}
+	}
 	if n.Logger == nil {
 		n.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -88,7 +94,7 @@ func (n *Node) listen(addr string) (net.Listener, error) {
 		return nil, fmt.Errorf("%s is not a loopback address, and anyone who reaches it could read and write everything: "+
 			"set up TLS and keys with `driftproof init`, or pass --insecure", addr)
 	}
-	l, err := net.ListenTCP("tcp", resolved)
+	l, err := n.Sockets.Listen(resolved)
 	if err != nil {
 		return nil, fmt.Errorf("%w: stop what is using the address, or choose another", err)
 	}
@@ -97,7 +103,7 @@ func (n *Node) listen(addr string) (net.Listener, error) {
 
 func (n *Node) network(self *pb.Member) *transport.Network {
 	return transport.New(transport.Config{Cluster: n.Cluster, Self: self.GetId(), SelfAddr: self.GetPeerAddr(),
-		TLS: n.TLS, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
+		TLS: n.TLS, Sockets: n.Sockets, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
 }
 
 func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {

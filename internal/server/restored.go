@@ -7,9 +7,9 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
 	"slices"
+	"syscall"
 
 	"github.com/driftproof/driftproof/internal/disk"
 )
@@ -30,36 +30,43 @@ type inventory struct {
 	Sizes map[string]int64 `json:"sizes"`
 }
 
-// sizesIn adds the files in a subfolder to sizes.
+// sizesIn adds the files in a subfolder to sizes. A name that is no subfolder adds nothing.
 func (f *folder) sizesIn(sub string, sizes map[string]int64) error {
-	entries, err := fs.ReadDir(os.DirFS(string(f.dir)), sub)
-	if errors.Is(err, fs.ErrNotExist) {
+	names, err := f.fs.List(sub)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil
 	}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
+	for _, name := range names {
+		name = path.Join(sub, name)
+		file, err := f.fs.Open(name)
+		if errors.Is(err, syscall.EISDIR) {
+			sizes[name] = -1 // no inventory lists a folder
+			continue
+		} else if err != nil {
 			return err
 		}
-		sizes[path.Join(sub, entry.Name())] = info.Size()
+		sizes[name], err = file.Size()
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
 	}
 	return err
 }
 
 func (f *folder) writeInventory() error {
-	entries, err := os.ReadDir(string(f.dir))
+	names, err := f.fs.List(".")
 	if err != nil {
 		return err
 	}
 	list := inventory{Version: inventoryVersion, Sizes: map[string]int64{}}
-	for _, entry := range entries {
-		if entry.IsDir() && entry.Name() != lostAndFound {
-			if err := f.sizesIn(entry.Name(), list.Sizes); err != nil {
+	for _, name := range names {
+		if name != lostAndFound {
+			if err := f.sizesIn(name, list.Sizes); err != nil {
 				return err
 			}
 		}
 	}
-	return disk.Replace(f.dir, inventoryFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(list) })
+	return disk.Replace(f.fs, inventoryFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(list) })
 }
 
 // checkInventory refuses a restored folder, at its first start, unless it is as the restore made it.
@@ -71,7 +78,7 @@ func (f *folder) checkInventory(names []string) error {
 		return fmt.Errorf("a restored folder was copied over the data folder %s after that had been used, so its tokens would repeat. "+
 			"Empty it, and the other servers will fill it again. To start the whole cluster over, restore again", f.dir)
 	}
-	text, err := disk.ReadFile(f.dir, inventoryFile)
+	text, err := disk.ReadFile(f.fs, inventoryFile)
 	if err != nil {
 		return err
 	}
@@ -96,8 +103,8 @@ func (f *folder) checkInventory(names []string) error {
 		return fmt.Errorf("the data folder %s holds %s, which the restore did not write, so it was copied over other data. %s",
 			f.dir, slices.Min(slices.Collect(maps.Keys(found))), copyAgain)
 	}
-	if err := f.dir.Rename(inventoryFile, checkedInventoryFile); err != nil {
+	if err := f.fs.Rename(inventoryFile, checkedInventoryFile); err != nil {
 		return err
 	}
-	return f.dir.SyncDir(".")
+	return f.fs.SyncDir(".")
 }

@@ -22,6 +22,9 @@ type Config struct {
 	// WitnessDir is a folder in memory, outside Dir. It defaults to one under /dev/shm.
 	WitnessDir string
 	Store      store.Options
+	// FS and Witness, if set, take the place of Dir and WitnessDir. The caller gives them to one server at a time.
+	FS, Witness disk.FS
+	Limits      replica.Limits
 }
 
 // Server is a running member of a cluster.
@@ -66,7 +69,7 @@ func Start(c Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	folder, err := openFolder(c.Dir, c.Cluster, c.ID)
+	folder, err := openFolder(c.Dir, c.FS, c.Cluster, c.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -91,14 +94,14 @@ func Start(c Config) (_ *Server, err error) {
 		return nil, err
 	}
 
-	files, err := disk.Recycle(disk.CopyOnWrite(c.Faults.FS(folder.dir)), catalog.Dir, wal.SnapshotDir)
+	files, err := disk.Recycle(disk.CopyOnWrite(c.Faults.FS(folder.fs)), catalog.Dir, wal.SnapshotDir)
 	if err != nil {
 		return nil, err
 	}
 	network := c.network(self)
 	undo.addFunc(network.Close)
 	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness,
-		Net: network, Clock: c.Clock, Logger: c.Logger, Store: c.Store})
+		Net: network, Clock: c.Clock, Logger: c.Logger, Store: c.Store, Limits: c.Limits})
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,9 @@ const (
 
 // witness opens the witness folder, for this process alone until undo runs.
 func (c *Config) witness(undo *teardown) (disk.FS, error) {
+	if c.Witness != nil {
+		return c.Witness, nil
+	}
 	dir := c.WitnessDir
 	if dir == "" {
 		if _, err := os.Stat(sharedMemory); err != nil {

@@ -11,6 +11,8 @@ import (
 // is still unread. It looks through wrappers that have a NetConn method, and is false if it cannot tell.
 func HungUp(conn net.Conn) (closed bool) {
 	switch c := conn.(type) {
+	case interface{ HungUp() bool }:
+		return c.HungUp()
 	case interface{ NetConn() net.Conn }:
 		return HungUp(c.NetConn())
 	case syscall.Conn:

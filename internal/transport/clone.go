@@ -75,7 +75,7 @@ func (n *Network) refuseClone(h hello, remote net.Addr) error {
 // anotherAnswers reports whether a member's address now leads to that member, but not to the given process.
 func (n *Network) anotherAnswers(m *pb.Member, process uint64) bool {
 	// A start and a handshake wait for this, so it must end even if the node's own clock has been stopped.
-	ctx, cancel := clock.WithTimeout(n.ctx, clock.System{}, identifyTimeout)
+	ctx, cancel := clock.WithTimeout(n.ctx, clock.Steady(n.config.Clock), identifyTimeout)
 	defer cancel()
 	conn, err := n.dialAddr(ctx, m, identify)
 	if err != nil {

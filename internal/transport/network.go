@@ -59,6 +59,8 @@ type Config struct {
 	Clock    clock.Clock
 	Faults   *fault.Injector
 	Logger   *slog.Logger
+	// Sockets is TCP by default.
+	Sockets socket.Network
 }
 
 // Network is one node's end of all its connections to other nodes. It is safe for concurrent use.
@@ -80,6 +82,9 @@ type Network struct {
 func New(c Config) *Network {
 	if c.Clock == nil {
 		c.Clock = clock.System{}
+	}
+	if c.Sockets == nil {
+		c.Sockets = socket.TCP{}
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
@@ -159,7 +164,7 @@ func (n *Network) dialAddr(ctx context.Context, to *pb.Member, svc Service) (net
 	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
-	raw, err := n.config.Faults.Dial(ctx, new(net.Dialer), addr, fault.Servers)
+	raw, err := n.config.Faults.Dial(ctx, n.config.Sockets, addr, fault.Servers)
 	if err != nil {
 		return nil, err
 	}
