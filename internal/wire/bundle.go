@@ -1,41 +1,57 @@
 package wire
 
 import (
-	"slices"
+	"encoding/binary"
+	"math"
 
 	"github.com/minio/minlz"
 )
 
-// A bundle is the body of a KindAppends entry:
+// A bundle is appends that travel together. Its body is
 //
-//	count u32, size of the heads u32, codec u8, the appends' heads, all their coded events as one block
+//	count u32, size of the heads u32, layout u8, the heads, [a secret u64 for each], [each one's size, and all events as one block]
 //
-// The state machine reads only the heads, so the events stay compressed in the network and the log.
-const bundleHeader = 9
-
+// Voters need the heads and the secrets, and storage nodes the heads and the events, so the layout says which parts follow.
+// A head is uvarints: shard*2, the token less the previous head's (signed), and the first number. If the first is odd,
+// the count, the cursor's size and the cursor follow. Otherwise there is one event and no cursor.
+//
+// Without layoutCompact, as in log entries of version 1, each head is that of an Append, and the block follows them.
 const (
-	codecNone = iota
-	codecMinLZ
+	bundleHeader = 9
+	layoutAt     = 8
+
+	layoutCompact = 0x80
+	layoutSecrets = 0x40
+	layoutEvents  = 0x20
+	layoutCodec   = 0x0f
+
+	secretSize = 8
 )
 
-const (
-	// Fewer bytes than this hold too little repetition to be worth compressing.
-	compressFrom = 512
-	// maxBundleEvents bounds a bundle's coded events before compression.
-	maxBundleEvents = minlz.MaxBlockSize
-)
+// maxBundleEvents bounds a bundle's coded events before compression.
+const maxBundleEvents = minlz.MaxBlockSize
 
 // BundleBuilder packs appends into a bundle. The zero value is ready.
 type BundleBuilder struct {
-	count         int
-	heads, events []byte
+	count                         int
+	token                         Token // of the last head
+	heads, secrets, sizes, events []byte
 }
 
 // Add copies in an append and its coded events. Keep Size below 3 MiB before each call.
 func (b *BundleBuilder) Add(a *Append, events []byte) {
 	a.Size = uint32(len(events))
-	b.count++
-	b.heads = a.appendHead(b.heads)
+	first := uint64(a.Shard) << 1
+	if a.Count != 1 || len(a.Cursor) > 0 {
+		first |= 1
+	}
+	h := binary.AppendVarint(binary.AppendUvarint(b.heads, first), int64(a.Token-b.token))
+	if h = binary.AppendUvarint(h, uint64(a.Seq)); first&1 != 0 {
+		h = append(binary.AppendUvarint(binary.AppendUvarint(h, uint64(a.Count)), uint64(len(a.Cursor))), a.Cursor...)
+	}
+	b.count, b.token, b.heads = b.count+1, a.Token, h
+	b.secrets = le.AppendUint64(b.secrets, uint64(a.Secret))
+	b.sizes = binary.AppendUvarint(b.sizes, uint64(a.Size))
 	b.events = append(b.events, events...)
 }
 
@@ -43,76 +59,171 @@ func (b *BundleBuilder) Add(a *Append, events []byte) {
 func (b *BundleBuilder) Len() int { return b.count }
 
 // Size returns the bytes added.
-func (b *BundleBuilder) Size() int { return len(b.heads) + len(b.events) }
+func (b *BundleBuilder) Size() int {
+	return len(b.heads) + len(b.secrets) + len(b.sizes) + len(b.events)
+}
 
-// Finish appends the whole log entry to dst and empties the builder.
+// EventBytes returns the size of the coded events added.
+func (b *BundleBuilder) EventBytes() int { return len(b.events) }
+
+// Reset empties the builder.
+func (b *BundleBuilder) Reset() {
+	*b = BundleBuilder{heads: b.heads[:0], secrets: b.secrets[:0], sizes: b.sizes[:0], events: b.events[:0]}
+}
+
+// Finish appends to dst a KindAppends entry, in which the events ride with their heads, and empties the builder.
 func (b *BundleBuilder) Finish(dst []byte, number uint64) []byte {
-	dst = le.AppendUint32(BeginEntry(dst, KindAppends, number), uint32(b.count))
-	dst = le.AppendUint32(dst, uint32(len(b.heads)))
-	codec := len(dst)
-	dst = append(append(dst, codecNone), b.heads...)
-	var packed []byte
-	if len(b.events) >= compressFrom {
-		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(b.events)))
-		packed = minlz.TryEncode(dst[len(dst):cap(dst)], b.events, minlz.LevelFastest)
+	defer b.Reset()
+	return b.appendBody(BeginEntry(dst, KindAppends, number), layoutSecrets|layoutEvents)
+}
+
+// AppendStored appends the body that storage nodes keep.
+func (b *BundleBuilder) AppendStored(dst []byte) []byte { return b.appendBody(dst, layoutEvents) }
+
+// AppendHeads appends the body that voters order, which ends a KindHeads entry.
+func (b *BundleBuilder) AppendHeads(dst []byte) []byte { return b.appendBody(dst, layoutSecrets) }
+
+func (b *BundleBuilder) appendBody(dst []byte, parts byte) []byte {
+	start := len(dst)
+	dst = le.AppendUint32(le.AppendUint32(dst, uint32(b.count)), uint32(len(b.heads)))
+	dst = append(append(dst, layoutCompact|parts), b.heads...)
+	if parts&layoutSecrets != 0 {
+		dst = append(dst, b.secrets...)
 	}
-	if packed != nil {
-		dst[codec] = codecMinLZ
-		dst = append(dst, packed...)
-	} else {
-		dst = append(dst, b.events...)
+	if parts&layoutEvents != 0 {
+		var codec byte
+		dst, codec = compress(append(dst, b.sizes...), b.events)
+		dst[start+layoutAt] |= codec
 	}
-	b.count, b.heads, b.events = 0, b.heads[:0], b.events[:0]
 	return dst
 }
 
 // Bundle is a parsed bundle. Reusing one for the next saves its allocations.
 type Bundle struct {
-	// Appends point into the parsed body.
+	// Appends point into the parsed body. Their Secret and Size are zero if it lacks that part.
 	Appends []Append
 
-	codec byte
-	block []byte
-	size  int
+	layout byte
+	block  []byte
+	size   int
 }
 
-// Parse reads the heads of a KindAppends entry's body.
-func (b *Bundle) Parse(body []byte) error {
+// HasSecrets reports whether the body had the appends' secrets.
+func (b *Bundle) HasSecrets() bool { return b.layout&layoutSecrets != 0 }
+
+// HasEvents reports whether the body had the appends' events.
+func (b *Bundle) HasEvents() bool { return b.layout&layoutEvents != 0 }
+
+// EventBytes returns the size of the coded events.
+func (b *Bundle) EventBytes() int { return b.size }
+
+// Parse reads a bundle's body, but leaves its events compressed.
+func (b *Bundle) Parse(body []byte) (err error) {
 	b.Appends, b.size = b.Appends[:0], 0
 	if len(body) < bundleHeader || int(le.Uint32(body[4:])) > len(body)-bundleHeader {
 		return garbled("a bundle is cut short")
 	}
 	split := bundleHeader + int(le.Uint32(body[4:]))
-	b.codec, b.block = body[8], body[split:]
-	for heads := body[bundleHeader:split]; len(heads) > 0; {
-		b.Appends = append(b.Appends, Append{})
-		a := &b.Appends[len(b.Appends)-1]
-		var err error
-		if heads, err = a.parseHead(heads); err != nil {
-			return err
-		}
-		b.size += int(a.Size)
+	b.layout, b.block = body[layoutAt], body[split:]
+	if b.layout&layoutCompact == 0 {
+		b.layout |= layoutSecrets | layoutEvents
+		err = b.parseWholeHeads(body[bundleHeader:split])
+	} else if !b.parseHeads(body[bundleHeader:split]) || !b.parseSecrets() || !b.parseSizes() {
+		err = garbled("a bundle's heads are cut short or out of range")
 	}
-	if len(b.Appends) != int(le.Uint32(body)) || b.size > maxBundleEvents {
+	if err == nil && (len(b.Appends) != int(le.Uint32(body)) || b.size > maxBundleEvents) {
 		return garbled("a bundle's heads do not match its header")
 	}
-	return nil
+	return err
+}
+
+func (b *Bundle) parseWholeHeads(heads []byte) (err error) {
+	for len(heads) > 0 && err == nil {
+		b.Appends = append(b.Appends, Append{})
+		a := &b.Appends[len(b.Appends)-1]
+		heads, err = a.parseHead(heads)
+		b.size += int(a.Size)
+	}
+	return err
+}
+
+// numbers reads the uvarints of heads. It is quicker than encoding/binary for the short ones that most are.
+type numbers struct {
+	b  []byte
+	at int // past the end once a number was cut short
+}
+
+func (n *numbers) next() (v uint64) {
+	for shift := uint(0); n.at < len(n.b) && shift < 64; shift += 7 {
+		c := n.b[n.at]
+		n.at++
+		if v |= uint64(c&0x7f) << shift; c < 0x80 {
+			return v
+		}
+	}
+	n.at = len(n.b) + 1
+	return 0
+}
+
+func (b *Bundle) parseHeads(heads []byte) bool {
+	n := numbers{b: heads}
+	var token Token
+	for n.at < len(heads) {
+		first, step, seq, count := n.next(), n.next(), n.next(), uint64(1)
+		token += Token(step>>1) ^ -Token(step&1)
+		var cursor []byte
+		if first&1 != 0 {
+			count = n.next()
+			size := n.next()
+			if n.at > len(heads) || size > uint64(len(heads)-n.at) {
+				return false
+			}
+			cursor = heads[n.at:][:size:size]
+			n.at += int(size)
+		}
+		if first>>1|count > math.MaxUint32 {
+			return false
+		}
+		b.Appends = append(b.Appends, Append{Shard: ShardID(first >> 1), Token: token, Seq: Seq(seq), Count: uint32(count), Cursor: cursor})
+	}
+	return n.at == len(heads)
+}
+
+func (b *Bundle) parseSecrets() bool {
+	if !b.HasSecrets() {
+		return true
+	}
+	if len(b.block) < secretSize*len(b.Appends) {
+		return false
+	}
+	for i := range b.Appends {
+		b.Appends[i].Secret = Secret(le.Uint64(b.block[secretSize*i:]))
+	}
+	b.block = b.block[secretSize*len(b.Appends):]
+	return true
+}
+
+func (b *Bundle) parseSizes() bool {
+	if !b.HasEvents() {
+		return len(b.block) == 0
+	}
+	n := numbers{b: b.block}
+	for i := range b.Appends {
+		size := n.next()
+		if n.at > len(n.b) || size > maxBundleEvents {
+			return false
+		}
+		b.Appends[i].Size = uint32(size)
+		b.size += int(size)
+	}
+	b.block = b.block[n.at:]
+	return true
 }
 
 // Events appends to dst the coded events of all the appends, one append after another.
 func (b *Bundle) Events(dst []byte) ([]byte, error) {
-	switch b.codec {
-	case codecNone:
-		if len(b.block) == b.size {
-			return append(dst, b.block...), nil
-		}
-	case codecMinLZ:
-		if n, err := minlz.DecodedLen(b.block); err == nil && n == b.size {
-			dst = slices.Grow(dst, n)
-			if _, err := minlz.Decode(dst[len(dst):len(dst)+n], b.block); err == nil {
-				return dst[:len(dst)+n], nil
-			}
-		}
+	if events, ok := decompress(dst, b.block, b.layout&layoutCodec, b.size); ok && b.HasEvents() {
+		return events, nil
 	}
 	return dst, garbled("a bundle's events do not match its heads")
 }

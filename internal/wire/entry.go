@@ -10,13 +10,14 @@ import (
 // Kind says what a log entry's body is.
 type Kind uint8
 
-// The kinds of log entry. Doors make the first three, and each of those has its own lane.
+// The kinds of log entry. Ticks and deals are the leader's, and doors make the rest.
 const (
 	KindRenewals Kind = 1 + iota // pb.Commands that open, renew or close sessions
-	KindAppends                  // a Bundle
+	KindAppends                  // a Bundle whose events ride with their heads
 	KindCommands                 // any other pb.Commands
 	KindTick                     // nanoseconds u64 that the leader's clock has moved
 	KindDeal                     // empty: do one bounded share of the pending grants
+	KindHeads                    // Heads
 )
 
 // TickCap is the most service time that one tick adds.
