@@ -24,3 +24,6 @@ tries each all succeed one time in eight.
 We now send the parts ourselves. Each request of a long job gets ten tries, the later ones with pauses from 25 ms to 1 s, so at that rate
 about one upload in four million begins again. A client's single read keeps three tries, since its door can ask another server. A request that hangs gets three too.
 If the reply that completes an upload is lost, the next try is told that there is no such upload, so we look for the object.
+
+Against a mock that refuses every tenth part, an object of 12 parts now takes 13 requests. The tests tagged `integration` pass against SeaweedFS,
+and driftlab's `storage-crashes` passes with the checks among servers.

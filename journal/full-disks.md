@@ -33,5 +33,6 @@ disk is too full to merge. That can write 15 bytes to free one, which is why it 
 
 Our first version still stuck with no byte free: the trims were logged, but not even an empty run could be written.
 Giving up the log's last segments would have stopped renewals. A server now holds 32 MiB of ballast, and removes it at under 4 MiB free.
-It is made only below 4 GiB free, so that most servers never write it. A program that takes over 4 GiB within half a second gets ahead of it,
+With that, the same test recovered from no free byte, both across a restart and by a retention rule, the latter in 2 s.
+The ballast is made only below 4 GiB free, so that most servers never write it. A program that takes over 4 GiB within half a second gets ahead of it,
 and one that goes on writing takes whatever is freed.
