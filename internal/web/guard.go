@@ -42,16 +42,21 @@ func keyOf(ctx context.Context) *pb.Key {
 	return key
 }
 
+// bearer returns the request's key, or "".
+func bearer(r *http.Request) string {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(secret)
+}
+
 // authenticated checks the bearer key before the request's body is read. The servers check it again
 // for each call of the API, so only there may authenticate answer from what the door remembers.
 func authenticated(authenticate func(context.Context, string) (*pb.Key, error), next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		if !strings.EqualFold(scheme, "Bearer") {
-			secret = ""
-		}
-		key, err := authenticate(r.Context(), strings.TrimSpace(secret))
+		key, err := authenticate(r.Context(), bearer(r))
 		if err != nil {
 			w.Header().Set("Connection", "close")
 			_ = refusals.Write(w, r, connectError(err))

@@ -44,7 +44,7 @@ func Start(c Config) *Site {
 	mux := http.NewServeMux()
 	mux.Handle(apiPath, authenticated(c.Door.Authenticate, newAPI(service{c.Door, c.Clock})))
 	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
-	mux.Handle("POST "+backup.Path, authenticated(c.Door.AuthenticateAfresh, adminOnly(http.HandlerFunc(c.serveBackup))))
+	mux.Handle("POST "+backup.Path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(http.HandlerFunc(c.serveBackup))))
 	serveStatusPage(mux)
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
@@ -55,7 +55,7 @@ func Start(c Config) *Site {
 		_, _ = w.Write([]byte("ready\n"))
 	})
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		mux.Handle("GET /debug/pprof/"+path, authenticated(c.Door.AuthenticateAfresh, adminOnly(handler)))
+		mux.Handle("GET /debug/pprof/"+path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(handler)))
 	}
 
 	s := &Site{conns: make(chan net.Conn)}
