@@ -33,9 +33,15 @@ when the clock is behind tokens that are known, and the command says that it wen
 It has two costs.
 
 - A cluster that was restored less than 13 days ago needs `--above` to be restored again.
-- The gap above a recorded restore that holds under any clock fell from 2^30 to 2^21. A gap must be waited out or refused, and
-  2^30 would refuse a second try for 18 minutes, where 2^21 waits 2 s. It matters only if the clock was set back to within
-  18 minutes after the last restore, and one shard was granted over 2 million times since. A clock set back further is now refused.
+- A second restore within 18 minutes needs `--above`, if it is on another machine or after a reboot.
+
+The gap above a recorded restore is 2^30, as released. A gap must be waited out or refused, and 2^30 would refuse every second try
+for 18 minutes, so it was first cut to 2^21, which waits 2 s. That narrowed a promise: with a clock set back to just after the last restore, or
+one that had just passed a floor that was ahead, a shard with 2 million grants went down. Now the record also holds the boot's id and its boot clock.
+Within one boot the gap is one grant for each 4 µs that has really passed, between 2^21 and 2^30. Otherwise it is 2^30.
+
+The restore once waited only for the latest of its three bounds, and not at all if that was far off. A backup dated in the future
+thus cancelled the 2 s wait after an earlier restore, and `--above` then put the floor ahead of the clock for no reason. The audit found it with seed 7.
 
 The record for each machine is kept by family: a backup belongs to the restore whose floor it has. One record for all clusters
 would let one large `--above` make every unrelated restore on the machine ask for it.

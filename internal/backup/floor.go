@@ -15,7 +15,7 @@ const (
 	minGap = 1 << 21
 	// maxWait is how long a restore waits for that.
 	maxWait = 10 * time.Second
-	// restoreGap is how many grants of one shard an earlier restored cluster is allowed when the clock is behind it.
+	// restoreGap is how many grants of one shard an earlier restored cluster is allowed: about 18 minutes.
 	restoreGap = 1 << 30
 )
 
@@ -25,19 +25,33 @@ var ErrNeedsAbove = errors.New("the restore cannot tell how high tokens have bee
 // ClockToken returns the Unix time in microseconds, which rises faster than any shard is granted.
 func ClockToken(t time.Time) wire.Token { return wire.Token(max(t.UnixMicro(), 0)) }
 
+// ceiling is above every token of the cluster that a restore made. The wall clock cannot say how long that
+// cluster has had, since it may have been set back, but the boot clock of the same boot can. A shard is granted
+// far less than once in 4 µs.
+func (r Record) ceiling(c clock.Clock) wire.Token {
+	switch {
+	case r.Floor == 0:
+		return 0
+	case r.boot == "" || r.boot != clock.BootID() || c.Boot() < r.at:
+		return r.Floor + restoreGap
+	}
+	return r.Floor + min(max(wire.Token(c.Boot().Sub(r.at).Microseconds()/4), minGap), restoreGap)
+}
+
 // Renew makes the state that of a new cluster, and returns the floor that all of its tokens are above.
-// last is the highest floor of the earlier restores that are known, and above is the operator's word, or 0.
+// last is the earlier restore with the highest floor that is known, and above is the operator's word, or 0.
 //
 // The floor is the time. That is all that orders restores which know nothing of each other, and it does so
 // only while no floor is ahead of the clock. So where the time is not enough, Renew refuses without above.
 // See journal/token-floor.md.
-func (b *Backup) Renew(ctx context.Context, c clock.Clock, last, above wire.Token) (wire.Token, error) {
+func (b *Backup) Renew(ctx context.Context, c clock.Clock, last Record, above wire.Token) (wire.Token, error) {
 	highest, ceiling := b.State.HighestToken(), b.State.TokenCeiling()
-	due := time.UnixMicro(int64(max(highest+minGap, last+minGap, ClockToken(b.Time))))
-	if wait := due.Sub(c.Wall()); wait > 0 && wait <= maxWait {
-		// The extra covers a wall clock that runs slow, as while it is being corrected.
-		if err := clock.Sleep(ctx, c, wait+wait/8+time.Millisecond); err != nil {
-			return 0, err
+	for _, due := range []wire.Token{highest + minGap, last.ceiling(c), ClockToken(b.Time)} {
+		if wait := time.UnixMicro(int64(due)).Sub(c.Wall()); wait > 0 && wait <= maxWait {
+			// The extra covers a wall clock that runs slow, as while it is being corrected.
+			if err := clock.Sleep(ctx, c, wait+wait/8+time.Millisecond); err != nil {
+				return 0, err
+			}
 		}
 	}
 	wall := c.Wall()
@@ -52,12 +66,12 @@ func (b *Backup) Renew(ctx context.Context, c clock.Clock, last, above wire.Toke
 	if now < highest+minGap {
 		floor, doubt = max(floor, ceiling), "the backup's tokens are ahead of this machine's clock"
 	}
-	if last > 0 && now < last+minGap {
-		floor, doubt = max(floor, last+restoreGap), "an earlier restore's tokens are ahead of this machine's clock"
+	if now < last.ceiling(c) {
+		floor, doubt = max(floor, last.Floor+restoreGap), "an earlier restore's tokens may be ahead of this machine's clock"
 	}
 	if doubt != "" && above == 0 {
 		return 0, fmt.Errorf("%w, since %s. Give --above with the highest token that your workers or databases have seen. The highest known here is %d",
-			ErrNeedsAbove, doubt, max(highest, last, 1))
+			ErrNeedsAbove, doubt, max(highest, last.Floor, 1))
 	}
 	if err := b.State.Restored(floor); err != nil {
 		return 0, fmt.Errorf("%w: check --above, the file %s and this machine's clock", err, NoteFile)

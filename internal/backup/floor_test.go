@@ -53,15 +53,68 @@ func TestFloor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b, wall := backupOf(t, "a", c.floor, noon.Add(-c.age)), wallAt{clock.System{}, noon}
-			floor, err := b.Renew(t.Context(), wall, c.last, 0)
+			floor, err := b.Renew(t.Context(), wall, Record{Floor: c.last}, 0)
 			if errors.Is(err, ErrNeedsAbove) != c.refused {
 				t.Fatalf("got %d, %v", floor, err)
 			}
 			if c.refused {
-				floor, err = b.Renew(t.Context(), wall, c.last, 1)
+				floor, err = b.Renew(t.Context(), wall, Record{Floor: c.last}, 1)
 			}
 			if err != nil || floor != c.want || b.State.TokenFloor() != c.want {
 				t.Errorf("got %d, %v, and want %d", floor, err, c.want)
+			}
+		})
+	}
+}
+
+// hurried is a clock whose sleeps take no time.
+type hurried struct{ *clock.Manual }
+
+func (h hurried) AfterFunc(d time.Duration, f func()) clock.Timer {
+	defer h.Advance(d)
+	return h.Manual.AfterFunc(d, f)
+}
+
+func TestARestoreSoonAfterAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		passed, setBack, backupAhead time.Duration
+		otherBoot, refused, jumps    bool
+	}{
+		"at once":                         {},
+		"after a minute":                  {passed: time.Minute},
+		"of a backup from the future":     {backupAhead: time.Hour, refused: true},
+		"on another machine":              {passed: time.Minute, otherBoot: true, refused: true, jumps: true},
+		"on another machine, in an hour":  {passed: time.Hour, otherBoot: true},
+		"with the clock set back to then": {passed: 24 * time.Hour, setBack: 24*time.Hour - time.Minute, refused: true, jumps: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clk, folder := hurried{new(clock.Manual)}, disk.Dir(t.TempDir())
+			clk.StepWall(noon.Sub(clk.Wall()))
+			first := NewRecord(clk, ClockToken(noon))
+			if c.otherBoot {
+				first.boot = "another"
+			}
+			written := WriteNote(folder, first)
+			last, err := ReadNote(folder)
+			if err := errors.Join(written, err); err != nil || last != first {
+				t.Fatalf("the note gave %v, %v", last, err)
+			}
+			clk.Advance(c.passed)
+			clk.StepWall(-c.setBack)
+			b := backupOf(t, "a", 0, noon.Add(c.backupAhead))
+			floor, err := b.Renew(t.Context(), clk, last, 0)
+			if errors.Is(err, ErrNeedsAbove) != c.refused {
+				t.Fatalf("got %d, %v", floor, err)
+			}
+			if c.refused {
+				floor, err = b.Renew(t.Context(), clk, last, 1)
+			}
+			want := ClockToken(clk.Wall())
+			if c.jumps {
+				want = first.Floor + 1<<30
+			}
+			if err != nil || floor != want || floor < first.Floor+1<<21 {
+				t.Errorf("got %d, %v, and want %d", floor, err, want)
 			}
 		})
 	}
@@ -76,9 +129,9 @@ func TestNoOrderOfRestoresLowersTokens(t *testing.T) {
 			passed := time.Minute << rng.IntN(16)
 			now = now.Add(passed)
 			b, wall := backupOf(t, "a", floors[rng.IntN(len(floors))], noon), wallAt{Time: now}
-			floor, err := b.Renew(t.Context(), wall, 0, 0)
+			floor, err := b.Renew(t.Context(), wall, Record{}, 0)
 			if errors.Is(err, ErrNeedsAbove) {
-				floor, err = b.Renew(t.Context(), wall, 0, highest)
+				floor, err = b.Renew(t.Context(), wall, Record{}, highest)
 			}
 			if err != nil || floor < highest {
 				t.Fatalf("seed %d: floor %d follows token %d (%v)", seed, floor, highest, err)
@@ -93,10 +146,10 @@ func TestAFamilyKnowsItsDescendantsAndNoStranger(t *testing.T) {
 	restore := func(cluster string, from, wantLast, floor wire.Token) {
 		t.Helper()
 		family, err := backupOf(t, cluster, from, noon).Family(folder)
-		if err != nil || family.Last != wantLast {
-			t.Fatalf("%s: the last floor is %d (%v), not %d", cluster, family.Last, err, wantLast)
+		if err != nil || family.Last.Floor != wantLast {
+			t.Fatalf("%s: the last floor is %d (%v), not %d", cluster, family.Last.Floor, err, wantLast)
 		}
-		if err := family.Add(floor); err != nil {
+		if err := family.Add(Record{Floor: floor}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -10,43 +10,91 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A restore records its floor in two places, so that a later one can tell if its clock is behind it.
 
-// NoteFile lies in the folder of a backup, and holds the token floor of the last restore from that folder.
-const NoteFile = "driftproof-last-restore"
-
-// ReadNote returns the floor of the last restore from a folder of backups, or 0 if there was none.
-func ReadNote(folder disk.FS) (wire.Token, error) {
-	text, err := disk.ReadFile(folder, NoteFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	floor, err := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 53)
-	if err != nil {
-		return 0, fmt.Errorf("the file %s beside the backup should hold the last restore's token floor: mend it, or remove it and give --above", NoteFile)
-	}
-	return wire.Token(floor), nil
+// Record is what is known of one restore. The zero value says that there was none.
+type Record struct {
+	Floor wire.Token
+	// at is the boot clock's reading in the boot with the id boot, which is "" if that is not known.
+	boot string
+	at   clock.Instant
 }
 
-// WriteNote records a restore's floor. Call it before the new cluster can exist.
-func WriteNote(folder disk.FS, floor wire.Token) error {
-	return disk.Replace(folder, NoteFile, func(w io.Writer) error {
-		_, err := fmt.Fprintln(w, uint64(floor))
+// NewRecord describes a restore that is being made now.
+func NewRecord(c clock.Clock, floor wire.Token) Record {
+	return Record{floor, clock.BootID(), c.Boot()}
+}
+
+// Or returns the record with the higher floor.
+func (r Record) Or(other Record) Record {
+	if other.Floor > r.Floor || other.Floor == r.Floor && r.boot == "" {
+		return other
+	}
+	return r
+}
+
+const recordFormat = "v1 floor %d at %d boot %q\n"
+
+func (r Record) write(folder disk.FS, name string) error {
+	return disk.Replace(folder, name, func(w io.Writer) error {
+		_, err := fmt.Fprintf(w, recordFormat, uint64(r.Floor), int64(r.at), r.boot)
 		return err
 	})
 }
 
+// readRecord returns the record of a floor. If the file does not hold it, the restore's time is unknown.
+func readRecord(folder disk.FS, name string, floor wire.Token) (r Record) {
+	text, _ := disk.ReadFile(folder, name)
+	if _, err := fmt.Sscanf(string(text), recordFormat, &r.Floor, &r.at, &r.boot); err != nil || r.Floor != floor {
+		return Record{Floor: floor}
+	}
+	return r
+}
+
+const (
+	// NoteFile lies in the folder of a backup, and holds the token floor of the last restore from that folder.
+	NoteFile = "driftproof-last-restore"
+	// noteTimeFile lies beside it, and holds that restore's whole record.
+	noteTimeFile = NoteFile + ".time"
+)
+
+// ReadNote returns the last restore from a folder of backups.
+func ReadNote(folder disk.FS) (Record, error) {
+	text, err := disk.ReadFile(folder, NoteFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Record{}, nil
+	} else if err != nil {
+		return Record{}, err
+	}
+	floor, err := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 53)
+	if err != nil {
+		return Record{}, fmt.Errorf("the file %s beside the backup should hold the last restore's token floor: mend it, or remove it and give --above", NoteFile)
+	}
+	return readRecord(folder, noteTimeFile, wire.Token(floor)), nil
+}
+
+// WriteNote records a restore. Call it before the new cluster can exist.
+func WriteNote(folder disk.FS, r Record) error {
+	err := disk.Replace(folder, NoteFile, func(w io.Writer) error {
+		_, err := fmt.Fprintln(w, uint64(r.Floor))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.write(folder, noteTimeFile)
+}
+
 // Family is what one machine remembers of the restores of a cluster, and of the clusters that descend from it.
-// Each restore is an empty file named "v1.<family>.<floor>", so restores at the same time need no lock.
+// Each restore is a file named "v1.<family>.<floor>", so restores at the same time need no lock.
 type Family struct {
-	// Last is the highest floor among them, or 0.
-	Last wire.Token
+	// Last has the highest floor among them.
+	Last Record
 
 	folder disk.FS
 	name   string
@@ -76,13 +124,18 @@ func (b *Backup) Family(folder disk.FS) (Family, error) {
 			name = family
 		}
 	}
-	return Family{Last: max(last[name], last[own]), folder: folder, name: name}, nil
+	record := func(family string) Record { return readRecord(folder, recordName(family, last[family]), last[family]) }
+	return Family{Last: record(name).Or(record(own)), folder: folder, name: name}, nil
 }
 
-// Add records a restore's floor. Call it before the new cluster can exist.
-func (f Family) Add(floor wire.Token) error {
+func recordName(family string, floor wire.Token) string {
+	return fmt.Sprintf("%s%s.%d", familyPrefix, family, floor)
+}
+
+// Add records a restore. Call it before the new cluster can exist.
+func (f Family) Add(r Record) error {
 	if err := f.folder.MkdirAll("."); err != nil {
 		return err
 	}
-	return disk.Replace(f.folder, fmt.Sprintf("%s%s.%d", familyPrefix, f.name, floor), func(io.Writer) error { return nil })
+	return r.write(f.folder, recordName(f.name, r.Floor))
 }

@@ -143,12 +143,13 @@ func (c restoreCmd) renew(a *app, b *backup.Backup) error {
 			return fmt.Errorf("cannot read the record of earlier restores: %w. Mend that, or set XDG_STATE_HOME to another folder", err)
 		}
 	}
-	floor, err := b.Renew(a.ctx, a.clock, max(last, family.Last), wire.Token(c.Above))
+	floor, err := b.Renew(a.ctx, a.clock, last.Or(family.Last), wire.Token(c.Above))
 	if err != nil {
 		return err
 	}
-	if err = backup.WriteNote(beside, floor); dir != "" {
-		err = errors.Join(err, family.Add(floor))
+	record := backup.NewRecord(a.clock, floor)
+	if err = backup.WriteNote(beside, record); dir != "" {
+		err = errors.Join(err, family.Add(record))
 	}
 	if err != nil {
 		notef("cannot record this restore (%v). A later one may then not notice if its machine's clock is behind", err)

@@ -1,6 +1,8 @@
 package clock
 
 import (
+	"os"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,4 +14,10 @@ func readBootClock(ts *unix.Timespec) error {
 		return errno
 	}
 	return nil
+}
+
+// BootID names this boot of this machine, within which readings of the boot clock compare. It is "" if unknown.
+func BootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(id))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/disk"
 )
@@ -20,7 +21,6 @@ const (
 	sharedMemory = "/dev/shm"
 	// tmpfsMagic is how Linux's statfs names such a file system.
 	tmpfsMagic = 0x01021994
-	bootIDFile = "/proc/sys/kernel/random/boot_id"
 	// originFile is locked by the server that uses a witness folder, and says where the folder was made.
 	originFile = "origin"
 )
@@ -65,8 +65,7 @@ func (c *Config) discardIfCopied(dir string) error {
 	if err := unix.Stat(dir, &folder); err != nil {
 		return err
 	}
-	boot, _ := os.ReadFile(bootIDFile) // only Linux has it
-	here := fmt.Appendf(nil, "device %d, inode %d, boot %s\n", folder.Dev, folder.Ino, bytes.TrimSpace(boot))
+	here := fmt.Appendf(nil, "device %d, inode %d, boot %s\n", folder.Dev, folder.Ino, clock.BootID())
 	path := filepath.Join(dir, originFile)
 	origin, err := os.ReadFile(path)
 	if err != nil || bytes.Equal(origin, here) {
