@@ -175,9 +175,7 @@ func parseMessage(body []byte) (m Message, err error) {
 	}
 	for i, e := range m.Entries {
 		e.Data = c.Bytes(sizes[i])
-		if isAbridged(e) {
-			c.Bad = c.Bad || len(e.Data) != abridgedSize || m.Kind != KindAppend
-		} else if e.GetType() != raftpb.EntryNormal {
+		if e.GetType() != raftpb.EntryNormal {
 			if _, err := membershipOf(e); err != nil {
 				return Message{}, err
 			}

@@ -30,7 +30,6 @@ type Node struct {
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 	stop   func() error // Stop's work, done once
-	spread spread
 
 	// The Core has one job of a kind out at a time, so sending on these never blocks.
 	writes  chan *Write
@@ -166,7 +165,6 @@ func (n *Node) tick(struct{}) {
 		n.ticker.Reset(TickEvery)
 		n.core.Tick(now)
 		n.tendRemotes()
-		n.spread.tick(n.core.matched)
 	})
 }
 
@@ -174,10 +172,7 @@ func (n *Node) write(job *Write) {
 	began := n.config.Clock.Now()
 	err := n.disk.Write(job)
 	n.Writes.Observe(n.config.Clock.Now().Sub(began), 1)
-	n.run(func(now clock.Instant) {
-		n.core.Written(job, err)
-		n.releaseAll(now)
-	})
+	n.run(func(clock.Instant) { n.core.Written(job, err) })
 	if n.disk.NeedsMaintenance() {
 		signal(n.maintenance)
 	}

@@ -198,9 +198,8 @@ func (c *Core) startRaft() (err error) {
 	return err
 }
 
-// A follower has at most this much unacknowledged. One that gathers bodies must learn of them well
-// before it asks, also while a write of its log is slow.
+// A follower has at most this much unacknowledged. With more in one write, its disk would seem hung.
 const (
 	maxInflight      = 4096
-	maxInflightBytes = 128 << 20
+	maxInflightBytes = 16 << 20
 )

@@ -31,8 +31,6 @@ type remote struct {
 	cancel        context.CancelFunc
 	inbound       map[transport.Service]net.Conn
 	unanswered    int // ticks since the first message that nothing has followed; zero if there is none
-	hold          hold
-	beat          uint64 // of its latest heartbeat
 }
 
 // remote needs n.mu.
@@ -42,7 +40,7 @@ func (n *Node) remote(id uint64) *remote {
 		ctx, cancel := context.WithCancel(n.ctx)
 		r = &remote{
 			control: n.startLink(ctx, id, transport.Raft), bulk: n.startLink(ctx, id, transport.RaftBulk),
-			cancel: cancel, inbound: map[transport.Service]net.Conn{}, hold: hold{gather: gather{leader: id}},
+			cancel: cancel, inbound: map[transport.Service]net.Conn{},
 		}
 		n.remotes[id] = r
 	}
@@ -68,7 +66,6 @@ func (n *Node) tendRemotes() {
 		}
 	}
 	for id, r := range n.remotes {
-		n.stir(r)
 		member := find(members, id) != nil
 		if r.unanswered > 0 || !member && len(r.inbound) == 0 {
 			r.unanswered++
@@ -81,7 +78,6 @@ func (n *Node) tendRemotes() {
 		r.bulk.hangUp()
 		if !member && len(r.inbound) == 0 {
 			r.cancel()
-			r.hold.clear(&n.spread)
 			delete(n.remotes, id)
 		}
 	}
@@ -96,9 +92,7 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 		var old net.Conn
 		if from == n.config.ID || !n.run(func(clock.Instant) {
 			r = n.remote(from)
-			if old, r.inbound[service] = r.inbound[service], conn; service == transport.RaftBulk {
-				r.hold.clear(&n.spread) // the bodies that it waits for went with the old connection
-			}
+			old, r.inbound[service] = r.inbound[service], conn
 		}) {
 			return
 		}
@@ -114,8 +108,6 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 			}
 			if delete(r.inbound, service); service == transport.Raft {
 				n.core.Disconnected(from)
-			} else {
-				r.hold.clear(&n.spread)
 			}
 		})
 	}
@@ -123,7 +115,7 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 
 // receive steps all messages that have arrived at once, so that they share a write.
 func (n *Node) receive(d decoder, from uint64, r *remote) error {
-	var batch []arrival
+	var batch []Message
 	var roster Roster
 	for {
 		m, err := d.decode()
@@ -134,7 +126,7 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 			roster = m.Roster
 		}
 		m.From, m.Roster = from, roster
-		if batch = append(batch, arrive(m)); len(batch) < maxBatch && d.ready() {
+		if batch = append(batch, m); len(batch) < maxBatch && d.ready() {
 			continue
 		}
 		if !n.run(func(now clock.Instant) {
@@ -142,7 +134,7 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 			r.control.revive()
 			r.bulk.revive()
 			for i := range batch {
-				n.step(r, &batch[i], now)
+				n.core.Step(batch[i], now)
 			}
 		}) {
 			return nil
@@ -152,73 +144,12 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 	}
 }
 
-// step takes a message from another server. Like release and stir, it needs n.mu.
-func (n *Node) step(r *remote, a *arrival, now clock.Instant) {
-	switch m := &a.Message; {
-	case m.Kind == KindAppend:
-		r.hold.add(&n.spread, m)
-		n.release(r, now)
-	case a.hasBodies():
-		for _, r := range n.remotes {
-			r.hold.take(&n.spread, a)
-		}
-		n.spread.keepUnused(a)
-		n.releaseAll(now)
-	default:
-		if m.Kind == KindHeartbeat && m.Beat != r.beat {
-			r.beat = m.Beat
-			n.stir(r)
-		}
-		n.core.Step(*m, now)
-	}
-}
-
-func (n *Node) releaseAll(now clock.Instant) {
-	if n.spread.held.Load() == 0 {
-		return
-	}
-	for _, r := range n.remotes {
-		n.release(r, now)
-	}
-}
-
-func (n *Node) release(r *remote, now clock.Instant) {
-	r.hold.release(&n.spread, func(m *Message) bool {
-		room := !n.core.backlogged()
-		if room {
-			n.core.Step(*m, now)
-		}
-		return room
-	})
-	n.ask(&r.hold)
-}
-
-func (n *Node) stir(r *remote) {
-	r.hold.stir(&n.spread)
-	n.ask(&r.hold)
-}
-
-// ask sends a hold's requests for bodies, unless its leader has been deposed.
-func (n *Node) ask(h *hold) {
-	if len(h.waiting) == 0 || h.term < n.core.state.Term {
-		return
-	}
-	var connected []uint64
-	for id, r := range n.remotes {
-		if r.inbound[transport.RaftBulk] != nil {
-			connected = append(connected, id)
-		}
-	}
-	h.ask(connected, n.core.send)
-}
-
 // link sends messages over one connection, which it keeps dialling.
 type link struct {
 	node    *Node
 	to      uint64
 	service transport.Service
 	wake    chan struct{}
-	sent    position // the last entry written to any connection; only run uses it
 
 	mu    sync.Mutex
 	queue []Message
@@ -331,7 +262,6 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 		l.mu.Unlock()
 		for i := range batch {
 			if err := n.disk.Load(&batch[i]); err == nil {
-				n.spread.abridge(&batch[i], &l.sent)
 				if roster := &batch[i].Roster; roster.equal(told) {
 					*roster = Roster{}
 				} else {

@@ -131,7 +131,7 @@ func (s *fakeServer) serveLink(conn net.Conn, _ uint64) {
 		case t == wire.TypeProbe:
 			s.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
 		case t == wire.TypeBundle:
-			_, _, entry, _ := wire.SplitBundleHead(body)
+			_, entry, _ := wire.SplitID(body)
 			s.bundles <- must(wire.ParseEntry(bytes.Clone(entry)))
 		}
 	}

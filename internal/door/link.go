@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -26,24 +25,16 @@ const (
 	dialTimeout = 2 * time.Second
 	redialPause = 50 * time.Millisecond
 	maxLinkSend = 2 * mostBytes
-
-	// A smaller entry is not worth a packet to each follower.
-	copyFrom = 4 << 10
-	// One entry in this many is copied regardless, so that every cluster and every test runs that
-	// path, and not only the busiest.
-	copyAnyway      = 16
-	maxQueuedCopies = 8 << 20
 )
 
 // link is a door's pair of connections to one server. Queries have their own, so that a large
 // read never delays a result.
 type link struct {
-	door     *Door
-	id       uint64
-	addr     string
-	loopback bool
-	stop     context.CancelFunc
-	silent   atomic.Int64 // beats since the last frame
+	door   *Door
+	id     uint64
+	addr   string
+	stop   context.CancelFunc
+	silent atomic.Int64 // beats since the last frame
 
 	// Guarded by upstream.mu, and nil while the link is down.
 	bundles, queries *wire.Outbox
@@ -53,8 +44,7 @@ type link struct {
 
 func startLink(d *Door, m *pb.Member) *link {
 	ctx, stop := context.WithCancel(d.ctx)
-	numeric, _ := netip.ParseAddrPort(m.GetPeerAddr()) // a name counts as another machine
-	l := &link{door: d, id: m.GetId(), addr: m.GetPeerAddr(), loopback: numeric.Addr().IsLoopback(), stop: stop}
+	l := &link{door: d, id: m.GetId(), addr: m.GetPeerAddr(), stop: stop}
 	d.tasks.Go(func() {
 		var last string
 		for {
@@ -77,12 +67,6 @@ func startLink(d *Door, m *pb.Member) *link {
 func (l *link) alive() bool { return l.topology != nil && l.silent.Load() <= quietBeats }
 
 func (l *link) prompt() bool { return l.alive() && l.topology.GetServing() && !l.topology.GetLagging() }
-
-// wantsCopy reports whether the server, as a follower, should get an entry from the door. One that
-// is silent or slow is left to the leader. On loopback there is no network to spare.
-func (l *link) wantsCopy(number uint64, size int) bool {
-	return (size >= copyFrom && !l.loopback || number%copyAnyway == 0) && l.alive() && l.bundles.Queued() < maxQueuedCopies
-}
 
 func (l *link) onBeat() {
 	if l.bundles == nil {

@@ -50,30 +50,22 @@ func (u *upstream) start() {
 
 func (u *upstream) nextNumber() uint64 { return u.numbers.Add(1) }
 
-// submit sends a large entry to the followers too, which spares the leader's network (see
-// consensus/spread.go).
 func (u *upstream) submit(number uint64, entry []byte, b bundle) {
-	outs, copied := make([]*wire.Outbox, 0, 8), make([]uint64, 0, 8)
+	var out *wire.Outbox
 	u.mu.Lock()
 	u.inFlight = append(u.inFlight, sent{number, entry, b})
 	if u.leader != nil {
-		for _, l := range u.links {
-			if l != u.leader && l.wantsCopy(number, len(entry)) {
-				l.bundles.Stage(wire.TypeCopy, func(b []byte) []byte { return append(b, entry...) })
-				outs, copied = append(outs, l.bundles), append(copied, l.id)
-			}
-		}
-		u.stage(entry, copied)
-		outs = append(outs, u.leader.bundles)
+		u.stage(entry)
+		out = u.leader.bundles
 	}
 	u.mu.Unlock()
-	for _, out := range outs {
+	if out != nil {
 		out.Flush()
 	}
 }
 
-func (u *upstream) stage(entry []byte, copied []uint64) {
-	u.leader.bundles.Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendBundleHead(b, u.term, copied), entry...) })
+func (u *upstream) stage(entry []byte) {
+	u.leader.bundles.Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
 }
 
 // onResults ignores a deposed leader once its successor has been sent the same bundles. Its results
@@ -104,7 +96,7 @@ func (u *upstream) onTopology(l *link, t *pb.Topology) {
 		if u.leader != l || u.term != t.GetTerm() {
 			u.leader, u.sentTo, u.term = l, l, t.GetTerm()
 			for _, s := range u.inFlight {
-				u.stage(s.entry, nil)
+				u.stage(s.entry)
 			}
 			l.bundles.Flush()
 		}

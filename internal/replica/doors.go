@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -148,12 +147,10 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 		switch t {
 		case wire.TypeProbe:
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
-		case wire.TypeCopy:
-			r.node.KeepCopy(bytes.Clone(body))
 		case wire.TypeBundle:
-			term, copied, entry, err := wire.SplitBundleHead(body)
+			term, entry, err := wire.SplitID(body)
 			if err == nil {
-				err = r.enqueue(link, term, entry, copied)
+				err = r.enqueue(link, term, entry)
 			}
 			if err != nil {
 				return err

@@ -82,7 +82,7 @@ func (a app) Propose(term uint64, now clock.Instant) [][]byte {
 
 // enqueue takes an entry that was meant for the leader of a term. If the replica is not that, it
 // drops the entry: the sender hears of the next leader and sends it there.
-func (r *Replica) enqueue(link uint32, term uint64, entry []byte, copied []uint64) error {
+func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 	e, err := wire.ParseEntry(entry)
 	if err != nil {
 		return err
@@ -93,9 +93,6 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte, copied []uint6
 	}
 	entry = bytes.Clone(entry)
 	wire.StampEntry(entry, link, r.cfg.Clock.Wall().UnixMilli())
-	if len(copied) > 0 {
-		r.node.Spread(entry, copied)
-	}
 	l := &r.leader
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -127,7 +124,7 @@ func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) erro
 		delete(l.proposed, number)
 	}()
 
-	if err := r.enqueue(ownLink, s.Term, wire.CommandsEntry(wire.KindCommands, number, req), nil); err != nil {
+	if err := r.enqueue(ownLink, s.Term, wire.CommandsEntry(wire.KindCommands, number, req)); err != nil {
 		return err
 	}
 	r.node.Wake()

@@ -33,7 +33,7 @@ type folder struct {
 	dir   string // its name in messages
 	fs    disk.FS
 	lock  *flock.Flock // nil unless it is in the machine's own file system
-	label string // the one that it should have
+	label string       // the one that it should have
 	empty bool
 }
 

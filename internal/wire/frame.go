@@ -44,9 +44,8 @@ const (
 const (
 	TypeLinkHello Type = 32 + iota // pb.LinkHello
 	TypeTopology                   // pb.Topology
-	TypeBundle                     // AppendBundleHead, a log entry
+	TypeBundle                     // the leader's term u64, a log entry
 	TypeResults                    // bundle number u64, then a Status for each append, or pb.Responses
-	TypeCopy                       // a log entry that the door is also sending to the leader
 )
 
 // TypePeer and the types above it belong to the services that servers offer each other.
@@ -199,26 +198,4 @@ func (r *Reader) fill(need int) error {
 		}
 	}
 	return nil
-}
-
-// AppendBundleHead appends what precedes the entry in a TypeBundle: the leader's term u64, and a
-// count u8 and ids u64 of the servers that were sent a TypeCopy.
-func AppendBundleHead(b []byte, term uint64, copied []uint64) []byte {
-	b = append(AppendID(b, term), byte(len(copied)))
-	for _, id := range copied {
-		b = AppendID(b, id)
-	}
-	return b
-}
-
-// SplitBundleHead undoes AppendBundleHead.
-func SplitBundleHead(body []byte) (term uint64, copied []uint64, entry []byte, err error) {
-	if term, entry, err = SplitID(body); err != nil || len(entry) == 0 {
-		return 0, nil, nil, garbled("a bundle's frame is cut short")
-	}
-	copied, entry = make([]uint64, entry[0]), entry[1:]
-	for i := 0; i < len(copied) && err == nil; i++ {
-		copied[i], entry, err = SplitID(entry)
-	}
-	return term, copied, entry, err
 }

@@ -179,6 +179,5 @@ func FuzzFrame(f *testing.F) {
 		_, _, _ = ParseNotice(data)
 		_, _ = ParseTick(data)
 		_, _, _ = SplitID(data)
-		_, _, _, _ = SplitBundleHead(data)
 	})
 }
