@@ -169,6 +169,10 @@ type Request struct {
 	// An administrative command's place in their order, from take_stamp; for a vouch, the server's incarnation.
 	// The door fills it in if the client has not.
 	Stamp uint64 `protobuf:"varint,60,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The door's number for the connection that sent a query. A server shares its time evenly among these.
+	Caller uint64 `protobuf:"varint,90,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Asks for a smaller page of a read or the feed than the usual one.
+	PageBytes uint32 `protobuf:"varint,91,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_OpenSession
@@ -259,6 +263,20 @@ func (x *Request) GetLocal() bool {
 func (x *Request) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Request) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
+}
+
+func (x *Request) GetPageBytes() uint32 {
+	if x != nil {
+		return x.PageBytes
 	}
 	return 0
 }
@@ -2324,11 +2342,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\x8a\x12\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xc1\x12\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
-	"\x05stamp\x18< \x01(\x04R\x05stamp\x12F\n" +
+	"\x05stamp\x18< \x01(\x04R\x05stamp\x12\x16\n" +
+	"\x06caller\x18Z \x01(\x04R\x06caller\x12\x1d\n" +
+	"\n" +
+	"page_bytes\x18[ \x01(\rR\tpageBytes\x12F\n" +
 	"\fopen_session\x18\x03 \x01(\v2!.driftproof.v1.OpenSessionRequestH\x00R\vopenSession\x123\n" +
 	"\x05renew\x18\x04 \x01(\v2\x1b.driftproof.v1.RenewRequestH\x00R\x05renew\x12I\n" +
 	"\rclose_session\x18\x05 \x01(\v2\".driftproof.v1.CloseSessionRequestH\x00R\fcloseSession\x129\n" +
