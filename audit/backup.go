@@ -61,6 +61,8 @@ func (c *cluster) restore(file string) (err error) {
 	if err := n.boot(); err != nil {
 		return err
 	}
+	_, err = n.driftproof("status", "--key-file", c.path("setup", "admin.key"))
+	n.rec.probe("restored-keys", err != nil && strings.Contains(err.Error(), "revoked"), "the old admin key, which was not kept, got %v", err)
 	start(n.workers...)
 	n.calmDown()
 	stop(syscall.SIGTERM, n.workers...)
