@@ -89,7 +89,7 @@ func (c *Conn) greet(hello *pb.Hello, needLeader bool) error {
 			}
 		case t != wire.TypeProbed || c.welcome == nil:
 			return fmt.Errorf("%w: the greeting was answered by a frame of type %d", wire.ErrGarbled, t)
-		case len(body) == 1 && body[0] == 1:
+		case wire.ParseProbed(body).HasLeader:
 			return nil
 		default:
 			return errNoLeader
@@ -97,5 +97,5 @@ func (c *Conn) greet(hello *pb.Hello, needLeader bool) error {
 	}
 }
 
-// Probe asks the door whether it is in touch with a leader.
-func (c *Conn) Probe() { c.Out.Send(wire.TypeProbe, func(b []byte) []byte { return b }) }
+// Probe asks the door whether it is in touch with a leader, and whether it holds appends.
+func (c *Conn) Probe() { c.Out.Send(wire.TypeProbe, wire.AppendProbe) }

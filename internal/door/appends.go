@@ -21,6 +21,9 @@ const (
 // Push-back. Below calmBytes unanswered a door takes everything. Above, a connection gets at most
 // an even share of sharedBytes, so that a flood is turned back and its neighbours are not. The door
 // answers Busy rather than stop reading, because renewals come in on the same connections.
+//
+// A connection that was turned back stays so until all that the door took from it is answered. What it
+// sent behind the refused append would otherwise be written to the log, only to be found out of order.
 const (
 	calmBytes   = 32 << 20
 	sharedBytes = 64 << 20
@@ -63,7 +66,10 @@ type appendBundle struct {
 type sender struct {
 	out    *wire.Outbox     // a connection's
 	status chan wire.Status // a call's
-	bytes  int              // unanswered; guarded by appendLane.mu
+
+	// Guarded by appendLane.mu.
+	bytes      int // unanswered
+	turnedBack bool
 }
 
 // span is a stretch of a bundle's appends that came from one sender.
@@ -83,7 +89,8 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 	}
 	queued := l.mu.enter()
 	defer l.mu.leave(queued)
-	if l.bytes >= mostBytes || (l.bytes >= calmBytes && c.bytes > sharedBytes/l.senders) {
+	c.turnedBack = c.turnedBack && c.bytes > 0 || l.bytes >= mostBytes || l.bytes >= calmBytes && c.bytes > sharedBytes/l.senders
+	if c.turnedBack {
 		l.busy.Add(uint64(len(appends)))
 		return wire.Busy
 	}
@@ -112,6 +119,12 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 		go l.packAll() // the reader goes back to its own client
 	}
 	return 0
+}
+
+// holds reports whether any of the sender's appends await the leader's answer.
+func (l *appendLane) holds(c *sender) bool {
+	defer l.mu.leave(l.mu.enter())
+	return c.bytes > 0
 }
 
 // open returns a bundle that has room.

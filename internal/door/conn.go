@@ -173,11 +173,8 @@ func (c *conn) handleFrame() error {
 	case wire.TypeRequest:
 		return c.onRequest(body)
 	case wire.TypeProbe:
-		var inTouch byte
-		if c.door.InTouch() {
-			inTouch = 1
-		}
-		c.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, inTouch) })
+		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.door.appends.holds(&c.sender)}
+		c.out.Send(wire.TypeProbed, answer.AppendTo)
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_INVALID, "a client cannot send a frame of type %d", t)

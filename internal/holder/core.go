@@ -151,6 +151,7 @@ func (c *Core) Connected() {
 	}
 	c.connected = true
 	c.watch.progressAt, c.window.allowed = c.now, windowBytes
+	c.window.flights, c.window.turnedBack = flights{}, false
 	for _, s := range c.sessions {
 		s.dropRenewals()
 	}
@@ -192,7 +193,7 @@ func (c *Core) Frame(t wire.Type, body []byte) (err error) {
 			c.Notice(n)
 		}
 	case wire.TypeProbed:
-		c.Probed(len(body) == 1 && body[0] == 1)
+		c.probed(wire.ParseProbed(body))
 	}
 	return nil
 }

@@ -7,11 +7,12 @@ import (
 )
 
 const (
-	// After a refusal the pause doubles for as long as refusals keep coming.
-	firstPause, longestPause = 8 * time.Millisecond, 64 * time.Millisecond
+	// After a refusal the pause doubles for as long as refusals keep coming and nothing is stored.
+	firstPause, longestPause = 8 * time.Millisecond, 512 * time.Millisecond
 	diskFullPause            = 500 * time.Millisecond
 
-	// A copy is taken for lost if the service answers other things this long after it was sent.
+	// A copy that the door no longer holds is taken for lost if the service answers other things this
+	// long after it was sent.
 	forgottenAfter = 3 * time.Second
 	sweepEvery     = time.Second
 )
@@ -67,8 +68,13 @@ func (c *Core) Ack(ack wire.Ack) {
 	if b.sentAt > c.watch.probedAt { // or else it was overdue, and the probe has measured the door
 		c.noteStrain(c.now.Sub(b.sentAt))
 	}
+	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull { // those two skip the door's queue
+		w.flights.answered(c.now.Sub(b.sentAt))
+		w.passedUpTo = max(w.passedUpTo, b.sentAt)
+	}
 	switch ack.Status {
 	case wire.Stored:
+		w.pause = min(w.pause, firstPause)
 		for end := b.end(); l.Pending() && l.stored < end && !w.slots[l.head].rejected; {
 			w.allowed = min(w.allowed+len(w.slots[l.head].item)/4, windowBytes)
 			c.answer(l, Stored, nil)
@@ -105,18 +111,19 @@ func (c *Core) send(l *Lease) {
 		if !l.listed {
 			l.listed, w.waiting = true, append(w.waiting, l)
 		}
-		if l.stalled && l.inFlight == 0 && !w.retry.isSet() {
-			c.set(&w.retry, c.now.Add(c.jitter(w.pause)))
+		if l.stalled && l.inFlight == 0 {
+			c.retryAfterPause()
 		}
 		return
 	}
-	for l.unsent != none && w.inFlight < w.allowed {
+	for l.unsent != none && c.maySend() {
 		if w.inFlight == 0 {
 			w.movedAt = c.now
 			c.watchBy(c.now.Add(overdueAfter))
 		}
 		b := &w.slots[l.unsent]
 		b.everSent, b.inFlight, b.sentAt = true, true, c.now
+		w.flights.sentAt = c.now
 		l.unsent = b.next
 		l.inFlight++
 		w.inFlight += len(b.item)
@@ -129,7 +136,7 @@ func (c *Core) send(l *Lease) {
 
 func (c *Core) sendReady() {
 	w := &c.window
-	for len(w.ready) > 0 && w.inFlight < w.allowed {
+	for len(w.ready) > 0 && c.maySend() {
 		l := w.ready[0]
 		w.ready[0], w.ready = nil, w.ready[1:]
 		l.queued = false
@@ -147,12 +154,25 @@ func (c *Core) sendWaiting() {
 	}
 }
 
+// pushedBack follows a refusal by the door, which is meant for the whole connection. No lease sends until the pause ends.
 func (c *Core) pushedBack(b *batch, pause time.Duration) {
+	w := &c.window
+	if !b.inFlight {
+		return
+	}
 	// One overload refuses many copies together, and counts once.
-	if w := &c.window; b.inFlight && b.sentAt >= w.halvedAt {
+	if b.sentAt >= w.halvedAt {
 		w.allowed, w.halvedAt = max(min(w.allowed, w.inFlight)/2, 1), c.now+1
 	}
 	c.refused(b, pause)
+	w.turnedBack = true
+	c.retryAfterPause()
+}
+
+func (c *Core) retryAfterPause() {
+	if w := &c.window; !w.retry.isSet() {
+		c.set(&w.retry, c.now.Add(c.jitter(w.pause)))
+	}
 }
 
 func (c *Core) refused(b *batch, atLeast time.Duration) {
@@ -170,7 +190,7 @@ func (c *Core) refused(b *batch, atLeast time.Duration) {
 
 func (c *Core) resendStalled() {
 	w := &c.window
-	w.pause = min(2*w.pause, longestPause)
+	w.pause, w.turnedBack = min(2*w.pause, longestPause), false
 	for _, l := range w.waiting {
 		if l.stalled && l.inFlight == 0 {
 			l.stalled, l.unsent = false, l.head
@@ -206,14 +226,14 @@ func (c *Core) rewindAll() {
 	}
 }
 
-// sweepForgotten treats a copy that the service seems to have missed as refused. During an outage
-// it resends nothing, since the door still holds the copies.
+// sweepForgotten treats a copy that the service has missed as refused. One that is only slow is never
+// sent again, since that would lengthen the queue that it waits in.
 func (c *Core) sweepForgotten() {
 	if c.window.inFlight == 0 {
 		return
 	}
 	for at := range c.window.slots {
-		if b := &c.window.slots[at]; b.inFlight && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
+		if b := &c.window.slots[at]; b.inFlight && b.sentAt < c.window.passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
 			c.refused(b, firstPause)
 			c.send(b.lease)
 		}

@@ -54,8 +54,9 @@ func TestCopiesAreResentOnlyWhenThatCanHelp(t *testing.T) {
 	for range 2 {
 		h.reply(h.nextRenewal(), testHold)
 	}
-	h.pass(2 * sweepEvery)
-	h.want("when the service answers other things", slices.Equal(h.copies(), copies))
+	h.core.Probed(true)
+	h.passAnswering(silentAtMost+sweepEvery, true)
+	h.want("when the door holds none, and the service answers other things", slices.Equal(h.copies(), copies))
 }
 
 func TestAReleaseNeverOvertakesAppends(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A door is probed only while a request is overdue, and answers by itself. That tells a door that
@@ -73,10 +74,15 @@ func (c *Core) noteStrain(delay time.Duration) {
 // Door says how the door is doing.
 func (c *Core) Door() Door { return c.watch.verdict }
 
-// Probed takes the door's answer to a probe.
-func (c *Core) Probed(hasLeader bool) {
+// Probed takes the answer to a probe from a door that holds none of this connection's appends.
+func (c *Core) Probed(hasLeader bool) { c.probed(wire.Probed{HasLeader: hasLeader}) }
+
+func (c *Core) probed(answer wire.Probed) {
 	c.heard()
-	w := &c.watch
+	w, hasLeader := &c.watch, answer.HasLeader
+	if !answer.HoldsAppends {
+		c.window.passedUpTo = max(c.window.passedUpTo, w.probedAt)
+	}
 	if w.probing {
 		w.slowness = max(c.now.Sub(w.probedAt), w.slowness/2)
 	}
@@ -123,7 +129,7 @@ func (c *Core) checkDoor() {
 		w.sweptAt = c.now
 		c.sweepForgotten()
 	}
-	appendsDue := c.window.movedAt.Add(min(max(overdueAfter, 2*c.strain()), longestStrain))
+	appendsDue := c.window.movedAt.Add(min(overdueAfter+max(c.strain(), c.window.flights.queued), longestStrain))
 	if c.calls.overdue == 0 && (c.window.inFlight == 0 || c.now < appendsDue) {
 		c.resetWatch()
 		if c.window.inFlight > 0 {
@@ -143,12 +149,12 @@ func (c *Core) checkDoor() {
 		every = probeEveryInOutage
 	}
 	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
-	every = min(max(every, 4*w.slowness, 4*c.strain()), silentAtMost)
+	every = min(max(every, 4*w.slowness, 4*c.strain(), min(c.window.flights.queued, probeEveryInOutage)), silentAtMost)
 	if !w.probing && c.now.Sub(w.probedAt) >= every {
 		c.probe()
 	}
 
-	silentAt := max(w.probedAt, w.heardAt).Add(min(max(silentAfter, 4*w.slowness, 8*c.strain()), silentAtMost))
+	silentAt := max(w.probedAt, w.heardAt).Add(min(max(silentAfter+3*c.strain(), 4*w.slowness), silentAtMost))
 	switch {
 	case w.probing && c.now >= silentAt:
 		w.verdict = DoorSilent

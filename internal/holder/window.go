@@ -50,17 +50,21 @@ type window struct {
 
 	blocked []*Session // those owed a Writable
 	waiting []*Lease   // those that wait for a connection, a resumption or the end of a pause
-	ready   []*Lease   // those that wait for inFlight to fall below allowed, in turn
+	ready   []*Lease   // those that wait for maySend, in turn
 
 	// inFlight is the bytes of the copies that await an answer. Push-back halves allowed, and
 	// each batch that is stored raises it.
 	inFlight, allowed int
 	halvedAt          clock.Instant
 	movedAt           clock.Instant // when an append was last answered, or the first was sent
+	// A door answers in order. It holds no copy that was sent before passedUpTo.
+	passedUpTo clock.Instant
+	flights    flights
 
-	retry     timer
-	pause     time.Duration
-	refusedAt clock.Instant
+	retry      timer
+	pause      time.Duration
+	refusedAt  clock.Instant
+	turnedBack bool // by the door, until retry fires
 }
 
 // InFlight returns the bytes of the appends that were sent and await an answer.

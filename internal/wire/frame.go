@@ -37,7 +37,7 @@ const (
 	TypeReply                   // call id u64, pb.Response
 	TypeNotices                 // repeated Notice
 	TypeProbe                   // empty
-	TypeProbed                  // u8: 1 if the sender is in touch with a leader, else 0
+	TypeProbed                  // see Probed
 )
 
 // Frames between a door and a server.

@@ -1,0 +1,51 @@
+package door
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func (c *client) probe(body []byte) wire.Probed {
+	c.send(wire.TypeProbe, body)
+	return wire.ParseProbed(c.expect(wire.TypeProbed))
+}
+
+func TestAProbeSaysWhetherTheDoorHoldsAppends(t *testing.T) {
+	r := newRig(t)
+	c, asking := r.greet(), wire.AppendProbe(nil)
+	c.append(1, 100)
+	if !c.probe(asking).HoldsAppends || c.probe(nil).HoldsAppends {
+		t.Error("it must say so to a client that asks, and to no other")
+	}
+	r.servers[0].store(<-r.servers[0].bundles)
+	if c.expect(wire.TypeAcks); c.probe(asking).HoldsAppends {
+		t.Error("it holds an append that was answered")
+	}
+}
+
+func TestNothingIsTakenBehindARefusedAppend(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	const frames = 70
+	for i := range wire.Seq(frames) {
+		c.append(1+i, 1<<20)
+	}
+	taken := frames - c.sync()[wire.Busy]
+	store := func(count int) {
+		for range count {
+			leader.store(<-leader.bundles)
+		}
+		r.until("they are confirmed", func() bool {
+			count -= c.sync()[wire.Stored]
+			return count == 0
+		})
+	}
+	store(taken - 1)
+	if c.append(frames+1, 100); c.sync()[wire.Busy] != 1 {
+		t.Fatal("the door took an append that follows a gap")
+	}
+	store(1)
+	c.append(wire.Seq(taken+1), 100)
+	store(1)
+}

@@ -1,0 +1,40 @@
+package wire
+
+// Probed is a door's answer to a client's probe. It is coded as one byte of flags.
+type Probed struct {
+	HasLeader bool
+	// HoldsAppends says that some of the connection's appends await the leader's answer.
+	HoldsAppends bool
+}
+
+const (
+	probedHasLeader = 1 << iota
+	probedHoldsAppends
+)
+
+// AppendProbe appends the body of a probe that asks for all of Probed.
+func AppendProbe(b []byte) []byte { return append(b, probedHoldsAppends) }
+
+// AsksAboutAppends reports whether a probe wants HoldsAppends. A client that sends an empty one takes
+// any answer but 1 to mean that there is no leader.
+func AsksAboutAppends(probe []byte) bool { return len(probe) > 0 && probe[0]&probedHoldsAppends != 0 }
+
+// AppendTo appends the body of the answer.
+func (p Probed) AppendTo(b []byte) []byte {
+	var flags byte
+	if p.HasLeader {
+		flags |= probedHasLeader
+	}
+	if p.HoldsAppends {
+		flags |= probedHoldsAppends
+	}
+	return append(b, flags)
+}
+
+// ParseProbed reads the body of the answer.
+func ParseProbed(body []byte) Probed {
+	if len(body) == 0 {
+		return Probed{}
+	}
+	return Probed{HasLeader: body[0]&probedHasLeader != 0, HoldsAppends: body[0]&probedHoldsAppends != 0}
+}
