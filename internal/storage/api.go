@@ -1,0 +1,140 @@
+// Package storage is a storage node. It keeps the events of the sets that list it, and knows shard ids, not names.
+//
+// Doors send it bundles, which it syncs to a bundle log unopened. A voter feeds it each set's ledger, whose
+// verdicts say which appends counted. At each cut one node of the set sorts the window into an immutable run,
+// others check that run, and the rest copy it. A node holds no truth: the ledger says what it must have.
+package storage
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Host is a storage node as a server sees it, in the same process or over the network.
+type Host interface {
+	// Feed takes over an update, and never blocks. After false, start again with the state, from its sealed index.
+	// A node hosts a set from the first state that lists it, and deletes the set once a current state no longer does.
+	Feed(*pb.LedgerUpdate) bool
+	Report(context.Context) (*pb.NodeReport, error)
+	Set(wire.SetID) History
+}
+
+// At is how far a node must have come before it answers: a set's latest verdict as the asker's state has it,
+// or its sealed index if no verdict follows that.
+type At struct{ Index, Digest uint64 }
+
+// Event is one stored event. Its Data is valid only during the call that yields it.
+type Event = run.Event
+
+// History is one set's events on one node. An error with CODE_UNAVAILABLE says that another node may do better.
+type History interface {
+	// Read yields a stream's events from `from` up to, not including, end, until yield returns false or the set has no
+	// next one. If it yields nothing and does not fail, the set never held that event. lastAppend is a log index
+	// at or after the last of them. An event that is gone gives CODE_TRIMMED.
+	Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error
+	// Ended returns the stream's ended range with the highest token up to the given one, or the zero Range.
+	Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (wire.Range, error)
+	// Cursor returns the cursor of the append that ended just before number end, at a log index. Runs keep no
+	// cursors, so found is false once the bundle is gone, and also if no append ended there.
+	Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, end wire.Seq) (cursor []byte, found bool, _ error)
+	// Page yields one page of the set's part of the feed, and returns the place after it.
+	Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error)
+	// Expire works out what is past its limits. It changes nothing.
+	Expire(ctx context.Context, at At, rules Retention) error
+	// Digest reads all of the set's history on the node's disk. Trims after the checkpoint must not reach Tidy meanwhile.
+	Digest(ctx context.Context, at At, of Checkpoint) (Digest, error)
+	// Export gives add each run through the cut at.Index, oldest first, as a function that writes it out.
+	// Events below their stream's first kept number are left out.
+	Export(ctx context.Context, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error
+	// Tidy does a round of merging, and of freeing the space of trimmed events. One caller at a time calls it over and over.
+	Tidy(ctx context.Context, trims Trims) error
+	// Archive does a round of the work for object storage. One caller at a time calls it over and over, and picks one
+	// node of the set to lead. If that one returns a change, the caller commits it, and may call again at once.
+	Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error)
+}
+
+// PageQuery asks for a page of the feed.
+type PageQuery struct {
+	From *pb.FeedPlace
+	// Goal is the log index to reach. The set has no verdict above At.Index through Goal. If From is inside a
+	// stretch that ends later, the page goes on in that stretch, so At must cover it.
+	Goal uint64
+	// Share picks streams by id.
+	Share Share
+	// Ranges, unless nil, are ascending pairs of a first and an end id, which hold every stream that Match accepts.
+	Ranges []wire.ShardID
+	// Match, unless nil, picks among the rest.
+	Match func(wire.ShardID) bool
+}
+
+// PageSink takes a page. The node does not know what is trimmed, so the sink leaves that out.
+type PageSink interface {
+	Event(wire.ShardID, Event)
+	// Gone says that the page passed over events of a stream, all below a number, whose space has been freed.
+	Gone(id wire.ShardID, before wire.Seq)
+}
+
+// Share is one of Of parts of all streams, counted from 0. InBlocks asks for the split of version 1 positions.
+type Share struct {
+	Number, Of uint32
+	InBlocks   bool
+}
+
+// Limit is what one stream may keep. Zero means no limit.
+type Limit struct {
+	// Age is in service time.
+	Age time.Duration
+	// Bytes counts payloads.
+	Bytes uint64
+}
+
+// Retention is the retention rules, as a node needs them. A remote node asks the functions of this and the
+// following types about whole stretches of ids, so they must take ids that do not exist.
+type Retention struct {
+	Limit func(wire.ShardID) Limit
+	First func(wire.ShardID) wire.Seq
+	// Now is the service time.
+	Now time.Duration
+	// MinAge is the lowest age limit of any stream, or zero. BySize says whether any has a size limit.
+	MinAge time.Duration
+	BySize bool
+	// Trim is told that a stream's events below a number are past its limits, maybe more than once.
+	Trim func(id wire.ShardID, before wire.Seq) error
+}
+
+// Trims says which events may be dropped.
+type Trims struct {
+	// First returns a stream's first kept number. While a backup or a digest needs trimmed events, it returns 1.
+	First func(wire.ShardID) wire.Seq
+	// Last changes whenever First does, and is zero if nothing is to be dropped.
+	Last uint64
+	// Lead is as for Archive. Only that node rewrites archived runs.
+	Lead bool
+}
+
+// Checkpoint is what the state machine had at one log index, as far as history depends on it.
+type Checkpoint struct {
+	Index uint64
+	// Archived is the ledger's list of runs.
+	Archived []string
+	// Stream returns a stream's latest token and first kept number, or zeros if it did not exist.
+	Stream func(wire.ShardID) (token wire.Token, first wire.Seq)
+}
+
+const digestStretches = 64
+
+// Digest sums up a set's history at a Checkpoint. Each sum adds up hashes, so it does not depend on the
+// order in which a node meets the events, and so not on how far it has sorted or merged.
+type Digest struct {
+	// Archived is the index through which events are in object storage, and are left out.
+	Archived uint64
+	Events   uint64
+	// Stretches has a sum for each of some equal stretches of the log above Archived.
+	Stretches [digestStretches]uint64
+	Ended     uint64
+}
