@@ -1,0 +1,116 @@
+package sets
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Outlet does what a Pipeline decides. It must not block or call the Pipeline.
+type Outlet[B any] interface {
+	// Store sends a bundle to a node, if there is a connection.
+	Store(node uint64, name wire.BundleName, bundle B)
+	// Submit sends a bundle's heads to the leader, and to each later one until it has an answer.
+	// A bundle that rides with its heads has no receipts.
+	Submit(name wire.BundleName, receipts []wire.Receipt, bundle B)
+}
+
+// Pipeline takes one door's bundles for one set. It has each stored by a majority, and submits them in
+// the order in which they came, so that a client's pipelined appends do not overtake each other.
+// It has no timers: whatever can lose a bundle or a receipt also breaks a connection or changes the log.
+type Pipeline[B any] struct {
+	outlet  Outlet[B]
+	name    wire.BundleName // the last one given
+	quorum  Quorum
+	nodes   []wire.Receipt // all of the quorum
+	waiting []parcel[B]    // oldest first
+}
+
+type parcel[B any] struct {
+	bundle   B
+	rides    bool
+	name     wire.BundleName
+	receipts []wire.Receipt
+}
+
+// NewPipeline returns a pipeline that stores nothing before SetView. door is a random number that no other pipeline has.
+func NewPipeline[B any](door uint64, outlet Outlet[B]) *Pipeline[B] {
+	return &Pipeline[B]{outlet: outlet, name: wire.BundleName{Door: door}}
+}
+
+// Waiting returns the number of bundles that are not yet submitted.
+func (p *Pipeline[B]) Waiting() int { return len(p.waiting) }
+
+// Add takes the next bundle. One that rides with its heads only waits for its turn.
+func (p *Pipeline[B]) Add(bundle B, rides bool) {
+	p.waiting = append(p.waiting, parcel[B]{bundle: bundle, rides: rides})
+	if !rides {
+		p.storeAnew(&p.waiting[len(p.waiting)-1])
+	}
+	p.submit()
+}
+
+func (p *Pipeline[B]) storeAnew(w *parcel[B]) {
+	p.name.Count++
+	w.name, w.receipts = p.name, make([]wire.Receipt, 0, len(p.nodes))
+	for _, n := range p.nodes {
+		p.outlet.Store(n.Node, w.name, w.bundle)
+	}
+}
+
+// Receive takes a node's receipt. It is kept even if the door has yet to hear of its incarnation.
+func (p *Pipeline[B]) Receive(name wire.BundleName, r wire.Receipt) {
+	for i := range p.waiting {
+		if w := &p.waiting[i]; w.name == name && !w.rides && !slices.Contains(w.receipts, r) {
+			w.receipts = append(w.receipts, r)
+			p.submit()
+			return
+		}
+	}
+}
+
+// Connected says that there is a new connection to a node. What was sent on the last one may be lost.
+func (p *Pipeline[B]) Connected(node uint64) {
+	for _, n := range p.nodes {
+		if n.Node == node {
+			p.storeAgain(n)
+		}
+	}
+}
+
+func (p *Pipeline[B]) storeAgain(n wire.Receipt) {
+	for _, w := range p.waiting {
+		if !w.rides && !slices.Contains(w.receipts, n) {
+			p.outlet.Store(n.Node, w.name, w.bundle)
+		}
+	}
+}
+
+// SetView says what the log has for the set: its open window and its members.
+func (p *Pipeline[B]) SetView(window uint64, q Quorum) {
+	known := p.nodes
+	p.name.Window, p.quorum, p.nodes = window, q, q.All()
+	for _, n := range p.nodes {
+		if !slices.Contains(known, n) {
+			p.storeAgain(n)
+		}
+	}
+	for i := range p.waiting {
+		if w := &p.waiting[i]; !w.rides && !Accepts(w.name.Window, window) {
+			p.storeAnew(w)
+		}
+	}
+	p.submit()
+}
+
+func (p *Pipeline[B]) submit() {
+	done := 0
+	for _, w := range p.waiting {
+		if !w.rides && !p.quorum.Met(w.receipts) {
+			break
+		}
+		p.outlet.Submit(w.name, w.receipts, w.bundle)
+		done++
+	}
+	p.waiting = slices.Delete(p.waiting, 0, done)
+}

@@ -1,0 +1,48 @@
+// Package sets has the rules about sets of storage nodes that doors, the state machine and the leader share:
+// what a majority is, which set takes a shard, how a door gets a bundle stored, and what a leader makes of the
+// nodes' reports. It has no clock, disk, network or goroutine.
+package sets
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Quorum is a set's members, each with its present incarnation, which is 0 until the log has given it one.
+type Quorum struct {
+	Members []wire.Receipt
+	// Next is empty unless the members are changing.
+	Next []wire.Receipt
+}
+
+// Met reports whether the receipts that name present incarnations make a majority of the members, and of the next ones too.
+func (q Quorum) Met(receipts []wire.Receipt) bool {
+	return Majority(q.Members, receipts) && (len(q.Next) == 0 || Majority(q.Next, receipts))
+}
+
+// Majority reports whether more than half of the members are among the receipts.
+func Majority(members, receipts []wire.Receipt) bool {
+	count := 0
+	for _, m := range members {
+		if m.Incarnation != 0 && slices.Contains(receipts, m) {
+			count++
+		}
+	}
+	return 2*count > len(members)
+}
+
+// All returns the members and the next members, each once.
+func (q Quorum) All() []wire.Receipt {
+	all := slices.Clone(q.Members)
+	for _, m := range q.Next {
+		if !slices.Contains(all, m) {
+			all = append(all, m)
+		}
+	}
+	return all
+}
+
+// Accepts reports whether apply takes a bundle that was named in one window while another is open. Once
+// it does not, it never will, and a storage node may drop the bundle unless it has a verdict.
+func Accepts(named, open uint64) bool { return named == open || named+1 == open }
