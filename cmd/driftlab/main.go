@@ -37,11 +37,12 @@ Examples:
 )
 
 type commands struct {
-	Run      runCommand       `cmd:"" help:"Run a scenario on this machine."`
-	Host     hostCommand      `cmd:"" help:"Run one host's part of a scenario across machines, and leave a record."`
-	ReadBack readBackCommand  `cmd:"" help:"Read everything back from servers, for a merge that is far from them."`
-	Merge    mergeCommand     `cmd:"" help:"Check the hosts' records, and report."`
-	Version  kong.VersionFlag `help:"Print the version."`
+	Run         runCommand         `cmd:"" help:"Run a scenario on this machine."`
+	Host        hostCommand        `cmd:"" help:"Run one host's part of a scenario across machines, and leave a record."`
+	ReadBack    readBackCommand    `cmd:"" help:"Read everything back from servers, for a merge that is far from them."`
+	Merge       mergeCommand       `cmd:"" help:"Check the hosts' records, and report."`
+	Credentials credentialsCommand `cmd:"" help:"Make a CA and a key for runs across machines with TLS."`
+	Version     kong.VersionFlag   `help:"Print the version."`
 }
 
 type scenarioArgs struct {
@@ -64,6 +65,16 @@ func (f processFlags) options(dir string) lab.Options {
 	}
 	return o
 }
+
+type tlsFlag struct {
+	TLS string `type:"existingdir" placeholder:"DIR" help:"Use TLS and keys, with a copy of the folder that 'driftlab credentials' made."`
+}
+
+type credentialsCommand struct {
+	Dir string `arg:"" help:"A new folder. Copy it to every host."`
+}
+
+func (c *credentialsCommand) Run() error { return lab.Credentials(c.Dir).Create() }
 
 type reportFlags struct {
 	Report string `placeholder:"FILE" help:"Write the report here, as JSON."`
@@ -129,6 +140,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 type hostCommand struct {
 	scenarioArgs
 	processFlags
+	tlsFlag
 	Self     string        `required:"" placeholder:"HOST" help:"This host, as the lists name it."`
 	Servers  []string      `required:"" placeholder:"HOST" help:"The host of each server."`
 	Gateways []string      `placeholder:"HOST" help:"The host of each gateway."`
@@ -136,7 +148,7 @@ type hostCommand struct {
 	Start    string        `required:"" placeholder:"TIME" help:"When the warm-up starts, in Unix seconds or RFC 3339. Leave time for every shard to be granted."`
 	Dir      string        `required:"" placeholder:"DIR" help:"The folder for data and logs."`
 	Record   string        `required:"" placeholder:"DIR" help:"The folder to leave the record in."`
-	Port     int           `default:"7400" help:"The first of 100 ports. They are open, without TLS, to whoever can reach them."`
+	Port     int           `default:"7400" help:"The first of 100 ports. Without --tls, they are open to whoever can reach them."`
 	Bind     string        `placeholder:"IP" help:"Listen on this address, such as 0.0.0.0, and not on that of --self."`
 	Drain    time.Duration `default:"30s" help:"How long events get to finish."`
 	Linger   time.Duration `default:"10m" help:"How long servers then stay up to be read from."`
@@ -153,12 +165,13 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	}
 	return lab.RunPart(ctx, s, lab.Part{
 		Self: c.Self, Servers: c.Servers, Gateways: c.Gateways, Fleet: c.Fleet, Port: c.Port, Bind: c.Bind,
-		Start: start, Drain: c.Drain, Linger: c.Linger, Record: c.Record,
+		Start: start, Drain: c.Drain, Linger: c.Linger, Record: c.Record, TLS: lab.Credentials(c.TLS),
 	}, c.options(c.Dir))
 }
 
 type readBackCommand struct {
 	scenarioArgs
+	tlsFlag
 	Addr []string `required:"" placeholder:"HOST:PORT" help:"The door of each server to read, with its host as in --servers. The ports count up from the hosts' --port."`
 	Out  string   `required:"" placeholder:"FILE" help:"Where to write the outcome."`
 }
@@ -168,13 +181,14 @@ func (c *readBackCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(c.Out, func(w io.Writer) error { return lab.ReadBack(ctx, s, c.Addr, w) })
+	return writeFile(c.Out, func(w io.Writer) error { return lab.ReadBack(ctx, s, c.Addr, lab.Credentials(c.TLS), w) })
 }
 
 type mergeCommand struct {
 	scenarioArgs
 	Records []string `arg:"" help:"Each host's record."`
 	reportFlags
+	tlsFlag
 	ReadBack []string      `type:"existingfile" placeholder:"FILE" help:"What read-back wrote. The servers that these leave out are read from now."`
 	Outside  []lab.Outside `sep:"none" placeholder:"FAULT" help:"A fault that the hosts did not cause, such as 'do=partition on=east1,east2 at=20s for=8s'."`
 	Skew     time.Duration `default:"100ms" help:"How far apart the hosts' wall clocks may be."`
@@ -185,7 +199,9 @@ func (c *mergeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.publish(lab.Merge(ctx, s, lab.MergeOptions{Records: c.Records, ReadBacks: c.ReadBack, Outside: c.Outside, Skew: c.Skew}))
+	return c.publish(lab.Merge(ctx, s, lab.MergeOptions{
+		Records: c.Records, ReadBacks: c.ReadBack, Outside: c.Outside, Skew: c.Skew, TLS: lab.Credentials(c.TLS),
+	}))
 }
 
 func main() {

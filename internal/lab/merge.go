@@ -26,13 +26,19 @@ type MergeOptions struct {
 	Outside []Outside
 	// ReadBacks are files from the function ReadBack. The servers that they leave out are read from now.
 	ReadBacks []string
+	// TLS is what the hosts were given, if servers are to be read from now.
+	TLS Credentials
 	// Skew is how far apart the hosts' wall clocks may be.
 	Skew time.Duration
 }
 
 // Merge checks the records of a run across hosts, and reports on it.
 func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.Report, error) {
-	r, err := merge(ctx, s, o, access{}, nil)
+	a, err := o.TLS.access()
+	if err != nil {
+		return nil, err
+	}
+	r, err := merge(ctx, s, o, a, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -41,8 +47,16 @@ func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.R
 
 // ReadBack reads every event from the servers at some doors, once the hosts have ended their fleets,
 // and writes what Merge needs to know of them. On a server's own host, that spares the network.
-func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, w io.Writer) error {
-	return check.ReadBack(ctx, check.Input{Scenario: s, Servers: doors}, w)
+func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, c Credentials, w io.Writer) error {
+	a, err := c.access()
+	if err != nil {
+		return err
+	}
+	in := check.Input{Scenario: s, Servers: doors, Key: a.Key}
+	if in.TLS, err = a.tls(); err != nil {
+		return err
+	}
+	return check.ReadBack(ctx, in, w)
 }
 
 // merge returns a report without figures, beside the error, if it was the check that could not be made.

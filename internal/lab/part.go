@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/lab/check"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
 )
 
@@ -29,6 +30,8 @@ type Part struct {
 	Port int
 	// Bind is the address to listen on, if not Self.
 	Bind string
+	// TLS turns on TLS and keys.
+	TLS Credentials
 	// Start is when the warm-up starts. Every shard should be held by then.
 	Start time.Time
 	// Drain is how long events get to finish, and Linger how long nodes then stay up to be read from.
@@ -65,6 +68,9 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 	}()
 	h.name, h.shared, h.epoch = part.Self, &part, part.Start
 	if h.record, err = filepath.Abs(part.Record); err != nil {
+		return err
+	}
+	if h.access, err = part.TLS.access(); err != nil {
 		return err
 	}
 	if err := h.layOutAcross(&part); err != nil {
@@ -127,7 +133,7 @@ func (h *host) layOutAcross(part *Part) error {
 		members = append(members, &pb.Member{Id: uint64(i + 1), PeerAddr: addr(host, peerPorts+i), DoorAddr: addr(host, i)})
 	}
 	common := func(known []*pb.Member) []string {
-		args := []string{"--cluster", cluster, "--insecure"}
+		args := []string{"--cluster", cluster}
 		for _, m := range known {
 			args = append(args, "--member", fmt.Sprintf("%d=%s,%s", m.Id, m.PeerAddr, m.DoorAddr))
 		}
@@ -140,7 +146,7 @@ func (h *host) layOutAcross(part *Part) error {
 		p.args = append([]string{"server", "--id", strconv.Itoa(i + 1), "--dir", p.dir, "--witness-dir", h.witness(p.name),
 			"--listen", addr(listen, i), "--peer-listen", addr(listen, peerPorts+i)}, common(members[:max(i+1, len(founders))])...)
 		if p.here() && p.member && !h.late() {
-			if err := foundOnce(p.dir, server.Founding{Cluster: cluster, ID: m.Id, Members: founders, Genesis: new(pb.Genesis)}); err != nil {
+			if err := foundOnce(p.dir, server.Founding{Cluster: cluster, ID: m.Id, Members: founders, Genesis: h.access.genesis()}); err != nil {
 				return err
 			}
 		}
@@ -149,6 +155,17 @@ func (h *host) layOutAcross(part *Part) error {
 		p := h.add(gatewayRole, i, host)
 		p.door, p.args = addr(host, gatewayPorts+i), append([]string{"gateway",
 			"--listen", addr(listen, gatewayPorts+i), "--advertise", addr(host, gatewayPorts+i)}, common(members)...)
+	}
+	for _, p := range h.own(serverRole, gatewayRole) {
+		id := security.Identity{Cluster: cluster}
+		if p.role == serverRole {
+			id.Server = p.id()
+		}
+		flags, err := part.TLS.nodeFlags(filepath.Join(h.memory, "tls", p.name), id, part.Self)
+		if err != nil {
+			return err
+		}
+		p.args = append(p.args, flags...)
 	}
 	return h.addFleet(part.Fleet)
 }

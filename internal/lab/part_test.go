@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 	"github.com/driftproof/driftproof/internal/local"
 )
@@ -58,7 +60,17 @@ func runHosts(t *testing.T, shared Part, run func(context.Context, Part, Options
 
 // Five hosts, told apart by their loopback addresses, share nothing but the file and the flags. One
 // of them is cut down and started again, and the merge has only their records and a read-back.
-func TestAcrossHosts(t *testing.T) {
+func TestAcrossHosts(t *testing.T) { acrossHosts(t, "") }
+
+func TestAcrossHostsWithTLS(t *testing.T) {
+	c := Credentials(t.TempDir())
+	if err := c.Create(); err != nil {
+		t.Fatal(err)
+	}
+	acrossHosts(t, c)
+}
+
+func acrossHosts(t *testing.T, c Credentials) {
 	if testing.Short() || runtime.GOOS != "linux" {
 		t.Skip("runs a cluster for half a minute, on several loopback addresses")
 	}
@@ -69,7 +81,7 @@ func TestAcrossHosts(t *testing.T) {
 	dir := t.TempDir()
 	shared := Part{
 		Servers: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, Gateways: []string{"127.0.0.4"}, Fleet: []string{"127.0.0.4", "127.0.0.5"},
-		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour,
+		Port: freePorts(t), Start: time.Now().Add(6 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour, TLS: c,
 	}
 	records, stop := runHosts(t, shared, func(ctx context.Context, part Part, o Options) error {
 		if part.Self == "127.0.0.3" {
@@ -87,10 +99,16 @@ func TestAcrossHosts(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer back.Close()
-		if err := ReadBack(t.Context(), s, []string{fmt.Sprint(host, ":", shared.Port+i)}, back); err != nil {
+		if err := ReadBack(t.Context(), s, []string{fmt.Sprint(host, ":", shared.Port+i)}, shared.TLS, back); err != nil {
 			t.Fatal(err)
 		}
 		backs = append(backs, back.Name())
+	}
+	if c != "" {
+		a, _ := c.access()
+		if _, err := (access{CAFile: a.CAFile}).dial(t.Context(), []string{fmt.Sprint(shared.Servers[0], ":", shared.Port)}, true); !errors.Is(err, driftproof.ErrUnauthenticated) {
+			t.Errorf("a client without the key got %v", err)
+		}
 	}
 	stop()
 	r, err := Merge(t.Context(), s, MergeOptions{Records: records, ReadBacks: backs})

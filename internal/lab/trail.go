@@ -32,7 +32,12 @@ func (h *host) startTrail(ctx context.Context) (err error) {
 func (h *host) finishTrail(ctx context.Context) error {
 	h.say("reading the rest back")
 	var back bytes.Buffer
-	if err := check.ReadBack(ctx, check.Input{Scenario: h.scenario, Servers: doorsOf(h.own(serverRole)), Trail: h.trail}, &back); err != nil {
+	secure, err := h.access.tls()
+	if err != nil {
+		return err
+	}
+	in := check.Input{Scenario: h.scenario, Servers: doorsOf(h.own(serverRole)), Trail: h.trail, TLS: secure, Key: h.access.Key}
+	if err := check.ReadBack(ctx, in, &back); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(h.record, readBackFile), back.Bytes(), 0o600)
