@@ -25,6 +25,13 @@ const (
 	// maxDelays is for how many rebalance delays a membership that never calms can put off rebalancing.
 	maxDelays = 10
 
+	// Rebalancing is never urgent, so it recalls one shard in each recallSpacing at most. It also waits
+	// while recallWindow shards, or a 32nd of the pool if that is more, are on their way back. So a busy
+	// cluster, whose workers flush slowly, is rebalanced slowly.
+	recallSpacing = 20 * time.Microsecond
+	recallBurst   = 50 * time.Millisecond // what one tick brings
+	recallWindow  = 16384
+
 	// A shard that comes back unasked rests for firstRest, and twice as long with each strike. Being
 	// held for forgiveSeconds clears them.
 	firstRest      = 100 * time.Millisecond
@@ -63,6 +70,12 @@ func (p *pool) canDeal(now time.Duration) bool {
 
 func (p *pool) mustRecall(now time.Duration) bool { return now >= p.calm.ends && p.surplus() > 0 }
 
+// recallsNow says whether a recall is needed, and the pace allows it. Entries of version 1 have no pace.
+func (m *Machine) recallsNow(p *pool) bool {
+	paced := m.clock.now < p.recallAt || p.inPhase[recalled] >= max(recallWindow, int(p.size)/32)
+	return (m.upgraded == 0 || !paced) && p.mustRecall(m.clock.now)
+}
+
 // surplus returns how many blocks the most loaded member should give up.
 func (p *pool) surplus() int {
 	if p.givers.Len() == 0 {
@@ -80,9 +93,11 @@ func (p *pool) surplus() int {
 func (m *Machine) balance(p *pool, budget int) int {
 	for budget > 0 {
 		switch {
+		case p.mustAdmit():
+			m.admit(p)
 		case p.canDeal(m.clock.now):
 			budget -= grantCost * m.dealShare(p)
-		case p.mustRecall(m.clock.now):
+		case m.recallsNow(p):
 			budget -= recallCost * m.recallSurplus(p)
 		default:
 			return budget
@@ -114,16 +129,27 @@ func (m *Machine) dealShare(p *pool) (shards int) {
 	return shards
 }
 
-// recallSurplus asks the most loaded member for its latest blocks, and returns their size.
+// recallSurplus asks the most loaded member for its latest blocks, and returns their size. A wary pool
+// picks them all over, so that a worker that dies of its work does not hold up the same ones each time.
 func (m *Machine) recallSurplus(p *pool) (shards int) {
 	h := p.givers.top()
 	for n := min(p.surplus(), p.blocksPerTurn()); n > 0 && h.kept > 0; n-- {
-		_, index := m.poolOf(h.shards[h.kept-1])
+		pos := h.kept - 1
+		if p.wary(m.clock.now) {
+			pos = int(scatter(p.grants+uint64(shards)) % uint64(h.kept))
+		}
+		_, index := m.poolOf(h.shards[pos])
 		m.recall(p, index/p.block)
 		shards += int(p.block)
 	}
+	if m.upgraded != 0 {
+		p.recallAt = max(p.recallAt, m.clock.now-recallBurst) + time.Duration(shards)*recallSpacing
+	}
 	return shards
 }
+
+// scatter maps neighbouring numbers to distant ones, by Fibonacci hashing.
+func scatter(n uint64) uint64 { return n * 0x9e3779b97f4a7c15 >> 32 }
 
 // recall asks for a block back. What has not come back after one lease is revoked.
 func (m *Machine) recall(p *pool, block uint32) {

@@ -14,13 +14,17 @@ type holding struct {
 	pool    *pool // nil for named shards
 	member  bool  // the session is in the pool
 
+	// since is when it joined, or when its probation ended. See probation.go.
+	since       time.Duration
+	onProbation bool
+
 	// shards are those that name the session as their holder, each at its pos. The first `kept` are
 	// the ones in a kept phase. Load rebuilds both from the shards' records.
 	shards []wire.ShardID
 	kept   int
 
-	filed            filing // what the pool's indexes last saw
-	takerAt, giverAt int
+	filed                         filing // what the pool's indexes last saw
+	takerAt, giverAt, probationAt int
 }
 
 // holdingIn returns nil if the session has never joined the pool.

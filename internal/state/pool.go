@@ -32,6 +32,10 @@ type pool struct {
 	grants       uint64
 	// Nothing is dealt before gather ends, and nothing recalled for evenness before calm does.
 	gather, calm lull
+	// recallAt is when the pace of rebalancing allows the next recall.
+	recallAt time.Duration
+	// Whoever joins before waryUntil is on probation.
+	waryUntil time.Duration
 
 	// The rest are indexes.
 	number  int // in the order of creation
@@ -45,6 +49,9 @@ type pool struct {
 	takers, givers heap[*holding]
 	atLoad         map[int]int // how many givers have each load
 	departed       int         // the load of live sessions that have left
+	// probation has the members that would be fit to work but for that, and established counts such givers.
+	probation   heap[*holding]
+	established int
 }
 
 // blockCount counts a block's shards that are not vacant, and those in the held phase.
@@ -52,8 +59,10 @@ type blockCount struct{ busy, held int16 }
 
 // filing is how a holding stands in its pool's indexes.
 type filing struct {
-	load                    int // blocks that it keeps
-	fit, hasRoom, departing bool
+	load                     int // blocks that it keeps
+	fit, hasRoom, departing  bool
+	established, onProbation bool
+	probationLeft            time.Duration
 }
 
 // lull is a wait for things to stop happening, with a bound.
@@ -68,8 +77,9 @@ func (m *Machine) addPool(name string, block uint32) *pool {
 		return a.filed.load < b.filed.load || (a.filed.load == b.filed.load && a.session.slot < b.session.slot)
 	}
 	p := &pool{name: name, number: len(m.pools), block: block, atLoad: map[int]int{},
-		takers: heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.takerAt }},
-		givers: heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.giverAt }},
+		takers:    heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.takerAt }},
+		givers:    heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.giverAt }},
+		probation: heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
 	}
 	m.pools, m.poolsBy[name] = append(m.pools, p), p
 	return p
@@ -122,9 +132,13 @@ func (p *pool) countPhase(index uint32, from, to phase) {
 
 // file brings the indexes up to date with a holding, whose session may or may not be fit to work.
 func (p *pool) file(h *holding, fit bool) {
-	fit = fit && h.member
+	onProbation := fit && h.member && h.onProbation
+	fit = fit && h.member && !h.onProbation
 	now := filing{load: p.blocksOf(h.kept), fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
-		departing: !h.member && !h.session.ended}
+		departing: !h.member && !h.session.ended, established: fit && h.established(), onProbation: onProbation}
+	if onProbation {
+		now.probationLeft = h.probationLeft()
+	}
 	if now == h.filed {
 		return
 	}
@@ -133,9 +147,11 @@ func (p *pool) file(h *holding, fit bool) {
 	h.filed = now
 	p.givers.file(h, now.fit)
 	p.takers.file(h, now.hasRoom)
+	p.probation.file(h, now.onProbation)
 }
 
 func (p *pool) tally(f filing, n int) {
+	p.established += n * one(f.established)
 	if f.departing {
 		p.departed += n * f.load
 	}
@@ -254,7 +270,13 @@ func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 
 func (m *Machine) setMember(h *holding, member bool) {
 	if h.member != member {
-		h.pool.stir(m.clock.now, member)
+		now := m.clock.now
+		if member && m.upgraded != 0 {
+			h.since, h.onProbation = now, h.pool.wary(now) && h.pool.established > 0
+		}
+		if !h.onProbation {
+			h.pool.stir(now, member)
+		}
 		h.pool.members += one(member) - one(h.member)
 		h.member = member
 	}

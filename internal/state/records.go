@@ -26,7 +26,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 		uint64(m.shardCount), uint64(len(m.pools)))
 	for _, p := range m.pools {
 		b = varint.Append(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
-			uint64(p.gather.began), uint64(p.gather.ends), uint64(p.calm.began), uint64(p.calm.ends))
+			uint64(p.gather.began), uint64(p.gather.ends), uint64(p.calm.began), uint64(p.calm.ends), uint64(p.recallAt), uint64(p.waryUntil))
 	}
 	b = varint.Append(b, uint64(m.nextPool), uint64(len(m.extents)))
 	for _, e := range m.extents {
@@ -49,6 +49,9 @@ func (m *Machine) readHead(d *decoder) counts {
 		p := m.addPool(name, block)
 		p.maxPerWorker, p.delay, p.grants = d.uint32(), time.Duration(d.uint32())*time.Millisecond, d.count()
 		p.gather, p.calm = lull{d.duration(), d.duration()}, lull{d.duration(), d.duration()}
+		if d.version >= 2 {
+			p.recallAt, p.waryUntil = d.duration(), d.duration()
+		}
 	}
 	m.nextPool = int(d.below(max(len(m.pools), 1)))
 	end := uint64(0)
@@ -121,7 +124,7 @@ func appendSession(b []byte, s *session) []byte {
 		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
 	b = varint.Append(appendBytes(b, s.worker), uint64(len(s.holdings)-1))
 	for _, h := range s.holdings[1:] {
-		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)))
+		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)), uint64(h.since), uint64(one(h.onProbation)))
 	}
 	b = varint.Append(b, uint64(len(s.waiting)))
 	if len(s.waiting) > 0 {
@@ -160,7 +163,11 @@ func (m *Machine) readSession(d *decoder, at slot) *session {
 		if !d.ok() || !d.require(s.holdingIn(m.pools[pool]) == nil && (!s.ended || !member), "a session's pools are not valid") {
 			break
 		}
-		s.holdings = append(s.holdings, &holding{session: s, pool: m.pools[pool], member: member})
+		h := &holding{session: s, pool: m.pools[pool], member: member}
+		if d.version >= 2 {
+			h.since, h.onProbation = time.Duration(d.upTo(now)), d.bool()
+		}
+		s.holdings = append(s.holdings, h)
 		m.pools[pool].members += one(member)
 	}
 	for range d.upTo(maxWaitsPerSession) {

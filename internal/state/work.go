@@ -25,7 +25,7 @@ func (m *Machine) findWork() bool {
 		return true
 	}
 	for _, p := range m.pools {
-		if p.canDeal(m.clock.now) || p.mustRecall(m.clock.now) {
+		if p.mustAdmit() || p.canDeal(m.clock.now) || m.recallsNow(p) {
 			return true
 		}
 	}
@@ -59,6 +59,7 @@ func (m *Machine) runAgenda(budget int) int {
 			m.endSession(s)
 		} else if s.overdueAt() <= now {
 			m.setOverdue(s, true)
+			m.noteSilence(s)
 		}
 		for ; budget > 0 && s.timers.Len() > 0 && s.timers.top().at <= now; budget -= recallCost {
 			m.fire(s.timers.removeAt(0))
