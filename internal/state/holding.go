@@ -106,6 +106,11 @@ func (m *Machine) grant(h *holding, id wire.ShardID) {
 	if sh.last > sh.before {
 		m.out.Ended = append(m.out.Ended, wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1})
 	}
+	if m.upgraded != 0 && sh.token > m.floor {
+		sh.earlier = sh.earlier.add(sh.last > sh.before)
+	} else { // the tokens jump, or the entry is one of version 1
+		sh.earlier = 0
+	}
 	sh.token, sh.before, sh.granted = max(sh.token, m.floor)+1, sh.last, m.seconds()
 	m.totals.Grants++
 	m.record(h.session, change{kind: pb.Change_KIND_GRANTED, shard: id, token: sh.token, next: sh.last + 1, cursor: string(m.cursors.get(sh))})

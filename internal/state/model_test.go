@@ -216,4 +216,10 @@ func (md *model) checkSettle(id wire.ShardID) {
 	if ended, end, older := md.m.Settle(id, st.token); ended == st.live() || (!older && end != wantEnd) {
 		md.tb.Fatalf("shard %d settles as %v, %d; want %+v", id, ended, end, st)
 	}
+	for back := wire.Token(1); back < min(st.token, 10); back++ {
+		_, wantEnd := st.stored(st.token - back)
+		if ended, end, older := md.m.Settle(id, st.token-back); !ended || (!older && end != wantEnd) {
+			md.tb.Fatalf("shard %d settles %d tokens back as %v, %d; want %+v", id, back, ended, end, st)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -81,7 +82,8 @@ func (m *Machine) appendShard(b []byte, id wire.ShardID) []byte {
 	if sh.trimmed > 0 {
 		b = varint.Append(b, m.recordedTrim(id))
 	}
-	return appendBytes(append(b, byte(sh.phase), sh.strikes), m.cursors.get(sh))
+	b = varint.Append(b, uint64(sh.phase), uint64(sh.strikes), uint64(sh.earlier))
+	return appendBytes(b, m.cursors.get(sh))
 }
 
 // peekShard reads the start of what appendShard wrote.
@@ -110,6 +112,9 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 		m.loadTrim(id, 0)
 	}
 	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(maxStrikes))
+	if d.version >= 2 {
+		sh.earlier = earlierTokens(d.upTo(math.MaxUint8))
+	}
 	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
 	d.require((sh.phase == vacant) == (sh.holder == 0), "a shard's phase does not match its holder")
 }

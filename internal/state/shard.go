@@ -29,6 +29,7 @@ type shard struct {
 	cursorLen uint8
 	phase     phase
 	strikes   uint8 // how often in a row a pool's shard has come back soon and unasked
+	earlier   earlierTokens
 }
 
 // phase is where a grant is in its life. Under one token it only moves forward:
@@ -84,21 +85,6 @@ func (m *Machine) Cursor(id wire.ShardID) []byte { return m.cursors.get(m.shard(
 
 // LastAppend returns the log index of a stream's last event, or 0 if it never had one.
 func (m *Machine) LastAppend(id wire.ShardID) uint64 { return *m.appended.peek(uint32(id)) }
-
-// Settle says whether a token has ended, and one past the last number that it stored, or 0 if it
-// stored nothing. If older is set, the shard has been granted since, and end is in the history store.
-func (m *Machine) Settle(id wire.ShardID, token wire.Token) (ended bool, end wire.Seq, older bool) {
-	switch sh := m.shard(id); {
-	case token < sh.token:
-		return true, 0, true
-	case token > sh.token:
-		return token <= m.floor, 0, false
-	case sh.last == sh.before:
-		return !m.live(sh), 0, false
-	default:
-		return !m.live(sh), sh.last + 1, false
-	}
-}
 
 // inlineCursor is the longest cursor that fits in a shard's record.
 const inlineCursor = 16
