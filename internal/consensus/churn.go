@@ -22,11 +22,15 @@ type churn struct {
 
 	needless  int
 	changedAt time.Duration // of needless
+
+	// silences are those that a leader broke in time, and writes those that ended before they counted as hung.
+	silences, writes stalls
 }
 
-// tolerate returns what a limit on silence has grown to.
+// tolerate returns what a limit on silence has grown to, by needless elections or by the stalls seen lately.
 func (c *Core) tolerate(limit time.Duration) time.Duration {
-	return limit << max(c.churn.needless-1, 0)
+	stretched := limit * (stallMargin * c.churn.silences.longest(c.time.age) / time.Millisecond) / (silenceLimit / time.Millisecond)
+	return min(max(limit<<max(c.churn.needless-1, 0), stretched), limit<<maxTolerance)
 }
 
 func (c *Core) suspect(leader, term uint64) {

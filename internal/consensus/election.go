@@ -65,6 +65,7 @@ func (c *Core) Disconnected(id uint64) {
 
 func (c *Core) heardLeader(m *Message) {
 	e := &c.election
+	c.churn.silences.note(c.since(e.heardAt), c.time.age)
 	e.heardAt = c.time.age
 	if m.Kind != KindHeartbeat {
 		return

@@ -61,7 +61,7 @@ const notDue = -never
 
 func (c *Core) diskStuck() bool {
 	w := &c.writer
-	return w.current != nil && (w.full != nil || c.since(w.startedAt) >= hungAfter)
+	return w.current != nil && (w.full != nil || c.since(w.startedAt) >= max(hungAfter, stallMargin*c.churn.writes.longest(c.time.age)))
 }
 
 func (c *Core) voteUnsynced() bool {
@@ -161,6 +161,9 @@ func (c *Core) Written(job *Write, err error) {
 	}
 	if c.diskStuck() {
 		w.stuckAt = c.time.age
+	}
+	if took := c.since(w.startedAt); took < hungAfter {
+		c.churn.writes.note(took, c.time.age)
 	}
 	w.current, w.full, w.synced = nil, nil, job.last
 	if job.save {

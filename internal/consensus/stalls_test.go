@@ -1,0 +1,42 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+)
+
+func TestGrowingStallsCauseNoElection(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		w := newWorld(t, size, 1)
+		term := w.leader().core.state.Term
+		for _, d := range []time.Duration{150, 320, 700, 200, 1500} {
+			w.stall(d * ms)
+		}
+		if n := w.leader().core.state.Term - term; n > 0 {
+			t.Errorf("%d servers held %d elections", size, n)
+		}
+		if took := w.stall(4 * time.Second); took > 2100*ms {
+			t.Errorf("a leader that stayed away was replaced after %v", took)
+		}
+		w.run(2 * stallMemory)
+		if took := w.stall(3 * time.Second); took > 320*ms {
+			t.Errorf("after a calm time, a failover took %v", took)
+		}
+	}
+}
+
+func TestABusyDiskIsNotAHungOne(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	leader := w.leader()
+	for _, d := range []time.Duration{200, 450} {
+		leader.syncTime = d * ms
+		w.run(time.Second)
+	}
+	if w.leader() != leader {
+		t.Fatal("the leader handed over")
+	}
+	w.run(2*stallMemory + time.Second)
+	if w.leader() == leader {
+		t.Error("a leader whose disk stays slow still leads")
+	}
+}
