@@ -29,6 +29,8 @@ type Access struct {
 	AllowCleartextKey bool
 	// Dialer is plain TCP if it is nil.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+	sessions tls.ClientSessionCache // or nil; the cache of TLS takes its place
 }
 
 // ErrCleartextKey means that a connection was given up before the key was sent on it.
@@ -75,6 +77,9 @@ func (a Access) connect(ctx context.Context, addr string) (raw, stream net.Conn,
 	config.ServerName = cmp.Or(config.ServerName, host)
 	if a.CA != nil {
 		config.RootCAs = a.CA.pool()
+	}
+	if config.ClientSessionCache == nil && a.sessions != nil {
+		config.ClientSessionCache = sessionsAt{a.sessions, addr}
 	}
 	return raw, tls.Client(raw, config), nil
 }

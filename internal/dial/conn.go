@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -23,17 +22,12 @@ type Conn struct {
 
 	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
-	clock   clock.Clock
-	door    *door
 	welcome *pb.Welcome // the latest that the handshake saw
 }
 
 // Next returns the door's next frame. The door's parting error comes as a *pb.Error.
 func (c *Conn) Next() (wire.Type, []byte, error) {
 	t, body, err := c.in.Next()
-	if t == wire.TypeAcks {
-		c.door.beat(c.clock.Now())
-	}
 	if err == nil && t == wire.TypeError {
 		refusal := &pb.Error{}
 		if err = wire.ParseMessage(body, refusal); err == nil {
@@ -54,7 +48,9 @@ func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn,
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), clock: f.config.Clock, door: f.doorAt(addr)}
+	f.greeting.Add(1)
+	defer f.greeting.Add(-1)
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream)}
 
 	stop := context.AfterFunc(ctx, c.Close)
 	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)

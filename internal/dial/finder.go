@@ -4,11 +4,13 @@ package dial
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -60,7 +62,8 @@ const (
 
 // Finder remembers a cluster's doors. It is safe for concurrent use.
 type Finder struct {
-	config Config
+	config   Config
+	greeting atomic.Int32 // doors that have taken a connection and not yet answered
 
 	mu             sync.Mutex
 	cluster        string
@@ -71,6 +74,7 @@ type Finder struct {
 	fled           bool
 	fledAt         clock.Instant
 	stay           time.Duration // from fledAt
+	losses         losses
 	obstacles      failures
 	warnedAt       map[string]clock.Instant // when each address's obstacle was logged
 }
@@ -78,6 +82,7 @@ type Finder struct {
 // NewFinder returns a Finder that knows only the configured addresses.
 func NewFinder(config Config) *Finder {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.sessions = tls.NewLRUClientSessionCache(keptSessions)
 	return &Finder{config: config, cluster: config.Cluster, listedAt: map[string]clock.Instant{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
 }
 
@@ -97,6 +102,7 @@ func (f *Finder) Learn(w *pb.Welcome) Reason {
 	}
 	if doors := f.preferred(w); len(doors) > 0 && !f.config.NoDiscovery {
 		f.drawLots(doors)
+		f.losses.note(len(f.doors), len(doors), f.config.Clock.Now())
 		f.doors, f.servers = doors, w.Servers
 	}
 	switch {
@@ -202,32 +208,27 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 // Another looks for a door that is better than the one at from, until it has one or ctx ends.
 // Only for Dead can it fail otherwise, when the cluster refuses the key or has been replaced.
 func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
-	s := search{finder: f, from: from, optional: why != Dead, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
+	s := search{finder: f, from: from, firstHedge: time.Second, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
 	jitter := 100 * time.Millisecond
 	switch why {
 	case Dead:
 		s.refusable, jitter = true, 25*time.Millisecond
+	case Silent:
+		s.firstHedge = 2 * firstGap // whatever silenced one door may have silenced others
 	case CutOff:
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
-		s.needLeader, s.slow, s.longestGap = true, true, outageGap
+		s.needLeader, s.slow, s.longestGap, s.firstHedge = true, true, outageGap, 2*firstGap
 	case Unlisted:
 		s.needLeader, s.needListed, s.slow, s.longestGap, jitter = true, true, true, 5*time.Second, evenOutOver
 	case Uneven:
 		s.needLeader, s.needListed, s.slow, s.longestGap, jitter = true, true, true, time.Minute, evenOutOver
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
-	clk, old := f.config.Clock, f.doorAt(from)
-	if why.flees() {
-		old.fleeing.Add(1)
-		defer old.fleeing.Add(-1)
-	}
+	clk := f.config.Clock
 	if err := clock.Sleep(ctx, clk, f.stayLeft(why)+rand.N(jitter)); err != nil {
 		return nil, err
 	}
 	if why.flees() {
-		if err := f.bearWith(ctx, old.atWorkFor); err != nil {
-			return nil, err
-		}
 		defer f.noteFlight()
 	}
 	began := clk.Now()
@@ -246,21 +247,6 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	return c, nil
 }
 
-// bearWith waits for as long as more says, but for busyPatience at most.
-func (f *Finder) bearWith(ctx context.Context, more func(now clock.Instant) time.Duration) error {
-	clk := f.config.Clock
-	for patience := busyPatience; ; {
-		wait := min(more(clk.Now()), patience)
-		if wait == 0 {
-			return nil
-		}
-		if err := clock.Sleep(ctx, clk, wait); err != nil {
-			return err
-		}
-		patience -= wait
-	}
-}
-
 func (f *Finder) alternatives(from string, why Reason) []string {
 	addrs := f.candidates()
 	f.mu.Lock()
@@ -271,8 +257,12 @@ func (f *Finder) alternatives(from string, why Reason) []string {
 	case why == Unlisted && len(f.doors) > 0:
 		return shuffled(f.doors)
 	}
+	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == from })
+	if len(f.servers) > 0 {
+		addrs = shortRound(addrs, f.servers, f.losses.most(f.config.Clock.Now()))
+	}
 	// A fresh connection to the same door is the last resort: only the old one may be broken.
-	return append(slices.DeleteFunc(addrs, func(addr string) bool { return addr == from }), from)
+	return append(addrs, from)
 }
 
 // candidates returns every known address: the preferred doors, the servers, and then the rest.

@@ -6,33 +6,29 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 )
 
-// firstGap is how long an attempt has to itself before the next address is tried beside it.
-const firstGap = 250 * time.Millisecond
-
-// longestHedge is the longest gap that unanswered attempts can cause.
-const longestHedge = 2 * time.Second
-
-// turns spaces out the attempts of a process that has thousands of clients. An attempt keeps its
-// turn until it ends, or for firstGap.
-var turns = make(chan struct{}, 128)
+const (
+	// firstGap is how long an attempt has to itself before the next address is tried beside it.
+	firstGap = 250 * time.Millisecond
+	// longestHedge is the longest gap that unanswered handshakes can cause.
+	longestHedge = 4 * time.Second
+)
 
 var errUnlisted = errors.New(string(Unlisted))
 
 // A search tries addresses in rounds. It does not wait for an attempt to time out before it
-// starts the next, so a paused door costs it one gap, and a slow one can still win. But several
-// silent doors are more likely busy than paused, so the gap doubles with each unanswered attempt.
+// starts the next, so an unreachable door costs it one gap, and a slow one can still win. A door that
+// took the connection and has yet to answer may be paused, but is more likely busy with the handshakes
+// of a whole fleet. It gets longer, and longer still when several doors do the same.
 type search struct {
 	finder *Finder
 	addrs  func() []string // for the next round
 
 	once      bool // there is one round
-	optional  bool // the client still has a connection
 	refusable bool // it ends if the cluster refuses the key, or has been replaced
 	// slow spaces out the handshakes: only an attempt that reached no door brings the next one forward.
 	slow bool
@@ -40,6 +36,16 @@ type search struct {
 
 	needLeader, needListed bool
 	patience, longestGap   time.Duration
+	firstHedge             time.Duration // 0 gives a door that took the connection no more than the gap
+}
+
+// hedge returns how long after an attempt the next must wait for the handshakes that are under way.
+func (s search) hedge() time.Duration {
+	greeting := s.finder.greeting.Load()
+	if greeting == 0 {
+		return 0
+	}
+	return min(s.firstHedge<<min(max(greeting-2, 0), 8), longestHedge)
 }
 
 type attempt struct {
@@ -57,9 +63,8 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		failed  = failures{}
 		results = make(chan attempt)
 		due     = make(chan struct{}, 1)
-		turn    = turns // nil while the next attempt is not due
 		gap     = firstGap
-		running int
+		waited  time.Duration                 // from the latest attempt until timer fires
 		homely  = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
 	)
 	timer := s.finder.config.Clock.AfterFunc(time.Hour, func() {
@@ -69,36 +74,36 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		}
 	})
 	defer timer.Stop()
+	next := func() {
+		if len(untried) == 0 {
+			return
+		}
+		addr := untried[0]
+		go s.try(ctx, addr, results)
+		if untried = untried[1:]; s.slow {
+			gap = min(gap*3/2, s.longestGap)
+		}
+		if waited = gap; s.slow && addr == s.from {
+			waited = firstGap // it is the least likely to help, and must not double the wait for another
+		}
+		timer.Reset(waited - rand.N(waited/4))
+	}
+	next()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-due:
+			if more := s.hedge() - waited; more > 0 && (len(untried) > 0 || !s.once) {
+				waited += more
+				timer.Reset(more - rand.N(more/4+1))
+				continue
+			}
 			if len(untried) == 0 && !s.once {
 				round = s.addrs()
 				untried, gap = round, min(2*gap, s.longestGap)
 			}
-			if len(untried) > 0 {
-				turn = turns
-			}
-		case turn <- struct{}{}:
-			addr := untried[0]
-			go s.try(ctx, addr, results)
-			untried, turn, running = untried[1:], nil, running+1
-			if s.slow {
-				gap = min(gap*3/2, s.longestGap)
-			}
-			wait := gap
-			if s.slow && len(untried) > 0 && untried[0] == s.from {
-				wait = firstGap // it is the least likely to help, and must not double the wait for another
-			}
-			if !s.once {
-				wait = max(wait, min(firstGap<<min(running-1, 8), longestHedge))
-			}
-			if s.finder.doorAt(addr).atWorkFor(s.finder.config.Clock.Now()) > 0 {
-				wait = max(wait, busyPatience)
-			}
-			timer.Reset(wait - rand.N(wait/4))
+			next()
 		case a := <-results:
 			if !s.once {
 				s.finder.noteAttempt(a.addr, a.err)
@@ -106,7 +111,6 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			if a.err == nil {
 				return a.conn, nil
 			}
-			running--
 			now, homes := s.finder.config.Clock.Now(), s.finder.homes()
 			wasTaken := failed.most(homes, isStranger)
 			failed[a.addr] = a.err
@@ -122,22 +126,17 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 				return nil, badKey
 			case s.refusable && allFailed && now.Sub(homely) >= replacedAfter:
 				return nil, failed.refusal(isStranger)
-			case len(untried) > 0 && (!s.slow || unreached):
-				turn = turns
+			case !s.slow || unreached:
+				next()
 			}
 		}
 	}
 }
 
 func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
-	clk := s.finder.config.Clock
-	endTurn := sync.OnceFunc(func() { <-turns })
-	defer clk.AfterFunc(firstGap, endTurn).Stop()
-	defer endTurn()
-
-	patient, cancel := clock.WithTimeout(ctx, clk, s.patience)
+	patient, cancel := clock.WithTimeout(ctx, s.finder.config.Clock, s.patience)
 	defer cancel()
-	conn, err := s.open(patient, addr)
+	conn, err := s.finder.open(patient, addr, s.needLeader)
 	switch {
 	case err != nil && patient.Err() != nil:
 		err = fmt.Errorf("no answer within %v", s.patience)
@@ -157,17 +156,4 @@ func deliver(ctx context.Context, results chan<- attempt, a attempt) {
 			a.conn.Close()
 		}
 	}
-}
-
-func (s search) open(ctx context.Context, addr string) (*Conn, error) {
-	open := func() (*Conn, error) { return s.finder.open(ctx, addr, s.needLeader) }
-	if !s.optional {
-		return open()
-	}
-	if addr != s.from {
-		if err := s.finder.bearWith(ctx, s.finder.doorAt(addr).shunFor); err != nil {
-			return nil, err
-		}
-	}
-	return s.finder.doorAt(addr).pass(ctx, open)
 }

@@ -38,7 +38,8 @@ type conn struct {
 	stream net.Conn
 	frames *wire.Reader
 	sender
-	key *pb.Key // set by the handshake
+	key  *pb.Key // set by the handshake
+	full error   // the refusal, if it came while the door was full
 
 	dropAt     atomic.Int64 // the beat by which the frame being read must be whole, or 0
 	unanswered atomic.Int32 // requests
@@ -66,7 +67,7 @@ func (t *tagged) ack() wire.Ack {
 func newConn(d *Door, raw net.Conn) *conn {
 	c := &conn{door: d, raw: raw, stream: raw}
 	if d.cfg.TLS != nil {
-		c.stream = tls.Server(raw, d.cfg.TLS)
+		c.stream = tls.Server(&pacedConn{Conn: raw, turns: d.handshakes}, d.cfg.TLS)
 	}
 	c.frames, c.out = wire.NewReader(c), wire.NewOutbox(c.stream, maxUnread)
 	c.dropAt.Store(d.beats.Load() + helloBeats)
@@ -90,14 +91,18 @@ func (c *conn) dropIfStalled(now int64) {
 	}
 }
 
-func (c *conn) serve(doorFull bool) {
-	if first, err := c.frames.Peek(); err == nil && isHTTP(first) && !doorFull {
+func (c *conn) serve() {
+	first, err := c.frames.Peek()
+	if secured, ok := c.stream.(*tls.Conn); ok {
+		secured.NetConn().(*pacedConn).endTurn() // if the handshake failed without a word
+	}
+	if err == nil && isHTTP(first) {
 		c.dropAt.Store(0)
-		c.door.serveHTTP(&httpConn{Conn: c.stream, read: first})
+		c.door.serveHTTP(&httpConn{Conn: c.stream, read: first, full: c.full})
 		_ = c.raw.Close()
 		return
 	}
-	err := c.handshake(doorFull)
+	err = c.handshake()
 	for err == nil {
 		c.dropAt.Store(0)
 		err = c.handleFrame()
@@ -132,7 +137,7 @@ func WrongCluster(own, expected string) error {
 		"this is cluster %s, and the client expects %q: either this address has a new owner, or that cluster was replaced or restored from a backup", own, expected)
 }
 
-func (c *conn) handshake(doorFull bool) error {
+func (c *conn) handshake() error {
 	d := c.door
 	c.frames.Limit = maxHelloBytes
 	t, body, err := c.frames.Next()
@@ -149,8 +154,8 @@ func (c *conn) handshake(doorFull bool) error {
 	if id := hello.GetCluster(); id != "" && id != d.cfg.Cluster {
 		return WrongCluster(d.cfg.Cluster, id)
 	}
-	if doorFull {
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the door %s is at its limit of %d connections: add a gateway", d.cfg.Addr, d.maxConns)
+	if c.full != nil {
+		return c.full
 	}
 	ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, time.Duration(helloBeats)*beat)
 	defer cancel()
@@ -229,7 +234,7 @@ func (c *conn) onRequest(body []byte) error {
 		c.out.SendBytes(wire.TypeReply, id, response)
 	}
 	switch {
-	case c.unanswered.Add(1) > maxUnanswered:
+	case c.unanswered.Add(1) > maxUnanswered && req.GetRenew() == nil:
 		reply(failure(pb.Code_CODE_UNAVAILABLE, "a connection can have %d requests unanswered", maxUnanswered))
 	case paged && c.isBehind():
 		reply(behind)

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -30,9 +29,6 @@ const (
 	beat           = 100 * time.Millisecond
 	beatsPerSecond = int64(time.Second / beat)
 )
-
-// spareFiles is how many of the process's open files are kept from clients.
-const spareFiles = 768
 
 // Config sets up a door.
 type Config struct {
@@ -54,13 +50,14 @@ type Config struct {
 
 // Door serves clients.
 type Door struct {
-	cfg       Config
-	ctx       context.Context
-	stop      context.CancelFunc
-	tasks     sync.WaitGroup
-	beats     atomic.Int64
-	maxConns  int
-	serveHTTP func(net.Conn)
+	cfg        Config
+	ctx        context.Context
+	stop       context.CancelFunc
+	tasks      sync.WaitGroup
+	beats      atomic.Int64
+	maxConns   int
+	serveHTTP  func(net.Conn)
+	handshakes chan struct{} // see pacedConn
 
 	upstream           *upstream
 	appends            *appendLane
@@ -69,15 +66,19 @@ type Door struct {
 	keys               *keys
 	sessions           sessions
 
-	mu      sync.Mutex
-	conns   map[*conn]struct{}
-	welcome *pb.Welcome
+	mu       sync.Mutex
+	conns    map[*conn]struct{}
+	overflow []*conn // those of conns that came while the door was full, oldest first
+	welcome  *pb.Welcome
 }
 
 // Start links a door to the servers. Call Serve to take clients.
 func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
 	d.ctx, d.stop = context.WithCancel(context.Background())
+	if cfg.TLS != nil {
+		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakeTurns()
+	}
 	d.upstream = newUpstream(d)
 	d.renewals = newCommandLane(d.upstream, wire.KindRenewals)
 	d.appends = &appendLane{upstream: d.upstream, renewals: d.renewals, clock: cfg.Clock}
@@ -88,15 +89,6 @@ func Start(cfg Config) *Door {
 	d.upstream.start()
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
 	return d
-}
-
-func connectionLimit() int {
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		limit.Cur = 1024
-	}
-	files := int(min(limit.Cur, 1<<20))
-	return max(files-spareFiles, files/4)
 }
 
 // Serve takes clients from l, in the background, until the door closes. Connections that speak
@@ -123,20 +115,18 @@ func (d *Door) Serve(l net.Listener, serveHTTP func(net.Conn)) {
 func (d *Door) accept(raw net.Conn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	// A door that is just full tells clients so. Far past that, it has no files to spare for it.
-	if d.ctx.Err() != nil || len(d.conns) >= d.maxConns+spareFiles/4 {
+	if d.ctx.Err() != nil {
 		_ = raw.Close()
 		return
 	}
 	c := newConn(d, raw)
-	d.conns[c] = struct{}{}
-	full := len(d.conns) > d.maxConns
+	d.admit(c)
 	d.tasks.Go(func() {
-		c.serve(full)
+		c.serve()
 		d.sessions.drop(c)
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		delete(d.conns, c)
+		d.forget(c)
 	})
 }
 

@@ -10,6 +10,7 @@ func isHTTP(first []byte) bool { return 'A' <= first[0] && first[0] <= 'Z' }
 type httpConn struct {
 	net.Conn
 	read []byte
+	full error // see Full
 }
 
 // NetConn returns the connection beneath.

@@ -33,9 +33,10 @@ type Node struct {
 }
 
 type credentials struct {
-	pem   [3][]byte // as read, to tell whether a file has changed
-	cert  tls.Certificate
-	roots *x509.CertPool
+	pem     [3][]byte // as read, to tell whether a file has changed
+	cert    tls.Certificate
+	roots   *x509.CertPool
+	tickets *tls.Config // see ticketSealer
 }
 
 const (
@@ -82,6 +83,9 @@ func (n *Node) Reload() (changed bool, err error) {
 	if id != n.self {
 		return false, fmt.Errorf("%s is the certificate of %v, but this node is %v", n.files.Cert, id, n.self)
 	}
+	if next.tickets, err = ticketSealer(next.pem[0], next.pem[1]); err != nil {
+		return false, err
+	}
 	n.current.Store(next)
 	return true, nil
 }
@@ -122,6 +126,12 @@ func (n *Node) DoorTLS() *tls.Config {
 		MinVersion:     tls.VersionTLS13,
 		Time:           n.clock.Wall,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.current.Load().cert, nil },
+		WrapSession: func(conn tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+			return n.current.Load().tickets.EncryptTicket(conn, session)
+		},
+		UnwrapSession: func(ticket []byte, conn tls.ConnectionState) (*tls.SessionState, error) {
+			return n.current.Load().tickets.DecryptTicket(ticket, conn)
+		},
 	}
 }
 
