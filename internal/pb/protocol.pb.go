@@ -190,9 +190,11 @@ type Request struct {
 	//	*Request_Cut
 	//	*Request_Verify
 	//	*Request_TakeStamp
+	//	*Request_ChangeSet
 	//	*Request_TrimMany
 	//	*Request_Archive
 	//	*Request_MemberTurn
+	//	*Request_SetSteps
 	//	*Request_FreeLog
 	//	*Request_Changes
 	//	*Request_Settle
@@ -211,6 +213,7 @@ type Request struct {
 	//	*Request_Authenticate
 	//	*Request_MemberStatus
 	//	*Request_CheckAdmin
+	//	*Request_Compare
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -423,6 +426,15 @@ func (x *Request) GetTakeStamp() *StampRequest {
 	return nil
 }
 
+func (x *Request) GetChangeSet() *SetRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ChangeSet); ok {
+			return x.ChangeSet
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTrimMany() *TrimMany {
 	if x != nil {
 		if x, ok := x.Body.(*Request_TrimMany); ok {
@@ -445,6 +457,15 @@ func (x *Request) GetMemberTurn() *MemberTurn {
 	if x != nil {
 		if x, ok := x.Body.(*Request_MemberTurn); ok {
 			return x.MemberTurn
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSetSteps() *SetSteps {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetSteps); ok {
+			return x.SetSteps
 		}
 	}
 	return nil
@@ -612,6 +633,15 @@ func (x *Request) GetCheckAdmin() *Done {
 	return nil
 }
 
+func (x *Request) GetCompare() *CompareRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Compare); ok {
+			return x.Compare
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -677,6 +707,10 @@ type Request_TakeStamp struct {
 	TakeStamp *StampRequest `protobuf:"bytes,61,opt,name=take_stamp,json=takeStamp,proto3,oneof"` // stamp
 }
 
+type Request_ChangeSet struct {
+	ChangeSet *SetRequest `protobuf:"bytes,80,opt,name=change_set,json=changeSet,proto3,oneof"` // no body
+}
+
 type Request_TrimMany struct {
 	// Commands that only a server proposes.
 	TrimMany *TrimMany `protobuf:"bytes,20,opt,name=trim_many,json=trimMany,proto3,oneof"` // no body
@@ -688,6 +722,10 @@ type Request_Archive struct {
 
 type Request_MemberTurn struct {
 	MemberTurn *MemberTurn `protobuf:"bytes,62,opt,name=member_turn,json=memberTurn,proto3,oneof"` // no body
+}
+
+type Request_SetSteps struct {
+	SetSteps *SetSteps `protobuf:"bytes,81,opt,name=set_steps,json=setSteps,proto3,oneof"` // no body
 }
 
 type Request_FreeLog struct {
@@ -764,6 +802,10 @@ type Request_CheckAdmin struct {
 	CheckAdmin *Done `protobuf:"bytes,55,opt,name=check_admin,json=checkAdmin,proto3,oneof"` // verdict
 }
 
+type Request_Compare struct {
+	Compare *CompareRequest `protobuf:"bytes,82,opt,name=compare,proto3,oneof"` // compared
+}
+
 func (*Request_OpenSession) isRequest_Body() {}
 
 func (*Request_Renew) isRequest_Body() {}
@@ -794,11 +836,15 @@ func (*Request_Verify) isRequest_Body() {}
 
 func (*Request_TakeStamp) isRequest_Body() {}
 
+func (*Request_ChangeSet) isRequest_Body() {}
+
 func (*Request_TrimMany) isRequest_Body() {}
 
 func (*Request_Archive) isRequest_Body() {}
 
 func (*Request_MemberTurn) isRequest_Body() {}
+
+func (*Request_SetSteps) isRequest_Body() {}
 
 func (*Request_FreeLog) isRequest_Body() {}
 
@@ -836,6 +882,8 @@ func (*Request_MemberStatus) isRequest_Body() {}
 
 func (*Request_CheckAdmin) isRequest_Body() {}
 
+func (*Request_Compare) isRequest_Body() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -856,6 +904,7 @@ type Response struct {
 	//	*Response_Activity
 	//	*Response_Stamp
 	//	*Response_Verdict
+	//	*Response_Compared
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// A door adds this to its answer to an open or a renewal, if the client lacks the latest.
 	Pass          *Pass `protobuf:"bytes,70,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -1044,6 +1093,15 @@ func (x *Response) GetVerdict() *KeyVerdict {
 	return nil
 }
 
+func (x *Response) GetCompared() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Compared); ok {
+			return x.Compared
+		}
+	}
+	return 0
+}
+
 func (x *Response) GetPass() *Pass {
 	if x != nil {
 		return x.Pass
@@ -1119,6 +1177,10 @@ type Response_Verdict struct {
 	Verdict *KeyVerdict `protobuf:"bytes,30,opt,name=verdict,proto3,oneof"`
 }
 
+type Response_Compared struct {
+	Compared uint32 `protobuf:"varint,80,opt,name=compared,proto3,oneof"` // the append's status
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Update) isResponse_Body() {}
@@ -1150,6 +1212,8 @@ func (*Response_Activity) isResponse_Body() {}
 func (*Response_Stamp) isResponse_Body() {}
 
 func (*Response_Verdict) isResponse_Body() {}
+
+func (*Response_Compared) isResponse_Body() {}
 
 // Pass lets a client send renewals to any door as datagrams, with no handshake. See internal/datagram.
 type Pass struct {
@@ -1617,6 +1681,7 @@ type ArchivedRun struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Opaque to the state machine.
 	Meta          []byte `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	Set           uint32 `protobuf:"varint,3,opt,name=set,proto3" json:"set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,10 +1730,19 @@ func (x *ArchivedRun) GetMeta() []byte {
 	return nil
 }
 
+func (x *ArchivedRun) GetSet() uint32 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
 type ArchiveChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Add           []*ArchivedRun         `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`
-	Remove        []string               `protobuf:"bytes,2,rep,name=remove,proto3" json:"remove,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Add    []*ArchivedRun         `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`
+	Remove []string               `protobuf:"bytes,2,rep,name=remove,proto3" json:"remove,omitempty"`
+	// The set of the runs to remove.
+	Set           uint32 `protobuf:"varint,3,opt,name=set,proto3" json:"set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1715,6 +1789,13 @@ func (x *ArchiveChange) GetRemove() []string {
 		return x.Remove
 	}
 	return nil
+}
+
+func (x *ArchiveChange) GetSet() uint32 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
 }
 
 // CutRequest has every server end a run at the log index that the request gets, for a backup.
@@ -1993,7 +2074,9 @@ type Genesis struct {
 	// The drift bound in parts per million. 0 means 100,000.
 	DriftPpm uint32 `protobuf:"varint,1,opt,name=drift_ppm,json=driftPpm,proto3" json:"drift_ppm,omitempty"`
 	// If there is one, every client needs a key.
-	Keys          []*Key `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []*Key `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The weight at which a set's window is cut. 0 means 256 MiB. Only tests set it.
+	WindowBytes   uint64 `protobuf:"varint,10,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2040,6 +2123,13 @@ func (x *Genesis) GetKeys() []*Key {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Genesis) GetWindowBytes() uint64 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
 }
 
 // LinkHello is a door's first frame on a link to a server.
@@ -2105,6 +2195,9 @@ type Topology struct {
 	Lagging bool `protobuf:"varint,8,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// The committed log entry that set `members`, or 0 if they are only the sender's seeds.
 	MembersIndex uint64 `protobuf:"varint,12,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	// Only a leader sends these: the sets, and those of them in which too few nodes have disk space for appends.
+	Layout   *Layout  `protobuf:"bytes,20,opt,name=layout,proto3" json:"layout,omitempty"`
+	FullSets []uint32 `protobuf:"varint,21,rep,packed,name=full_sets,json=fullSets,proto3" json:"full_sets,omitempty"`
 	// Random, and new each time that the sender starts. Doors derive passes from it.
 	PassSecret    []byte `protobuf:"bytes,70,opt,name=pass_secret,json=passSecret,proto3" json:"pass_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2202,6 +2295,20 @@ func (x *Topology) GetMembersIndex() uint64 {
 		return x.MembersIndex
 	}
 	return 0
+}
+
+func (x *Topology) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *Topology) GetFullSets() []uint32 {
+	if x != nil {
+		return x.FullSets
+	}
+	return nil
 }
 
 func (x *Topology) GetPassSecret() []byte {
@@ -2333,7 +2440,7 @@ var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
+	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\x7f\n" +
@@ -2342,7 +2449,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xc1\x12\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\x82\x14\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2368,11 +2475,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x03cut\x18\x12 \x01(\v2\x1f.driftproof.internal.CutRequestH\x00R\x03cut\x12<\n" +
 	"\x06verify\x18\x13 \x01(\v2\".driftproof.internal.VerifyRequestH\x00R\x06verify\x12<\n" +
 	"\n" +
-	"take_stamp\x18= \x01(\v2\x1b.driftproof.v1.StampRequestH\x00R\ttakeStamp\x12<\n" +
+	"take_stamp\x18= \x01(\v2\x1b.driftproof.v1.StampRequestH\x00R\ttakeStamp\x12@\n" +
+	"\n" +
+	"change_set\x18P \x01(\v2\x1f.driftproof.internal.SetRequestH\x00R\tchangeSet\x12<\n" +
 	"\ttrim_many\x18\x14 \x01(\v2\x1d.driftproof.internal.TrimManyH\x00R\btrimMany\x12>\n" +
 	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12B\n" +
 	"\vmember_turn\x18> \x01(\v2\x1f.driftproof.internal.MemberTurnH\x00R\n" +
-	"memberTurn\x129\n" +
+	"memberTurn\x12<\n" +
+	"\tset_steps\x18Q \x01(\v2\x1d.driftproof.internal.SetStepsH\x00R\bsetSteps\x129\n" +
 	"\bfree_log\x18\x16 \x01(\v2\x1c.driftproof.internal.FreeLogH\x00R\afreeLog\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
@@ -2393,8 +2503,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x126\n" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
-	"checkAdminB\x06\n" +
-	"\x04body\"\xb5\a\n" +
+	"checkAdmin\x12?\n" +
+	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompareB\x06\n" +
+	"\x04body\"\xd3\a\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -2412,7 +2523,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06digest\x18\x13 \x01(\v2\x1b.driftproof.internal.DigestH\x00R\x06digest\x12=\n" +
 	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivity\x124\n" +
 	"\x05stamp\x18< \x01(\v2\x1c.driftproof.v1.StampResponseH\x00R\x05stamp\x12;\n" +
-	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12-\n" +
+	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12\x1c\n" +
+	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04passB\x06\n" +
 	"\x04body\"0\n" +
 	"\x04Pass\x12\x16\n" +
@@ -2441,13 +2553,15 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06Stamps\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\x04R\adecided\x12\x1a\n" +
-	"\baccepted\x18\x03 \x01(\x04R\baccepted\"5\n" +
+	"\baccepted\x18\x03 \x01(\x04R\baccepted\"G\n" +
 	"\vArchivedRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04meta\x18\x02 \x01(\fR\x04meta\"[\n" +
+	"\x04meta\x18\x02 \x01(\fR\x04meta\x12\x10\n" +
+	"\x03set\x18\x03 \x01(\rR\x03set\"m\n" +
 	"\rArchiveChange\x122\n" +
 	"\x03add\x18\x01 \x03(\v2 .driftproof.internal.ArchivedRunR\x03add\x12\x16\n" +
-	"\x06remove\x18\x02 \x03(\tR\x06remove\" \n" +
+	"\x06remove\x18\x02 \x03(\tR\x06remove\x12\x10\n" +
+	"\x03set\x18\x03 \x01(\rR\x03set\" \n" +
 	"\n" +
 	"CutRequest\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\"\t\n" +
@@ -2463,12 +2577,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\barchived\x18\x04 \x01(\x04R\barchived\x12\x16\n" +
 	"\x06events\x18\x05 \x01(\x04R\x06events\x12\x1c\n" +
 	"\tstretches\x18\x06 \x03(\x06R\tstretches\x12!\n" +
-	"\fended_ranges\x18\a \x01(\x06R\vendedRanges\"N\n" +
+	"\fended_ranges\x18\a \x01(\x06R\vendedRanges\"q\n" +
 	"\aGenesis\x12\x1b\n" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
-	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
+	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\x12!\n" +
+	"\fwindow_bytes\x18\n" +
+	" \x01(\x04R\vwindowBytes\".\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xb4\x02\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\x86\x03\n" +
 	"\bTopology\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -2478,7 +2594,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x1b\n" +
 	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12\x18\n" +
 	"\alagging\x18\b \x01(\bR\alagging\x12#\n" +
-	"\rmembers_index\x18\f \x01(\x04R\fmembersIndex\x12\x1f\n" +
+	"\rmembers_index\x18\f \x01(\x04R\fmembersIndex\x123\n" +
+	"\x06layout\x18\x14 \x01(\v2\x1b.driftproof.internal.LayoutR\x06layout\x12\x1b\n" +
+	"\tfull_sets\x18\x15 \x03(\rR\bfullSets\x12\x1f\n" +
 	"\vpass_secret\x18F \x01(\fR\n" +
 	"passSecret\"g\n" +
 	"\n" +
@@ -2542,33 +2660,37 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Key)(nil),                   // 35: driftproof.v1.Key
 	(*RevokeKeyRequest)(nil),      // 36: driftproof.v1.RevokeKeyRequest
 	(*StampRequest)(nil),          // 37: driftproof.v1.StampRequest
-	(*ChangesRequest)(nil),        // 38: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 39: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 40: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 41: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 42: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 43: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 44: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 45: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 46: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 47: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 48: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 49: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 50: driftproof.v1.Done
-	(*Error)(nil),                 // 51: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 52: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 53: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 54: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 55: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 56: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 57: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 58: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 59: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 60: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 61: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 62: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 63: driftproof.v1.StampResponse
-	(*Member)(nil),                // 64: driftproof.v1.Member
+	(*SetRequest)(nil),            // 38: driftproof.internal.SetRequest
+	(*SetSteps)(nil),              // 39: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 40: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 41: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 42: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 43: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 44: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 45: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 46: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 47: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 48: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 49: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 50: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 51: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 52: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 53: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 54: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 55: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 56: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 57: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 58: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 59: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 60: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 61: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 62: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 63: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 64: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 65: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 66: driftproof.v1.StampResponse
+	(*Member)(nil),                // 67: driftproof.v1.Member
+	(*Layout)(nil),                // 68: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	25, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -2586,57 +2708,61 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	15, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
 	17, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
 	37, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	9,  // 15: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	14, // 16: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	10, // 17: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	16, // 18: driftproof.internal.Request.free_log:type_name -> driftproof.internal.FreeLog
-	38, // 19: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	39, // 20: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	40, // 21: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	41, // 22: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	42, // 23: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	43, // 24: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	44, // 25: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	45, // 26: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	46, // 27: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	47, // 28: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	48, // 29: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	18, // 30: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	49, // 31: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	11, // 32: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	7,  // 33: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	47, // 34: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	50, // 35: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	51, // 36: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	52, // 37: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	53, // 38: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	54, // 39: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	55, // 40: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	56, // 41: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	57, // 42: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	58, // 43: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	59, // 44: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	35, // 45: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	60, // 46: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	61, // 47: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	19, // 48: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	62, // 49: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	63, // 50: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	8,  // 51: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	4,  // 52: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	2,  // 53: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 54: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	51, // 55: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	13, // 56: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	35, // 57: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	64, // 58: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	64, // 59: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	23, // 60: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	38, // 15: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	9,  // 16: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	14, // 17: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	10, // 18: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	39, // 19: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	16, // 20: driftproof.internal.Request.free_log:type_name -> driftproof.internal.FreeLog
+	40, // 21: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	41, // 22: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	42, // 23: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	43, // 24: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	44, // 25: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	45, // 26: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	46, // 27: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	47, // 28: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	48, // 29: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	49, // 30: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	50, // 31: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	18, // 32: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	51, // 33: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	11, // 34: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	7,  // 35: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	49, // 36: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	52, // 37: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	53, // 38: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	54, // 39: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	55, // 40: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	56, // 41: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	57, // 42: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	58, // 43: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	59, // 44: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	60, // 45: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	61, // 46: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	62, // 47: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	35, // 48: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	63, // 49: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	64, // 50: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	19, // 51: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	65, // 52: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	66, // 53: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	8,  // 54: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	4,  // 55: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	2,  // 56: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 57: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	54, // 58: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	13, // 59: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	35, // 60: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	67, // 61: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	68, // 62: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	67, // 63: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	23, // 64: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2644,6 +2770,7 @@ func file_driftproof_internal_protocol_proto_init() {
 	if File_driftproof_internal_protocol_proto != nil {
 		return
 	}
+	file_driftproof_internal_sets_proto_init()
 	file_driftproof_v1_driftproof_proto_init()
 	file_driftproof_internal_protocol_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_OpenSession)(nil),
@@ -2661,9 +2788,11 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Cut)(nil),
 		(*Request_Verify)(nil),
 		(*Request_TakeStamp)(nil),
+		(*Request_ChangeSet)(nil),
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
 		(*Request_MemberTurn)(nil),
+		(*Request_SetSteps)(nil),
 		(*Request_FreeLog)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
@@ -2682,6 +2811,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Authenticate)(nil),
 		(*Request_MemberStatus)(nil),
 		(*Request_CheckAdmin)(nil),
+		(*Request_Compare)(nil),
 	}
 	file_driftproof_internal_protocol_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -2700,6 +2830,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Activity)(nil),
 		(*Response_Stamp)(nil),
 		(*Response_Verdict)(nil),
+		(*Response_Compared)(nil),
 	}
 	file_driftproof_internal_protocol_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
