@@ -18,6 +18,9 @@ import (
 // maxConnections leaves a machine room for its other files within 20,000.
 const maxConnections = 19_000
 
+// maxHostMachines leaves room within Go's limit of 10,000 threads, since one waits for each child.
+const maxHostMachines = 9000
+
 // layOutHere founds a cluster on loopback, and makes every process this host's.
 func (h *host) layOutHere(secure bool) error {
 	s := h.scenario
@@ -78,6 +81,9 @@ func (h *host) addFleet(hosts []string) error {
 	machines := h.scenario.Fleet.Machines
 	if each := h.scenario.Connections() / machines; each > maxConnections {
 		return fmt.Errorf("each machine would open %d connections, and at most %d fit: raise fleet.machines", each, maxConnections)
+	}
+	if each := (machines + len(hosts) - 1) / len(hosts); each > maxHostMachines {
+		return fmt.Errorf("each host would run %d machines, and at most %d fit: use more hosts", each, maxHostMachines)
 	}
 	for i := range machines {
 		h.add(machineRole, i, hosts[i%len(hosts)])

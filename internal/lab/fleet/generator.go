@@ -58,12 +58,17 @@ type generator struct {
 
 func newGenerator(m *machine) *generator {
 	pace := paceOf(cmp.Or(m.HostMachines, m.Scenario.Fleet.Machines), runtime.NumCPU())
+	if m.lone() {
+		pace = lonePace
+	}
 	return &generator{machine: m, pace: pace, wheel: newWheel(pace), sampler: newSampler(m)}
 }
 
 func (g *generator) run(ctx context.Context) {
 	nap := newNap()
 	defer nap.close()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	defer g.flush()
 	defer g.passed.Store(0)
 	for ctx.Err() == nil {
@@ -90,6 +95,9 @@ func (g *generator) run(ctx context.Context) {
 		wait, idle := g.pace, min(idlePaces*g.pace, maxPace)
 		switch {
 		case len(g.fresh) > 0:
+			continue
+		case g.lone():
+			g.sleepAlone(ctx, timer, now, record.Now().Sub(start))
 			continue
 		case g.behind.length > 0:
 			wait = min(wait, catchUpPace)

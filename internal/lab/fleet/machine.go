@@ -23,7 +23,7 @@ const (
 func RunMachine(ctx context.Context, cfg Config) error {
 	return runProcess(ctx, cfg, cfg.Index, func(ctx context.Context, p *process) {
 		fleet := p.Scenario.Fleet
-		m := &machine{process: p, dials: make(chan struct{}, max(1, fleetDials/fleet.Machines))}
+		m := &machine{process: p, dials: make(chan struct{}, max(1, fleetDials/fleet.Machines)), news: make(chan struct{}, 1)}
 		if pausesMachines(p.Scenario) {
 			m.writeFirstOnWaking()
 		}
@@ -55,6 +55,7 @@ type machine struct {
 	*process
 	workers []*worker
 	dials   chan struct{} // a semaphore
+	news    chan struct{} // see rouse
 
 	held       atomic.Int64 // leases; raised only once the holding is in granted
 	confirmed  atomic.Int64 // events
@@ -146,6 +147,7 @@ func (w *worker) hooks() driftproof.Hooks {
 	writable := func() {
 		w.suspended.open.Store(true)
 		w.conn.full.open.Store(true)
+		w.rouse()
 	}
 	return driftproof.Hooks{
 		Granted: func(l *driftproof.Lease) { holdings[l] = w.grant(l) },
@@ -176,6 +178,7 @@ func (w *worker) grant(l *driftproof.Lease) *holding {
 	w.granted = append(w.granted, h)
 	w.mu.Unlock()
 	w.held.Add(1)
+	w.rouse()
 	return h
 }
 

@@ -66,6 +66,14 @@ func (s *sampler) sample(now record.Time) {
 	}
 }
 
+// pause returns the longest time that may pass before the next call of sample.
+func (s *sampler) pause() time.Duration {
+	if len(s.near) > 0 {
+		return s.lease / nearSamplesPerLease
+	}
+	return s.lease / samplesPerLease
+}
+
 // ask takes one sample, and says whether the lease could run out before its next turn.
 func (s *sampler) ask(w *watch, now record.Time) (near bool) {
 	h := w.worker.watched.Load()

@@ -78,3 +78,14 @@ func (w *wheel) idle(now, limit time.Duration) time.Duration {
 		}
 	}
 }
+
+// next returns how long after now the first holding is due, up to a limit. Unlike idle, it is exact,
+// and looks at every holding in the slots on the way.
+func (w *wheel) next(now, limit time.Duration) time.Duration {
+	for i := w.at; time.Duration(i<<w.shift)-now < limit; i++ {
+		for h := *w.slot(i); h != nil; h = h.next {
+			limit = min(limit, h.stream.Due-now)
+		}
+	}
+	return limit
+}

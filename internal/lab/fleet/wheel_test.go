@@ -25,10 +25,15 @@ func TestWheelGivesEachHoldingAsSoonAsItIsDue(t *testing.T) {
 			w.add(h)
 		})
 		quiet := now + max(w.idle(now, time.Second), 1)
+		first := time.Second
 		for i := range holdings {
 			if due := holdings[i].stream.Due; due < quiet {
 				t.Fatalf("at %v, one is left that is due at %v, before %v", now, due, quiet)
 			}
+			first = min(first, holdings[i].stream.Due-now)
+		}
+		if next := w.next(now, time.Second); next != first {
+			t.Fatalf("at %v, the first is due after %v, and not %v", now, first, next)
 		}
 		now += span()
 	}

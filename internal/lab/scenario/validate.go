@@ -26,7 +26,7 @@ func (s *Scenario) validate() error {
 		within("duration", s.Duration.Duration, time.Second, 24*time.Hour),
 		within("cluster.servers", s.Cluster.Servers, 1, 7),
 		within("cluster.gateways", s.Gateways(), 0, 1000),
-		within("fleet.machines", fleet.Machines, 1, 10_000),
+		within("fleet.machines", fleet.Machines, 1, 100_000),
 		within("fleet.workers", fleet.Workers, max(fleet.Machines, 1), maxCount),
 		within("fleet.shards", fleet.Shards, len(traffic.Hot)+1, maxCount),
 		within("fleet.lease", fleet.Lease.Duration, time.Second, time.Hour),
