@@ -238,12 +238,24 @@ func (a Admin) RevokeKey(ctx context.Context, id uint64) error {
 
 // Keys lists the keys.
 func (a Admin) Keys(ctx context.Context) ([]Key, error) {
-	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListKeys{ListKeys: &pb.ListKeysRequest{}}}, 0)
+	const pageKeys = 1024
 	var keys []Key
-	for _, k := range reply.GetKeys().GetKeys() {
-		keys = append(keys, keyOf(k))
+	for after := uint64(0); ; {
+		reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListKeys{ListKeys: &pb.ListKeysRequest{AfterId: after, Limit: pageKeys}}}, 0)
+		if err != nil {
+			return nil, err
+		}
+		page := reply.GetKeys().GetKeys()
+		if len(page) > 0 && page[0].GetId() <= after {
+			return keys, nil // the server knows no pages, and has told them all
+		}
+		for _, k := range page {
+			keys, after = append(keys, keyOf(k)), k.GetId()
+		}
+		if len(page) != pageKeys {
+			return keys, nil
+		}
 	}
-	return keys, err
 }
 
 func fitsUint32(values ...int) bool {

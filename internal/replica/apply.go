@@ -53,6 +53,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 		r.leader.appliedTerm.Store(e.Term)
 	}
 	r.sample.take(out)
+	r.watchers.onEntry(r.machine, out)
 	r.leader.dealing.Store(r.machine.HasWork())
 	r.lastTrim.Store(r.machine.LastTrim())
 	if out.Verify {
@@ -65,9 +66,6 @@ func (r *Replica) apply(e consensus.Entry) error {
 
 	if mine {
 		r.answer(e, out)
-	}
-	if out.Owners || len(out.Notices) > 0 {
-		r.owners.fire()
 	}
 	r.maybeSnapshot(e, batch.ServiceTime, r.store.Add(batch))
 	return nil
@@ -85,7 +83,7 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	a.mu.Unlock()
 	a.store.Resume(index)
 	a.applied.fire()
-	a.owners.fire()
+	a.watchers.wakeAll()
 	return nil
 }
 

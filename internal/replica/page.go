@@ -20,7 +20,20 @@ const (
 )
 
 // readSlots leaves cores for appends however many reads there are.
-func readSlots(cores int) int { return max(cores/2, 2) }
+func readSlots(cores int) int { return max(cores/2, 1) }
+
+// flow is what gets an even share of the time for reading. A caller's feeds, reads and other queries
+// each have their own, so that it cannot starve itself either.
+type flow struct {
+	door   *wire.Outbox
+	caller uint64
+	kind   protowire.Number // of the response, or 0 for any but a page
+}
+
+// inTurn runs work that costs processor time on a reader's behalf.
+func (a asked) inTurn(kind protowire.Number, work func(context.Context) error) error {
+	return a.reading.Do(a.ctx, flow{a.door, a.caller, kind}, work)
+}
 
 func field(m proto.Message, name protoreflect.Name) protowire.Number {
 	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
@@ -70,10 +83,25 @@ func appendEvent(b []byte, n protowire.Number, e store.Event) []byte {
 	return append(append(b, head...), e.Data...)
 }
 
-// send ends the page with the fields of rest, and sends it as field n of a pb.Response.
-func (a asked) send(id uint64, n protowire.Number, p *page, rest proto.Message) {
-	p.body = wire.AppendMessage(p.body, rest)
-	a.door.Send(wire.TypeReply, func(b []byte) []byte { return appendBytes(wire.AppendID(b, id), n, p.body) })
+// sendPage has fill code a page in a turn, and if that is ready sends it as field n of a pb.Response.
+// A page exists only during a turn, and only when the door has room for it.
+func (a asked) sendPage(id uint64, n protowire.Number, fill func(context.Context, *page) (ready bool, _ error)) (sent bool, err error) {
+	for full := true; full && err == nil; {
+		a.door.WaitBelow(doorBacklog)
+		err = a.inTurn(n, func(ctx context.Context) error {
+			if full = a.door.Queued() >= doorBacklog; full {
+				return nil
+			}
+			p := newPage()
+			defer pages.Put(p)
+			ready, err := fill(ctx, p)
+			if sent = ready && err == nil; sent {
+				a.door.Send(wire.TypeReply, func(b []byte) []byte { return appendBytes(wire.AppendID(b, id), n, p.body) })
+			}
+			return err
+		})
+	}
+	return sent, err
 }
 
 // occupy waits for one of the slots. Call the result to give it back.
@@ -84,14 +112,4 @@ func occupy(ctx context.Context, slots chan struct{}) (func(), error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-}
-
-// awaitRoom waits until the door can take a page. Call the result once that is sent. Without turns,
-// all who waited would go at once, and overflow the connection.
-func (a asked) awaitRoom() (func(), error) {
-	done, err := occupy(a.ctx, a.turns)
-	if err == nil {
-		a.door.WaitBelow(doorBacklog)
-	}
-	return done, err
 }

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -17,19 +19,16 @@ import (
 const (
 	// catchUpTimeout is how long a query waits for this server to catch up before the door tries another.
 	catchUpTimeout = 500 * time.Millisecond
-	// watchPause spaces out the looks of one who waits for a shard's holder, while many holders change.
-	watchPause = 5 * time.Millisecond
-	freshBeats = 2
+	freshBeats     = 2
 )
 
 // asked is one query being answered.
 type asked struct {
 	*Replica
-	ctx  context.Context // ends when the door's connection does
-	key  uint64
-	door *wire.Outbox
-	// turns has a slot for each page that is about to join the door's backlog.
-	turns chan struct{}
+	ctx         context.Context // ends when the door withdraws the query, or its connection ends
+	key, caller uint64
+	door        *wire.Outbox
+	pageBytes   int
 }
 
 // serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
@@ -38,7 +37,7 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	frames, out := wire.NewReader(conn), wire.NewOutbox(conn, maxDoorSend)
-	turns := make(chan struct{}, readSlots(r.cfg.Limits.Cores))
+	var running sync.Map // of *context.CancelFunc, by the query's id
 	for {
 		t, body, err := frames.Next()
 		if err != nil || t != wire.TypeRequest {
@@ -49,7 +48,20 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 		if err != nil || wire.ParseMessage(body, req) != nil {
 			return
 		}
-		go asked{r, ctx, req.GetKeyId(), out, turns}.reply(id, req)
+		if earlier, ok := running.LoadAndDelete(id); ok {
+			(*earlier.(*context.CancelFunc))()
+		}
+		if wire.IsWithdrawal(body) {
+			continue
+		}
+		wanted, withdraw := context.WithCancel(ctx)
+		running.Store(id, &withdraw)
+		go func() {
+			defer withdraw()
+			defer running.CompareAndDelete(id, &withdraw)
+			asked{Replica: r, ctx: wanted, key: req.GetKeyId(), caller: req.GetCaller(), door: out,
+				pageBytes: int(min(cmp.Or(req.GetPageBytes(), pageBytes), pageBytes))}.reply(id, req)
+		}()
 	}
 }
 
@@ -64,6 +76,9 @@ func (a asked) reply(id uint64, req *pb.Request) {
 		err = a.feed(id, req.GetFeed())
 	default:
 		resp, err = a.respond(req)
+	}
+	if a.ctx.Err() != nil {
+		return // nobody wants this answer, and a refusal could be taken for that of a later copy
 	}
 	if errors.Is(err, context.Canceled) {
 		err = a.unavailable("stopped waiting, because it is shutting down or its leader changed")
@@ -83,8 +98,11 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 		if err := a.waitApplied(a.ctx, body.Changes.GetSession().GetOpened()); err != nil {
 			return nil, err
 		}
-		return a.watch(req, body.Changes.GetWaitMs(), func(resp *pb.Response) bool {
-			return resp.GetUpdate().GetVersion() > body.Changes.GetHave()
+		return a.watch(req, body.Changes.GetWaitMs(), func(_ *state.Machine, resp *pb.Response) []topic {
+			if resp.GetUpdate().GetVersion() > body.Changes.GetHave() {
+				return nil
+			}
+			return []topic{{changed: wire.Secret(body.Changes.GetSession().GetSecret())}}
 		})
 	case *pb.Request_Authenticate:
 		return a.authenticate(req)
@@ -112,11 +130,23 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 		return a.settle(body.Settle)
 	case *pb.Request_Describe:
 		known := body.Describe
-		return a.watch(req, known.GetWaitMs(), func(resp *pb.Response) bool {
-			return resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld()
+		return a.watch(req, known.GetWaitMs(), func(m *state.Machine, resp *pb.Response) []topic {
+			if resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld() {
+				return nil
+			}
+			if !resp.GetShard().GetHeld() {
+				return []topic{{shard: known.GetShard()}}
+			}
+			return []topic{{shard: known.GetShard()}, {ended: m.Holder(wire.ShardID(resp.GetShard().GetShardId()))}}
 		})
 	}
-	return a.askMachine(req)
+	// The rest are lists, which take long enough to need a turn.
+	var resp *pb.Response
+	err := a.inTurn(0, func(context.Context) (err error) {
+		resp, err = a.askMachine(req)
+		return err
+	})
+	return resp, err
 }
 
 // knowKey catches up if the state machine does not know the request's key. Clients take the refusal
@@ -168,6 +198,9 @@ func (r *Replica) askMachine(req *pb.Request) (resp *pb.Response, err error) {
 
 // barrier returns once the state machine has everything that was confirmed before the call.
 func (a asked) barrier() error {
+	if err := a.ctx.Err(); err != nil {
+		return err
+	}
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, catchUpTimeout)
 	defer cancel()
 	began := a.beats.Load()
@@ -221,32 +254,18 @@ func (a asked) patience(waitMs uint32) (context.Context, context.CancelFunc) {
 	}
 }
 
-// untilOwners calls look at once and after holders change, until it returns true or ctx ends.
-func (r *Replica) untilOwners(ctx context.Context, look func() bool) bool {
-	for {
-		changed := r.owners.wait()
-		if look() {
-			return true
-		}
-		select {
-		case <-changed:
-			_ = clock.Sleep(ctx, r.cfg.Clock, watchPause)
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-// watch asks the state machine until its answer is news or an error, or the wait is over.
-func (a asked) watch(req *pb.Request, waitMs uint32, news func(*pb.Response) bool) (resp *pb.Response, err error) {
+// watch asks the state machine until its answer is an error, awaits finds nothing in it to wait for, or the wait is over.
+func (a asked) watch(req *pb.Request, waitMs uint32, awaits func(*state.Machine, *pb.Response) []topic) (resp *pb.Response, err error) {
 	if waitMs == 0 {
 		return a.askMachine(req)
 	}
 	ctx, cancel := a.patience(waitMs)
 	defer cancel()
-	a.untilOwners(ctx, func() bool {
-		resp, err = a.askMachine(req)
-		return err != nil || resp.GetError() != nil || news(resp)
+	err = a.until(ctx, func(m *state.Machine) []topic {
+		if resp = m.Query(req); resp.GetError() != nil {
+			return nil
+		}
+		return awaits(m, resp)
 	})
 	return resp, err
 }
@@ -270,7 +289,10 @@ func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
 		})
 		if err == nil && older {
 			if err = a.store.WaitVisible(a.ctx, index); err == nil {
-				end, err = a.store.Ended(a.ctx, id, token)
+				err = a.inTurn(0, func(ctx context.Context) (err error) {
+					end, err = a.store.Ended(ctx, id, token)
+					return err
+				})
 			}
 		}
 		if err != nil {

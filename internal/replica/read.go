@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/store"
@@ -12,14 +14,15 @@ type stream struct {
 	id         wire.ShardID
 	exists     bool
 	first, end wire.Seq
-	index      uint64
+	index      uint64 // of its last append
 }
 
 func (a asked) lookUp(name string) (s stream, err error) {
 	s.first, s.end = 1, 1
-	s.index, err = a.view(func(m *state.Machine) error {
+	_, err = a.view(func(m *state.Machine) error {
 		if s.id, s.exists = m.Lookup(name); s.exists {
 			s.first, s.end = m.Bounds(s.id)
+			s.index = m.LastAppend(s.id)
 		}
 		return m.Authorize(a.key, pb.Role_ROLE_READ, name)
 	})
@@ -99,7 +102,12 @@ func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 		if err := a.store.WaitVisible(a.ctx, s.index); err != nil {
 			return 0, err
 		}
-		return a.store.Seek(a.ctx, s.id, s.first, s.end, req.GetSinceUnixMs())
+		var from wire.Seq
+		err := a.inTurn(responseRead, func(ctx context.Context) (err error) {
+			from, err = a.store.Seek(ctx, s.id, s.first, s.end, req.GetSinceUnixMs())
+			return err
+		})
+		return from, err
 	}
 	return s.first, nil
 }
@@ -108,45 +116,39 @@ func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 func (a asked) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
 	ctx, cancel := a.patience(req.GetWaitMs())
 	defer cancel()
-	exists := s.exists || a.untilOwners(ctx, func() bool {
-		s, _ = a.lookUp(req.GetShard())
-		return s.exists
-	})
-	return exists && a.store.WaitEvent(ctx, s.id, seq) == nil
+	if !s.exists {
+		_ = a.until(ctx, func(m *state.Machine) []topic { // the caller looks again, and meets any error then
+			if s.id, s.exists = m.Lookup(req.GetShard()); s.exists {
+				return nil
+			}
+			return []topic{{shard: req.GetShard()}}
+		})
+	}
+	return s.exists && a.store.WaitEvent(ctx, s.id, seq) == nil
 }
 
 func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error {
 	if from < s.first {
 		return pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", from)
 	}
-	p := newPage()
-	defer pages.Put(p)
 	next, end := from, s.end
-	if from < end {
-		if limit > 0 {
-			end = min(end, from+wire.Seq(limit))
-		}
-		if err := a.store.WaitVisible(a.ctx, s.index); err != nil {
-			return err
-		}
-		sent, err := a.awaitRoom()
-		if err != nil {
-			return err
-		}
-		defer sent()
-		done, err := occupy(a.ctx, a.reading)
-		if err != nil {
-			return err
-		}
-		defer done()
-		err = a.store.Read(a.ctx, s.id, from, end, func(e store.Event) bool {
-			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
-			return len(p.body) < pageBytes
-		})
-		if err != nil {
-			return err
-		}
+	if from >= end {
+		a.door.SendCall(wire.TypeReply, id, &pb.Response{Body: &pb.Response_Read{Read: &pb.ReadResponse{Next: uint64(next), End: uint64(end)}}})
+		return nil
 	}
-	a.send(id, responseRead, p, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end)})
-	return nil
+	if limit > 0 {
+		end = min(end, from+wire.Seq(limit))
+	}
+	if err := a.store.WaitVisible(a.ctx, s.index); err != nil {
+		return err
+	}
+	_, err := a.sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
+		err := a.store.Read(ctx, s.id, from, end, func(e store.Event) bool {
+			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
+			return len(p.body) < a.pageBytes
+		})
+		p.body = wire.AppendMessage(p.body, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end)})
+		return true, err
+	})
+	return err
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -70,7 +71,11 @@ type Replica struct {
 	sample  sample
 	taking  *taking // nil unless a backup is under way
 	applied signal  // index rose
-	owners  signal  // a shard's holder or a session's holdings changed
+
+	watchers watchers
+	reading  *turns.Scheduler[flow] // gives a turn to each read that is working, not waiting
+	feeds    atomic.Int64           // being answered
+	names    nameCache
 
 	outcome           state.Outcome // the apply goroutine's
 	applying          atomic.Bool   // the apply goroutine is at work, and fires applied when it is done
@@ -86,13 +91,12 @@ type Replica struct {
 	backups           atomic.Uint64 // sent in full
 	replayed          atomic.Uint64 // the commit index that the disk had at the start
 	beats, freshUntil atomic.Int64  // the second is the beat until which the last barrier counts as recent
-	reading           chan struct{} // a slot for each read that is working, not waiting
 }
 
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
 func Start(cfg Config) (*Replica, error) {
 	cfg.Limits.Cores = cmp.Or(cfg.Limits.Cores, runtime.GOMAXPROCS(0))
-	r := &Replica{cfg: cfg, started: make(chan struct{}), reading: make(chan struct{}, readSlots(cfg.Limits.Cores))}
+	r := &Replica{cfg: cfg, started: make(chan struct{}), reading: turns.New[flow](cfg.Clock, readSlots(cfg.Limits.Cores))}
 	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))

@@ -49,6 +49,9 @@ func (m *Machine) holdingOf(id wire.ShardID) *holding {
 	return m.sessions[m.shard(id).holder].holdingIn(p)
 }
 
+// Holder returns the secret of the session that holds a shard, which must be held.
+func (m *Machine) Holder(id wire.ShardID) wire.Secret { return m.sessions[m.shard(id).holder].secret }
+
 // setPhase is the only way in which a shard changes phase or holder. It returns the edited record.
 func (m *Machine) setPhase(h *holding, id wire.ShardID, to phase) *shard {
 	m.editSession(h.session)
@@ -73,6 +76,7 @@ func (m *Machine) setPhase(h *holding, id wire.ShardID, to phase) *shard {
 	}
 	sh.phase = to
 	m.countPhase(id, from, to)
+	m.out.Moved = append(m.out.Moved, id)
 	m.out.Owners = m.out.Owners || from.writable() != to.writable()
 	return sh
 }

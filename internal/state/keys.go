@@ -168,6 +168,7 @@ func (m *Machine) revokeKey(by, id uint64) error {
 // barSessions stops the writes of the sessions of a key that has just become invalid. They cannot
 // renew either, so they end at their deadlines, and only then do their shards go to others.
 func (m *Machine) barSessions(key uint64) {
+	m.out.Barred = true
 	for _, s := range m.sessions {
 		if s != nil && s.key == key {
 			m.editSession(s)
@@ -181,13 +182,16 @@ func (m *Machine) authenticate(hash []byte) (*pb.Response, error) {
 	return keyResponse(k), err
 }
 
-func (m *Machine) listKeys(by uint64) (*pb.Response, error) {
+func (m *Machine) listKeys(by uint64, r *pb.ListKeysRequest) (*pb.Response, error) {
 	caller, err := m.keys.use(by, pb.Role_ROLE_ADMIN)
 	if err != nil {
 		return nil, err
 	}
 	list := &pb.ListKeysResponse{}
-	for _, k := range m.keys.all {
+	for _, k := range m.keys.all[min(r.GetAfterId(), uint64(len(m.keys.all))):] {
+		if r.GetLimit() > 0 && len(list.Keys) == int(r.GetLimit()) {
+			break
+		}
 		if m.keys.valid(k.GetId()) && strings.HasPrefix(k.GetPrefix(), caller.GetPrefix()) {
 			list.Keys = append(list.Keys, withoutHash(k))
 		}

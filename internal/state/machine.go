@@ -89,6 +89,11 @@ type Outcome struct {
 	Ended []wire.Range
 	// Owners says that some shard's holder changed.
 	Owners bool
+	// Moved has the shards that changed phase, and Closed the sessions that ended, whose shards change phase only later.
+	Moved  []wire.ShardID
+	Closed []wire.Secret
+	// Barred says that a key became invalid, and with it the leases of its sessions.
+	Barred bool
 	// Verify says that an operator wants the servers compared at this index.
 	Verify bool
 	// Cuts has the mark of each request for a run to end at this index.
@@ -138,7 +143,7 @@ func New(g *pb.Genesis) *Machine {
 // would act on it, so this one must stop.
 func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	*out = Outcome{Quiet: out.Quiet, Bundle: wire.Bundle{Appends: out.Bundle.Appends[:0]},
-		Statuses: out.Statuses[:0], Notices: out.Notices[:0], Ended: out.Ended[:0]}
+		Statuses: out.Statuses[:0], Notices: out.Notices[:0], Ended: out.Ended[:0], Moved: out.Moved[:0], Closed: out.Closed[:0]}
 	e, err := wire.ParseEntry(entry)
 	if errors.Is(err, wire.ErrVersion) {
 		return fmt.Errorf("log entry %d: %w", index, err)

@@ -34,7 +34,7 @@ func (m *Machine) query(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_ListRetention:
 		return m.listRetention(key)
 	case *pb.Request_ListKeys:
-		return m.listKeys(key)
+		return m.listKeys(key, b.ListKeys)
 	case *pb.Request_Authenticate:
 		return m.authenticate(b.Authenticate.GetHash())
 	}

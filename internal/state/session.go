@@ -227,6 +227,7 @@ func (m *Machine) endSession(s *session) {
 	m.setOverdue(s, false)
 	s.ended, s.log, s.timers.items = true, changeLog{}, nil
 	delete(m.bySecret, s.secret)
+	m.out.Closed = append(m.out.Closed, s.secret)
 	m.notice(s)
 }
 

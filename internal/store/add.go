@@ -55,6 +55,7 @@ type step struct {
 	entry        []byte        // nil unless it stored events
 	statuses     []wire.Status // nil if all are Stored
 	ended        []wire.Range
+	weight       int    // of its events in the tail, which may be thousands of times the entry
 	sealed       bool   // a run has it already
 	cut          bool   // its window ends with it
 	unwritten    int64  // with cut, the window's part of Store.unwritten
@@ -88,7 +89,7 @@ func (s *Store) Add(b Batch) (cut bool) {
 	st := step{index: b.Index, serviceMilli: b.ServiceTime.Milliseconds(), sealed: b.Index <= c.replayed}
 	weight := tail.Weight(b.Appends[:len(b.Statuses)], b.Statuses)
 	if weight > 0 {
-		st.entry = b.Entry
+		st.entry, st.weight = b.Entry, weight
 		if slices.ContainsFunc(b.Statuses, func(s wire.Status) bool { return s != wire.Stored }) {
 			st.statuses = slices.Clone(b.Statuses)
 		}
@@ -110,7 +111,7 @@ func (s *Store) Add(b Batch) (cut bool) {
 }
 
 func (st *step) size() int64 {
-	return int64(min(len(st.entry)+len(st.ended)*tail.EndedWeight, maxQueuedBytes))
+	return int64(min(max(len(st.entry), st.weight)+len(st.ended)*tail.EndedWeight, maxQueuedBytes))
 }
 
 func (s *Store) enqueue(st step) {

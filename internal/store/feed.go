@@ -17,7 +17,9 @@ const (
 	pageBytes = 1 << 20
 	eventCost = 32
 	nameCost  = 32
-	pageWork  = 1 << 20
+	pageWork  = 1 << 16
+	// A page takes an entry in log order only whole. With this much on top of pageBytes, it still fits gRPC's 4 MiB.
+	wholeEntryBytes = 11 << 18
 )
 
 // FeedQuery asks for one page of the feed.
@@ -30,6 +32,8 @@ type FeedQuery struct {
 	Selection
 	// HasPrefix reports whether a stream's name has the selection's prefix. Nil says that all do.
 	HasPrefix func(wire.ShardID) bool
+	// Full, if set, ends the page early. Only the caller knows what names and coding add to it.
+	Full func() bool
 	// Wait is how long to wait if there is nothing to deliver.
 	Wait time.Duration
 }
@@ -58,7 +62,7 @@ type Missed struct {
 // run at a time in the run's own order, so that it reads each block once.
 func (s *Store) Feed(ctx context.Context, q FeedQuery, yield func(wire.ShardID, Event)) (FeedPage, error) {
 	visible := s.visible.index.Load()
-	f := feed{Store: s, ctx: ctx, hasPrefix: q.HasPrefix, yield: yield, at: oldestPosition(s.cfg.Cluster, q.Selection), goal: visible}
+	f := feed{Store: s, ctx: ctx, hasPrefix: q.HasPrefix, isFull: q.Full, yield: yield, at: oldestPosition(s.cfg.Cluster, q.Selection), goal: visible}
 	f.at.Began = visible
 	if len(q.Position) > 0 {
 		var err error
@@ -96,6 +100,7 @@ type feed struct {
 	*Store
 	ctx       context.Context
 	hasPrefix func(wire.ShardID) bool
+	isFull    func() bool
 	yield     func(wire.ShardID, Event)
 
 	at          position // always exactly after what has been yielded
@@ -111,7 +116,9 @@ type feed struct {
 	kept           wire.Seq // its first kept number
 }
 
-func (f *feed) full() bool { return f.bytes >= pageBytes || f.work >= pageWork }
+func (f *feed) full() bool {
+	return f.bytes >= pageBytes || f.work >= pageWork || f.isFull != nil && f.isFull()
+}
 
 // idle reports, after advance, whether the feed has caught up and found nothing.
 func (f *feed) idle() bool { return f.bytes == 0 && !f.full() }
@@ -153,7 +160,7 @@ func (f *feed) miss(before wire.Seq) {
 		f.missedAt = map[wire.ShardID]int{}
 	}
 	f.missedAt[f.shard] = len(f.missed)
-	f.missed, f.bytes = append(f.missed, Missed{f.shard, before}), f.bytes+eventCost+nameCost
+	f.missed, f.bytes = append(f.missed, Missed{f.shard, before}), f.bytes+eventCost+wire.MaxNameBytes
 }
 
 // advance goes on until the page is full or has reached its goal.
@@ -183,7 +190,7 @@ func (f *feed) inLogOrder(w *tail.Window, through uint64) {
 		if f.full() {
 			return
 		}
-		if entry.Weight > pageBytes {
+		if entry.Weight > pageBytes || entry.Weight+entry.Appends*wire.MaxNameBytes > wholeEntryBytes {
 			// Only the order of runs has positions inside an entry.
 			f.at.pass(entry.Index-1, entry.ServiceMilli)
 			f.at.Through = entry.Index

@@ -40,6 +40,10 @@ const (
 	TypeProbed                  // see Probed
 )
 
+// IsWithdrawal reports whether a Request frame, less its id, takes back the query with that id. It is
+// then empty, and has no reply.
+func IsWithdrawal(request []byte) bool { return len(request) == 0 }
+
 // Frames between a door and a server.
 const (
 	TypeLinkHello Type = 32 + iota // pb.LinkHello

@@ -15,6 +15,8 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/turns"
 )
 
 const (
@@ -123,7 +125,13 @@ func (a *Archive) Delete(ctx context.Context, name string) error {
 func (a *Archive) Forget() { a.chunks.Purge() }
 
 func (a *Archive) get(ctx context.Context, name string, tries int, b []byte, offset int64) error {
-	return a.call(ctx, "reading "+name, tries, callTimeout, func(ctx context.Context) error { return a.bucket.Get(ctx, name, b, offset) })
+	err := turns.Aside(ctx, func() error {
+		return a.call(ctx, "reading "+name, tries, callTimeout, func(ctx context.Context) error { return a.bucket.Get(ctx, name, b, offset) })
+	})
+	if errors.Is(err, turns.ErrTooManyAside) {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "object storage is slow: %v", err)
+	}
+	return err
 }
 
 // Reader returns a reader of an object of a known size. With scan it fetches large chunks and

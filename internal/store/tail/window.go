@@ -86,7 +86,7 @@ type entry struct {
 	index                   uint64
 	unixMilli, serviceMilli int64
 	first, end              uint32 // its records
-	weight                  uint32
+	weight, appends         uint32
 }
 
 type grant struct {
@@ -164,7 +164,7 @@ func (w *Window) AddEvents(index uint64, unixMilli, serviceMilli int64, b *wire.
 		}
 	}
 	w.used += len(coded)
-	w.entries[number] = entry{index, unixMilli, serviceMilli, uint32(first), uint32(w.count), uint32(len(coded) + (w.count-first)*eventWeight)}
+	w.entries[number] = entry{index, unixMilli, serviceMilli, uint32(first), uint32(w.count), uint32(len(coded) + (w.count-first)*eventWeight), uint32(len(b.Appends))}
 	w.insert(first)
 	w.published.Store(number + 1)
 	return nil
@@ -243,9 +243,9 @@ func (w *Window) between(after, through uint64) []entry {
 
 // Entry is a log entry that stored events.
 type Entry struct {
-	Index        uint64
-	ServiceMilli int64
-	Weight       int
+	Index           uint64
+	ServiceMilli    int64
+	Weight, Appends int
 
 	window  *Window
 	records []record
@@ -255,7 +255,7 @@ type Entry struct {
 func (w *Window) Entries(after, through uint64) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for _, e := range w.between(after, through) {
-			if !yield(Entry{e.index, e.serviceMilli, int(e.weight), w, w.records[e.first:e.end]}) {
+			if !yield(Entry{e.index, e.serviceMilli, int(e.weight), int(e.appends), w, w.records[e.first:e.end]}) {
 				return
 			}
 		}
