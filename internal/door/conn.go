@@ -23,6 +23,8 @@ const (
 	pageBacklog   = 16 << 20
 	smallPage     = 1 << 10
 	maxUnanswered = 32768
+	// An event costs the servers as much as this many bytes of payload, however small it is.
+	eventCost = 32
 	// A client must say hello, and later finish each frame that it begins and take what is written
 	// to it, within these times.
 	helloBeats = 10 * beatsPerSecond
@@ -202,6 +204,7 @@ func (c *conn) onAppends(body []byte) error {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 		}
 		t.Secret = t.Secret.Bound(binding)
+		size += int(t.Count) * eventCost
 	}
 	if refused := c.door.appends.add(&c.sender, c.parsed, size); refused != 0 {
 		c.out.Extend(wire.TypeAcks, func(b []byte) []byte {
