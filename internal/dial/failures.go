@@ -87,7 +87,7 @@ func (fs failures) summary() error {
 		if errors.Is(err, ErrCleartextKey) {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%s: %v", addr, err)
 		}
-		starting = starting && (errors.Is(err, syscall.ECONNREFUSED) || pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE)
+		starting = starting && (errors.Is(err, syscall.ECONNREFUSED) || pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE && !pb.IsDoorFull(err))
 	}
 	err := pb.Errorf(pb.Code_CODE_UNAVAILABLE,
 		"cannot reach a Driftproof cluster (%v); start one with `driftproof dev`, or set DRIFTPROOF_ADDR to its address", fs)

@@ -30,7 +30,7 @@ func (d *Door) admit(c *conn) {
 	if len(d.conns)-len(d.overflow) <= d.maxConns {
 		return
 	}
-	c.full = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the door %s is at its limit of %d connections: add a gateway", d.cfg.Addr, d.maxConns)
+	c.full = pb.DoorFull(d.cfg.Addr, d.maxConns)
 	if d.overflow = append(d.overflow, c); len(d.overflow) > min(spareFiles/4, d.maxConns) {
 		oldest := d.overflow[0]
 		_ = oldest.raw.Close()
