@@ -25,6 +25,9 @@ const (
 	// maxDelays is for how many rebalance delays a membership that never calms can put off rebalancing.
 	maxDelays = 10
 
+	// manyNotices is about as many members as fetch their grants in a tenth of a second.
+	manyNotices = 2048
+
 	// Rebalancing is never urgent, so it recalls one shard in each recallSpacing at most. It also waits
 	// while recallWindow shards, or a 32nd of the pool if that is more, are on their way back. So a busy
 	// cluster, whose workers flush slowly, is rebalanced slowly.
@@ -112,12 +115,27 @@ func (m *Machine) balance(p *pool, budget int) int {
 // by the budget, so that a share of an ordinary size comes with one notice.
 func (p *pool) blocksPerTurn() int { return p.blocksOf(1024) }
 
+// portion returns how many blocks a member with some load is due.
+//
+// Telling a member costs far more than a grant. So when many shards would be spread thinly over many
+// members, some take a quarter of a share too much, and rebalancing evens that out at its own pace.
+func (m *Machine) portion(p *pool, load int) int {
+	each, extra := p.share()
+	if m.upgraded == 0 {
+		return max(each-load, 1)
+	}
+	due := max(each+one(p.atLoad[each+1] < extra)-load, 1)
+	if min(p.freeBlocks(), p.takers.Len()) > manyNotices {
+		return max(due, each/4)
+	}
+	return due
+}
+
 // dealShare tops up the least loaded member, and returns the number of shards granted.
 func (m *Machine) dealShare(p *pool) (shards int) {
 	h := p.takers.top()
-	each, _ := p.share()
 	room := p.maxLoad() - p.blocksOf(len(h.shards))
-	blocks := min(max(each-h.filed.load, 1), room, p.freeBlocks(), p.blocksPerTurn())
+	blocks := min(m.portion(p, h.filed.load), room, p.freeBlocks(), p.blocksPerTurn())
 	h.reserve(blocks * int(p.block))
 	for range blocks {
 		for index, end := p.span(p.busy.lowestMissing()); index < end; index++ {

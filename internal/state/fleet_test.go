@@ -215,6 +215,20 @@ func TestRollingDeployMovesEachShardAboutOnce(t *testing.T) {
 	}
 }
 
+func TestALargeHandoverTellsFewWorkers(t *testing.T) {
+	f := startFleet(t, 20_000, 1_000_000)
+	before := f.notices
+	for _, w := range f.workers[:1000] {
+		f.must(&pb.CloseSessionRequest{Session: w.id})
+	}
+	f.run(tickEvery)
+	if notices, most := f.notices-before, f.info().MostPerWorker; !f.allHeld() || notices > 5000 || most > 65 {
+		t.Errorf("%d notices were sent, and a worker has %d shards", notices, most)
+	}
+	f.run(defaultRebalanceDelay + 2*time.Second)
+	f.requireEven()
+}
+
 func TestDeadWorkersAreTakenOverOnTime(t *testing.T) {
 	for _, dead := range []int{1, 200, 1000, 1700} {
 		f := startFleet(t, 2000, 200_000)
