@@ -121,14 +121,10 @@ func (p *pool) blocksPerTurn() int { return p.blocksOf(1024) }
 // members, some take a quarter of a share too much, and rebalancing evens that out at its own pace.
 func (m *Machine) portion(p *pool, load int) int {
 	each, extra := p.share()
-	if m.upgraded == 0 {
+	if m.upgraded == 0 || min(p.freeBlocks(), p.takers.Len()) <= manyNotices {
 		return max(each-load, 1)
 	}
-	due := max(each+one(p.atLoad[each+1] < extra)-load, 1)
-	if min(p.freeBlocks(), p.takers.Len()) > manyNotices {
-		return max(due, each/4)
-	}
-	return due
+	return max(each+one(p.atLoad[each+1] < extra)-load, each/4, 1)
 }
 
 // dealShare tops up the least loaded member, and returns the number of shards granted.
