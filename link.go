@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/dial"
 	"github.com/driftproof/driftproof/internal/holder"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -21,6 +22,8 @@ type link struct {
 	conn  *dial.Conn  // nil while there is none
 	addr  string      // of the latest connection
 	leave dial.Reason // what the door's latest Welcome amounts to
+	// datagrams is nil until a door gives a pass, and if the client cannot send any.
+	datagrams *datagram.Sender
 
 	// These last until the lock is given up.
 	callerWaits bool         // for the outcome of the append that it makes
@@ -157,6 +160,9 @@ func (c *Client) disconnect() {
 func (c *Client) abort(cause error) {
 	c.beginClosing()
 	c.core.Abort(cause)
+	if c.link.datagrams != nil {
+		c.link.datagrams.Close()
+	}
 	if c.alarm != (clock.Alarm{}) {
 		c.alarm.Close()
 		c.alarm = clock.Alarm{}
@@ -181,6 +187,7 @@ func (c *Client) receive(conn *dial.Conn) {
 		switch current = c.link.conn == conn; {
 		case !current || err != nil:
 		case reply != nil:
+			c.takePass(reply.GetPass())
 			c.core.Reply(id, reply)
 		case t == wire.TypeWelcome:
 			welcome := &pb.Welcome{}

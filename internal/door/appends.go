@@ -33,7 +33,7 @@ const (
 // appendLane packs clients' appends into bundles.
 type appendLane struct {
 	upstream *upstream
-	renewals *commandLane
+	renewals *renewalLane
 	clock    clock.Clock
 	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
 	waits      metrics.Durations

@@ -21,34 +21,28 @@ const (
 	sharedWaitingBytes = maxWaitingBytes / 4
 	// commandOverhead is roughly what a waiting command costs beyond its coded size.
 	commandOverhead = 256
-	// renewEvery is for how many answered bundles of appends renewals gather.
-	renewEvery = 4
-	// Enough renewals to fill an entry go at once, unless this many bytes are unanswered. Behind a backlog
-	// of appends a round trip takes a second, and one entry in each would keep too few sessions alive.
-	mostRenewing = 4 << 20
 )
 
-// commandLane packs one kind of command into entries, mostly with one entry unanswered at a time.
+// commandLane packs one kind of command into entries, with one entry unanswered at a time.
 // Connections take turns, so one that floods the door delays only itself.
 type commandLane struct {
 	upstream *upstream
 	kind     wire.Kind
 
-	mu       crowdLock
-	queues   map[net.Conn]*commandQueue // none is empty
-	turns    []*commandQueue            // the same, with the next to send first
-	bytes    int
-	renewals int // among the commands in them
-	flying   int // bytes of the entries that are unanswered
-	// gather is how many more bundles of appends may be answered before commands go. It is above
-	// zero only while one of those is sure to be.
-	gather int
+	// next is called with the lock held after each answer, and sends what is then due.
+	next func()
+
+	mu     crowdLock
+	queues map[any]*commandQueue // by connection or pass; none is empty
+	turns  []*commandQueue       // the same, with the next to send first
+	bytes  int
+	flying int // bytes of the entries that are unanswered
 }
 
-// commandQueue holds one connection's waiting commands, in the order that they came.
+// commandQueue holds one client's waiting commands, in the order that they came.
 type commandQueue struct {
-	from     net.Conn
-	commands []command
+	from     any
+	commands []*command
 	bytes    int
 }
 
@@ -56,10 +50,17 @@ type command struct {
 	request *pb.Request
 	reply   replyFunc
 	size    int
+	renewer renewer // only in a renewalLane
 }
 
 func newCommandLane(u *upstream, kind wire.Kind) *commandLane {
-	return &commandLane{upstream: u, kind: kind, queues: map[net.Conn]*commandQueue{}}
+	l := new(commandLane)
+	l.init(u, kind, l.send)
+	return l
+}
+
+func (l *commandLane) init(u *upstream, kind wire.Kind, next func()) {
+	l.upstream, l.kind, l.next, l.queues = u, kind, next, map[any]*commandQueue{}
 }
 
 func (l *commandLane) add(from net.Conn, req *pb.Request, reply replyFunc) {
@@ -69,36 +70,36 @@ func (l *commandLane) add(from net.Conn, req *pb.Request, reply replyFunc) {
 		return
 	}
 	defer l.mu.leave(l.mu.enter())
+	l.push(from, req, size, reply)
+	l.send()
+}
+
+// push queues a command, or refuses it and returns nil.
+func (l *commandLane) push(from any, req *pb.Request, size int, reply replyFunc) *command {
 	q := l.queues[from]
 	if l.bytes > maxWaitingBytes || q != nil && l.bytes > sharedWaitingBytes && q.bytes > sharedWaitingBytes/len(l.queues) {
 		reply(failure(pb.Code_CODE_UNAVAILABLE, "too many requests are waiting for the leader"))
-		return
+		return nil
 	}
 	if q == nil {
 		q = &commandQueue{from: from}
 		l.queues[from], l.turns = q, append(l.turns, q)
 	}
-	size += commandOverhead
-	q.commands = append(q.commands, command{req, reply, size})
-	q.bytes += size
-	l.bytes += size
-	if req.GetRenew() != nil {
-		l.renewals++
-	}
-	l.send()
+	c := &command{request: req, reply: reply, size: size + commandOverhead}
+	q.commands = append(q.commands, c)
+	q.bytes += c.size
+	l.bytes += c.size
+	return c
 }
 
-// next takes the oldest command of the connection whose turn it is.
-func (l *commandLane) next() command {
+// pop takes the oldest command of the client whose turn it is.
+func (l *commandLane) pop() *command {
 	q := l.turns[0]
 	c := q.commands[0]
-	l.turns[0], q.commands[0] = nil, command{}
+	l.turns[0], q.commands[0] = nil, nil
 	l.turns, q.commands = l.turns[1:], q.commands[1:]
 	q.bytes -= c.size
 	l.bytes -= c.size
-	if c.request.GetRenew() != nil {
-		l.renewals--
-	}
 	if len(q.commands) > 0 {
 		l.turns = append(l.turns, q)
 	} else {
@@ -107,22 +108,8 @@ func (l *commandLane) next() command {
 	return c
 }
 
-// onAppends follows each answer to a bundle of appends. While more are under way, renewals gather
-// for a few of them: an entry for each renewal would double the leader's work at Harborline's load.
-func (l *commandLane) onAppends(more bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.gather--; l.gather <= 0 || !more {
-		l.gather = 0
-		l.send()
-		if more {
-			l.gather = renewEvery
-		}
-	}
-}
-
 func (l *commandLane) send() {
-	for l.gather == 0 && l.flying == 0 && len(l.turns) > 0 || l.renewals >= bundleWeight && l.flying < mostRenewing {
+	if l.flying == 0 && len(l.turns) > 0 {
 		l.sendEntry()
 	}
 }
@@ -130,15 +117,15 @@ func (l *commandLane) send() {
 // commandBundle is an entry that awaits its answer.
 type commandBundle struct {
 	lane     *commandLane
-	commands []command
+	commands []*command
 	size     int
 }
 
-func (l *commandLane) sendEntry() {
+func (l *commandLane) sendEntry() []*command {
 	b := &commandBundle{lane: l}
 	var requests []*pb.Request
 	for weight := 0; weight < bundleWeight && len(l.turns) > 0; {
-		c := l.next()
+		c := l.pop()
 		b.commands, requests = append(b.commands, c), append(requests, c.request)
 		weight += 1 + len(c.request.GetAcquire().GetShards()) + len(c.request.GetRelease().GetLeases()) + c.size>>10
 	}
@@ -147,6 +134,7 @@ func (l *commandLane) sendEntry() {
 	b.size = len(entry)
 	l.flying += b.size
 	l.upstream.submit(number, entry, b)
+	return b.commands
 }
 
 // answered implements bundle. It splits a coded pb.Responses without decoding the responses.
@@ -154,7 +142,7 @@ func (b *commandBundle) answered(responses []byte) error {
 	l, commands := b.lane, b.commands
 	l.mu.Lock()
 	l.flying -= b.size
-	l.send()
+	l.next()
 	l.mu.Unlock()
 
 	var err error

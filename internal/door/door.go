@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/socket"
@@ -59,12 +60,15 @@ type Door struct {
 	serveHTTP  func(net.Conn)
 	handshakes chan struct{} // see pacedConn
 
-	upstream           *upstream
-	appends            *appendLane
-	renewals, commands *commandLane
-	queries            *queries
-	keys               *keys
-	sessions           sessions
+	upstream                  *upstream
+	appends                   *appendLane
+	renewals                  *renewalLane
+	opens, commands           *commandLane // the first opens and closes sessions
+	queries                   *queries
+	keys                      *keys
+	sessions                  sessions
+	passes                    datagram.Issuer
+	datagrams, strayDatagrams atomic.Uint64
 
 	mu       sync.Mutex
 	conns    map[*conn]struct{}
@@ -80,7 +84,7 @@ func Start(cfg Config) *Door {
 		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakeTurns()
 	}
 	d.upstream = newUpstream(d)
-	d.renewals = newCommandLane(d.upstream, wire.KindRenewals)
+	d.renewals, d.opens = newRenewalLane(d), newCommandLane(d.upstream, wire.KindRenewals)
 	d.appends = &appendLane{upstream: d.upstream, renewals: d.renewals, clock: cfg.Clock}
 	d.commands = newCommandLane(d.upstream, wire.KindCommands)
 	d.queries = &queries{door: d, pending: map[uint64]*query{}}

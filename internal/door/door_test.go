@@ -221,8 +221,8 @@ func TestRenewalsDoNotWaitForEachOthersRoundTrips(t *testing.T) {
 	r := newRig(t)
 	c := r.greet()
 	const entries = 4
-	for range 1 + (entries-1)*bundleWeight {
-		c.ask(renewRequest)
+	for session := range uint64(1 + (entries-1)*bundleWeight) {
+		c.ask(renewalOf(session, 1))
 	}
 	for range entries { // none is answered
 		<-r.servers[0].bundles

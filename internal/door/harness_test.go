@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,6 +34,8 @@ type fakeServer struct {
 	linked  chan struct{} // closed once out is set
 	out     *wire.Outbox
 	bundles chan wire.Entry
+	// clogged keeps the server from reading the connection for bundles.
+	clogged sync.Mutex
 	deaf    atomic.Bool // it drops queries
 }
 
@@ -57,6 +60,7 @@ func newRig(t *testing.T) *rig {
 			linked: make(chan struct{}), bundles: make(chan wire.Entry, 4096)}
 		n.Handle(transport.Link, s.serveLink)
 		n.Handle(transport.Query, s.serveQueries)
+		n.Handle(transport.Renewal, s.serveRenewals)
 		n.Serve(l)
 		r.servers[i] = s
 	}
@@ -86,6 +90,7 @@ func (r *rig) pass(beats int64) {
 	d.upstream.mu.Lock()
 	for _, l := range d.upstream.links {
 		l.silent.Store(0)
+		l.renewalsSilent.Store(0)
 	}
 	d.upstream.mu.Unlock()
 	d.onBeat()
@@ -95,7 +100,7 @@ func (r *rig) members() []*pb.Member { return []*pb.Member{r.servers[0].member, 
 
 func (r *rig) lead(s *fakeServer, term uint64) {
 	<-s.linked
-	s.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: s.member.Id, Term: term, Leading: true, Serving: true, Members: r.members()})
+	s.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: s.member.Id, Term: term, Leading: true, Serving: true, PassSecret: []byte(s.member.PeerAddr), Members: r.members()})
 	r.until("the door follows", func() bool {
 		r.door.upstream.mu.Lock()
 		defer r.door.upstream.mu.Unlock()
@@ -124,12 +129,23 @@ func (r *rig) conns() (conns []*conn) {
 func (s *fakeServer) serveLink(conn net.Conn, _ uint64) {
 	s.out = wire.NewOutbox(conn, maxLinkSend)
 	close(s.linked)
+	s.takeBundles(conn, s.out, &s.clogged)
+}
+
+func (s *fakeServer) serveRenewals(conn net.Conn, _ uint64) {
+	s.takeBundles(conn, wire.NewOutbox(conn, maxLinkSend), new(sync.Mutex))
+}
+
+func (s *fakeServer) takeBundles(conn net.Conn, out *wire.Outbox, clogged *sync.Mutex) {
 	for frames := wire.NewReader(conn); ; {
-		switch t, body, err := frames.Next(); {
+		t, body, err := frames.Next()
+		clogged.Lock()
+		clogged.Unlock() //nolint:staticcheck // it only waits
+		switch {
 		case err != nil:
 			return
 		case t == wire.TypeProbe:
-			s.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
+			out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
 		case t == wire.TypeBundle:
 			_, entry, _ := wire.SplitID(body)
 			s.bundles <- must(wire.ParseEntry(bytes.Clone(entry)))

@@ -27,19 +27,21 @@ const (
 	maxLinkSend = 2 * mostBytes
 )
 
-// link is a door's pair of connections to one server. Queries have their own, so that a large
-// read never delays a result.
+// link is a door's three connections to one server: for bundles, queries and renewals. So a large
+// read never delays a result, and neither reads nor events delay a renewal.
 type link struct {
 	door   *Door
 	id     uint64
 	addr   string
 	stop   context.CancelFunc
 	silent atomic.Int64 // beats since the last frame
+	// renewalsSilent is the same for the connection for renewals, which may be the only one that breaks.
+	renewalsSilent atomic.Int64
 
 	// Guarded by upstream.mu, and nil while the link is down.
-	bundles, queries *wire.Outbox
-	hangUp           context.CancelFunc
-	topology         *pb.Topology
+	bundles, queries, renewals *wire.Outbox
+	hangUp                     context.CancelFunc
+	topology                   *pb.Topology
 }
 
 func startLink(d *Door, m *pb.Member) *link {
@@ -68,12 +70,24 @@ func (l *link) alive() bool { return l.topology != nil && l.silent.Load() <= qui
 
 func (l *link) prompt() bool { return l.alive() && l.topology.GetServing() && !l.topology.GetLagging() }
 
+// outboxFor returns the connection that an entry takes.
+func (l *link) outboxFor(entry []byte) *wire.Outbox {
+	if e, _ := wire.ParseEntry(entry); e.Kind == wire.KindRenewals {
+		return l.renewals
+	}
+	return l.bundles
+}
+
 func (l *link) onBeat() {
 	if l.bundles == nil {
 		return
 	}
-	if l.silent.Add(1) > deadBeats {
+	renewalsSilent := l.renewalsSilent.Add(1)
+	if l.silent.Add(1) > deadBeats || renewalsSilent > deadBeats {
 		l.hangUp()
+	}
+	if renewalsSilent%quietBeats == 0 {
+		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
 	l.bundles.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 }
@@ -101,6 +115,10 @@ func (l *link) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	renewalConn, err := l.dial(ctx, transport.Renewal)
+	if err != nil {
+		return err
+	}
 	d, u := l.door, l.door.upstream
 	var hello pb.LinkHello
 	if d.cfg.Server == 0 {
@@ -111,15 +129,18 @@ func (l *link) connect(ctx context.Context) error {
 
 	u.mu.Lock()
 	l.bundles, l.queries, l.hangUp = bundles, wire.NewOutbox(queryConn, maxLinkSend), hangUp
+	l.renewals = wire.NewOutbox(renewalConn, maxLinkSend)
 	l.silent.Store(0)
+	l.renewalsSilent.Store(0)
 	u.mu.Unlock()
 
-	readers.Go(func() error { return l.read(bundleConn) })
-	readers.Go(func() error { return l.read(queryConn) })
+	readers.Go(func() error { return l.read(bundleConn, &l.silent) })
+	readers.Go(func() error { return l.read(queryConn, &l.silent) })
+	readers.Go(func() error { return l.read(renewalConn, &l.renewalsSilent) })
 	err = readers.Wait()
 
 	u.mu.Lock()
-	l.bundles, l.queries, l.hangUp, l.topology = nil, nil, nil, nil
+	l.bundles, l.queries, l.renewals, l.hangUp, l.topology = nil, nil, nil, nil, nil
 	if u.leader == l {
 		u.leader = nil
 	}
@@ -129,7 +150,7 @@ func (l *link) connect(ctx context.Context) error {
 	return err
 }
 
-func (l *link) read(conn net.Conn) error {
+func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 	d := l.door
 	frames := wire.NewReader(conn)
 	frames.Limit = wire.MaxLinkFrame
@@ -138,7 +159,7 @@ func (l *link) read(conn net.Conn) error {
 		if err != nil {
 			return err
 		}
-		l.silent.Store(0)
+		silent.Store(0)
 		switch t {
 		case wire.TypeResults:
 			err = d.upstream.onResults(l, body)
@@ -149,6 +170,7 @@ func (l *link) read(conn net.Conn) error {
 		case wire.TypeTopology:
 			topology := new(pb.Topology)
 			if err = wire.ParseMessage(body, topology); err == nil {
+				d.passes.Learn(topology.GetPassSecret(), topology.GetLeading())
 				d.upstream.onTopology(l, topology)
 				d.queries.reroute(nil)
 				if topology.GetLagging() {

@@ -28,6 +28,9 @@ func (d *Door) Metrics() metrics.Collector {
 		const pushed = "Appends turned back, to be sent again."
 		m.Counter("door_pushed_back_total", pushed, l.busy.Load(), "reason", "busy")
 		m.Counter("door_pushed_back_total", pushed, l.full.Load(), "reason", "disk_full")
+		const datagrams = "Renewals that came as datagrams, which clients send when their connections are late."
+		m.Counter("door_datagrams_total", datagrams, d.datagrams.Load(), "pass", "valid")
+		m.Counter("door_datagrams_total", datagrams, d.strayDatagrams.Load(), "pass", "invalid")
 		m.Durations("door_append_wait_seconds", "From an append's arrival at the door to its answer.", &l.waits)
 	}
 }

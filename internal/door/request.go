@@ -29,7 +29,11 @@ func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply replyFunc
 func (d *Door) route(from net.Conn, req *pb.Request, reply replyFunc) {
 	switch wire.Lane(req) {
 	case wire.KindRenewals:
-		d.renewals.add(from, req, reply)
+		if req.GetRenew() != nil {
+			d.renewals.add(from, req, reply)
+		} else {
+			d.opens.add(from, req, reply)
+		}
 		return
 	case wire.KindCommands:
 		d.commands.add(from, req, reply)

@@ -12,9 +12,12 @@ import (
 type sessions struct {
 	mu    sync.Mutex
 	conns map[wire.Secret]*conn
+	// passes has the id of the secret behind each connection's latest pass.
+	passes map[*conn]uint64
 }
 
 // watch returns a reply that also binds the request's session to c, if the service knows the session.
+// It then also brings the client a pass for datagrams.
 func (s *sessions) watch(c *conn, req *pb.Request, reply replyFunc) replyFunc {
 	secret := wire.Secret(req.GetOpenSession().GetSecret() | req.GetRenew().GetSession().GetSecret())
 	if secret == 0 {
@@ -22,26 +25,30 @@ func (s *sessions) watch(c *conn, req *pb.Request, reply replyFunc) replyFunc {
 	}
 	return func(response []byte) {
 		if codeOf(response) == pb.Code_CODE_UNSPECIFIED {
-			s.bind(secret, c)
+			response = s.bind(secret, c, response)
 		}
 		reply(response)
 	}
 }
 
-func (s *sessions) bind(secret wire.Secret, c *conn) {
+func (s *sessions) bind(secret wire.Secret, c *conn, response []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.gone || s.conns[secret] == c {
-		return
+	if c.gone {
+		return response
+	}
+	if s.conns == nil {
+		s.conns, s.passes = map[wire.Secret]*conn{}, map[*conn]uint64{}
+	}
+	if response, s.passes[c] = c.door.passes.Refresh(response, c.key.GetId(), s.passes[c]); s.conns[secret] == c {
+		return response
 	}
 	s.unbind(secret)
-	if s.conns == nil {
-		s.conns = map[wire.Secret]*conn{}
-	}
 	if c.secrets == nil {
 		c.secrets = map[wire.Secret]struct{}{}
 	}
 	s.conns[secret], c.secrets[secret] = c, struct{}{}
+	return response
 }
 
 func (s *sessions) unbind(secret wire.Secret) {
@@ -55,6 +62,7 @@ func (s *sessions) drop(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.gone = true
+	delete(s.passes, c)
 	for secret := range c.secrets {
 		s.unbind(secret)
 	}

@@ -56,7 +56,7 @@ func (u *upstream) submit(number uint64, entry []byte, b bundle) {
 	u.inFlight = append(u.inFlight, sent{number, entry, b})
 	if u.leader != nil {
 		u.stage(entry)
-		out = u.leader.bundles
+		out = u.leader.outboxFor(entry)
 	}
 	u.mu.Unlock()
 	if out != nil {
@@ -65,7 +65,7 @@ func (u *upstream) submit(number uint64, entry []byte, b bundle) {
 }
 
 func (u *upstream) stage(entry []byte) {
-	u.leader.bundles.Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
+	u.leader.outboxFor(entry).Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
 }
 
 // onResults ignores a deposed leader once its successor has been sent the same bundles. Its results
@@ -98,6 +98,7 @@ func (u *upstream) onTopology(l *link, t *pb.Topology) {
 			for _, s := range u.inFlight {
 				u.stage(s.entry)
 			}
+			l.renewals.Flush()
 			l.bundles.Flush()
 		}
 	case u.leader == l:

@@ -48,6 +48,8 @@ type callTable struct {
 	lastID     uint64
 	overdue    int // calls
 	unanswered int // copies, on this connection
+	// sendDatagram is nil until the host gives one.
+	sendDatagram func(r *pb.RenewRequest, try int)
 }
 
 func (t *callTable) inOrder() []*Call {

@@ -65,6 +65,7 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		return s
 	}
 	s.term.renewal.fire, s.term.expiry.fire, s.commandTimer.fire = s.renew, s.suspend, s.sendCommand
+	s.term.bypass.timer.fire = s.sendCopy
 	c.sessions, c.bySecret[secret] = append(c.sessions, s), s
 
 	sent := s.stamp(0)
@@ -76,7 +77,7 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		}
 		s.id, s.phase, s.command = u.Session, open, nil
 		s.tell(Event{Kind: Opened})
-		s.confirm(sent, u)
+		s.confirmConnected(sent, u)
 		s.sendCommand()
 		return false
 	})
@@ -156,6 +157,7 @@ func (s *Session) stopCalls() {
 	s.core.Cancel(s.command)
 	s.core.Cancel(s.fetch)
 	s.dropRenewals()
+	s.stopCopies(s.term.number)
 	s.core.stop(&s.term.renewal)
 	s.core.stop(&s.term.expiry)
 }

@@ -35,6 +35,7 @@ type term struct {
 	waiting       []confirmation
 
 	renewal, expiry timer
+	bypass          bypass
 }
 
 type renewal struct {
@@ -67,38 +68,58 @@ func (s *Session) stamp(number uint64) renewal {
 // renew sends a renewal. Each try has a new number, so that its confirmation counts from this try.
 func (s *Session) renew() {
 	c, t := s.core, &s.term
-	if s.phase != open && s.phase != flushing || !c.connected {
+	if s.phase != open && s.phase != flushing || !c.connected && !s.mayBypass() {
 		return // Connected renews
 	}
 	c.set(&t.renewal, c.now.Add(c.jitter(min(max(min(s.duration/6, longestRenewalRetry), 4*c.strain()), s.duration/3))))
-	if len(t.unanswered) > 0 && c.isCrowded() {
+	late := !c.connected || len(t.unanswered) > 0
+	blocked := !c.connected || late && c.isCrowded()
+	if blocked && !s.mayBypass() {
 		return
-	}
-	if len(t.unanswered) == keptRenewals {
-		// Keep the oldest, which a slow service answers first, and the newest, which are worth most.
-		c.Cancel(t.unanswered[keptRenewals/2].call)
-		t.unanswered = slices.Delete(t.unanswered, keptRenewals/2, keptRenewals/2+1)
 	}
 	t.number++
 	r := s.stamp(t.number)
-	r.call = s.call(&pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{
-		Session: s.id, Number: t.number, Heard: t.heard, Have: s.have, ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds()),
-	}}}, func(u *pb.SessionUpdate) bool {
-		s.confirm(r, u)
+	request := &pb.RenewRequest{Session: s.id, Number: t.number, Heard: t.heard, Have: s.have, ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
+	if s.mayBypass() {
+		s.copyIfLate(r, request, late)
+	}
+	if blocked {
+		return
+	}
+	r.call = s.call(&pb.Request{Body: &pb.Request_Renew{Renew: request}}, func(u *pb.SessionUpdate) bool {
+		s.confirmConnected(r, u)
 		return false
 	})
 	r.call.resendAfter = 0
-	t.unanswered = append(t.unanswered, r)
+	t.unanswered = c.keepRenewal(t.unanswered, r)
 }
 
-// confirm takes the reply to a renewal, or to the open, which is renewal 0.
-func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
+// keepRenewal adds to a list that awaits replies. A full one keeps the oldest, which a slow service
+// answers first, and the newest, which are worth most.
+func (c *Core) keepRenewal(list []renewal, r renewal) []renewal {
+	if len(list) == keptRenewals {
+		c.Cancel(list[keptRenewals/2].call)
+		list = slices.Delete(list, keptRenewals/2, keptRenewals/2+1)
+	}
+	return append(list, r)
+}
+
+// confirmConnected takes the connection's reply to a renewal, or to the open, which is renewal 0.
+func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 	c, t := s.core, &s.term
-	t.heard, c.watch.leaderless = max(t.heard, r.number), false
+	t.bypass.connectedAt, c.watch.leaderless = c.now, false
 	for len(t.unanswered) > 0 && t.unanswered[0].number <= r.number {
 		c.Cancel(t.unanswered[0].call)
 		t.unanswered = slices.Delete(t.unanswered, 0, 1)
 	}
+	s.confirm(r, u)
+}
+
+// confirm takes a confirmation, whichever way it came.
+func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
+	c, t := s.core, &s.term
+	t.heard = max(t.heard, r.number)
+	s.stopCopies(r.number)
 	hold := min(time.Duration(u.GetHoldMs())*time.Millisecond, s.duration)
 	next := c.now.Add(firstRetry)
 	if hold > 0 && r.steps == t.steps {

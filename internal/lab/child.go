@@ -89,6 +89,17 @@ func (c *child) run() error {
 	config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		return injector.Dial(ctx, c.dialer(addr), addr, fault.Servers)
 	}
+	config.DialDatagrams = func(ctx context.Context, addr string) (net.Conn, error) {
+		dialer := new(net.Dialer)
+		if local, ok := c.dialer(addr).LocalAddr.(*net.TCPAddr); ok {
+			dialer.LocalAddr = &net.UDPAddr{IP: local.IP}
+		}
+		conn, err := dialer.DialContext(ctx, "udp", addr)
+		if err != nil {
+			return nil, err
+		}
+		return injector.Datagrams(conn, fault.Servers), nil
+	}
 	if c.Role == readersRole {
 		return fleet.RunReaders(ctx, config)
 	}

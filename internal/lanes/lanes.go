@@ -17,8 +17,9 @@ const (
 	// One step of dealing follows another at once when that is applied. If commits are slow, a few go
 	// side by side, this far apart, or a million grants would wait for 500 round trips.
 	dealSpacing, maxDeals = 3 * time.Millisecond, 3
-	// maxQueued bounds all waiting entries. Doors push back long before this.
-	maxQueued = 1 << 30
+	// maxQueued bounds all waiting entries, and renewals have reserved more, which nothing else can take.
+	// Doors push back long before this.
+	maxQueued, reserved = 1 << 30, 256 << 20
 )
 
 // Lanes holds the entries that wait for the log in one term. Each lane has its own window, so a
@@ -54,7 +55,11 @@ func (l *Lanes) Unapplied() int { return l.queued + l.appendBytes }
 
 // Add queues an entry of one of the three kinds that doors make. It reports false if there is no room.
 func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
-	if l.queued+len(entry) > maxQueued {
+	room := maxQueued
+	if kind == wire.KindRenewals {
+		room += reserved
+	}
+	if l.queued+len(entry) > room {
 		return false
 	}
 	switch kind {

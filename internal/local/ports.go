@@ -23,8 +23,8 @@ const (
 func addr(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
 
 // reserve keeps other clusters from choosing a block, even while its nodes are down, by holding
-// the UDP port of the same number.
-func reserve(port int) (io.Closer, error) { return net.ListenPacket("udp", addr(port)) }
+// the UDP port with the number of its first peer port. Doors use their own UDP ports.
+func reserve(port int) (io.Closer, error) { return net.ListenPacket("udp", addr(port+maxNodes)) }
 
 // claims are given up together.
 type claims []io.Closer

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -23,6 +24,10 @@ type doors struct {
 	mu    sync.RWMutex
 	last  uint32
 	links map[uint32]*doorLink
+	// renewals are the doors' connections for renewals, which get only results. They are numbered with the links.
+	renewals map[uint32]*doorLink
+	// passSecret is what doors derive clients' passes from. It never changes.
+	passSecret []byte
 }
 
 type doorLink struct {
@@ -35,7 +40,24 @@ type doorLink struct {
 func (d *doors) get(link uint32) *doorLink {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.links[link]
+	return cmp.Or(d.links[link], d.renewals[link])
+}
+
+// add numbers a connection, and keeps it in one of the two tables until remove is called.
+func (d *doors) add(table *map[uint32]*doorLink, l *doorLink) (link uint32, remove func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.last++
+	link = d.last
+	if *table == nil {
+		*table = map[uint32]*doorLink{}
+	}
+	(*table)[link] = l
+	return link, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(*table, link)
+	}
 }
 
 func (d *doors) gatewaysLocked() []string {
@@ -89,7 +111,7 @@ func (r *Replica) announce() {
 	defer r.doors.mu.Unlock()
 	s := r.standing.Load()
 	t := &pb.Topology{Server: r.cfg.ID, Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
-		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked()}
+		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), PassSecret: r.doors.passSecret}
 	for _, l := range r.doors.links {
 		l.out.SendMessage(wire.TypeTopology, t)
 	}
@@ -116,14 +138,7 @@ func (r *Replica) serveLink(conn net.Conn, _ uint64) {
 		return
 	}
 	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr()}, &r.doors
-	d.mu.Lock()
-	d.last++
-	link := d.last
-	if d.links == nil {
-		d.links = map[uint32]*doorLink{}
-	}
-	d.links[link] = l
-	d.mu.Unlock()
+	link, remove := d.add(&d.links, l)
 	r.announce()
 	if r.standing.Load().Leading {
 		l.sendNotices(r.unacked())
@@ -131,10 +146,19 @@ func (r *Replica) serveLink(conn net.Conn, _ uint64) {
 
 	err := r.readLink(link, l, frames)
 	r.cfg.Logger.Debug("a door's link closed", "gateway", l.gateway, "error", err)
-	d.mu.Lock()
-	delete(d.links, link)
-	d.mu.Unlock()
+	remove()
 	r.announce()
+}
+
+// serveRenewals takes a door's renewals, and answers them on the same connection.
+func (r *Replica) serveRenewals(conn net.Conn, _ uint64) {
+	defer conn.Close()
+	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
+	l := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend)}
+	link, remove := r.doors.add(&r.doors.renewals, l)
+	defer remove()
+	err := r.readLink(link, l, wire.NewReader(conn))
+	r.cfg.Logger.Debug("a door's connection for renewals closed", "error", err)
 }
 
 func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error {

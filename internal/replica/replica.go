@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
@@ -101,6 +102,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes
+	r.doors.passSecret = datagram.NewSecret()
 	r.space.recheck = make(chan struct{}, 1)
 
 	var err error
@@ -128,6 +130,7 @@ func Start(cfg Config) (*Replica, error) {
 	close(r.started)
 	cfg.Net.Handle(transport.Link, r.serveLink)
 	cfg.Net.Handle(transport.Query, r.serveQueries)
+	cfg.Net.Handle(transport.Renewal, r.serveRenewals)
 	r.tasks.Go(func() {
 		clock.Every(r.ctx, cfg.Clock, beat, func() {
 			r.beats.Add(1)

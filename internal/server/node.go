@@ -119,6 +119,19 @@ func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {
 	return registry
 }
 
+// serveDatagrams opens the door's UDP port, which only the machine's own network has.
+func (n *Node) serveDatagrams(d *door.Door, addr *net.TCPAddr) {
+	if _, own := n.Sockets.(socket.TCP); !own {
+		return
+	}
+	datagrams, err := socket.ListenDatagrams(addr)
+	if err != nil {
+		n.Logger.Warn("cannot open the door's UDP port, so renewals reach this door only over connections", "error", err)
+		return
+	}
+	d.ServeDatagrams(datagrams)
+}
+
 // openDoor serves clients, natively and over HTTP on one port, and returns what closes it.
 func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener, backup web.BackupFunc, more ...prometheus.Collector) func() {
 	var config *tls.Config
@@ -130,6 +143,7 @@ func (n *Node) openDoor(network *transport.Network, server uint64, addr string, 
 		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		TLS:       config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
 	site := web.Start(web.Config{Cluster: n.Cluster, Door: d, Backup: backup, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
+	n.serveDatagrams(d, clients.Addr().(*net.TCPAddr))
 	d.Serve(clients, site.Serve)
 	return func() {
 		site.Close()

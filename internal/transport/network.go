@@ -25,7 +25,7 @@ import (
 // Service is what a connection is for. Each has connections of its own, so none queues behind another.
 type Service uint8
 
-// The services of a server. A gateway may use only Link and Query.
+// The services of a server. A gateway may use only Link, Query and Renewal.
 const (
 	Raft Service = 1 + iota
 	RaftBulk
@@ -35,9 +35,10 @@ const (
 	Query
 	// identify ends after the handshake, which says which process is at an address.
 	identify
+	Renewal
 )
 
-func (s Service) openToGateways() bool { return s == Link || s == Query }
+func (s Service) openToGateways() bool { return s == Link || s == Query || s == Renewal }
 
 const (
 	handshakeTimeout = 5 * time.Second

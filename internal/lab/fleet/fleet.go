@@ -32,9 +32,9 @@ type Config struct {
 	HostMachines int
 
 	// These go to the client, and may be left out.
-	Dial func(ctx context.Context, addr string) (net.Conn, error)
-	TLS  *tls.Config
-	Key  string
+	Dial, DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
+	TLS                 *tls.Config
+	Key                 string
 }
 
 const (
@@ -98,6 +98,7 @@ func (p *process) connect(ctx context.Context, cfg driftproof.Config) *driftproo
 		cfg.Addrs = p.Addrs
 	}
 	cfg.Dialer, cfg.TLS, cfg.Key, cfg.IgnoreEnv = p.Dial, p.TLS, p.Key, true
+	cfg.DatagramDialer = p.DialDatagrams
 	for {
 		client, err := driftproof.Dial(ctx, cfg)
 		if err == nil {

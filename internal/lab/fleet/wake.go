@@ -26,7 +26,7 @@ func (m *machine) overslept(now record.Time) bool {
 	return passed != 0 && now.Sub(passed) > m.Scenario.Fleet.Lease.Duration
 }
 
-// writeFirstOnWaking wraps the machine's dialer. Call it before anything dials.
+// writeFirstOnWaking wraps the machine's dialers. Call it before anything dials.
 func (m *machine) writeFirstOnWaking() {
 	dial := m.Dial
 	if dial == nil {
@@ -34,7 +34,16 @@ func (m *machine) writeFirstOnWaking() {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 	}
-	m.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+	m.Dial = m.drowsy(dial)
+	if m.DialDatagrams != nil {
+		m.DialDatagrams = m.drowsy(m.DialDatagrams)
+	}
+}
+
+type dialFunc = func(ctx context.Context, addr string) (net.Conn, error)
+
+func (m *machine) drowsy(dial dialFunc) dialFunc {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, addr)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,52 @@
+package door
+
+import (
+	"errors"
+	"net"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/datagram"
+	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/socket"
+)
+
+// ServeDatagrams takes renewals from conn, in the background, until the door closes. What is not
+// authenticated gets no answer.
+func (d *Door) ServeDatagrams(conn *socket.Datagrams) {
+	d.tasks.Go(func() {
+		<-d.ctx.Done()
+		_ = conn.Close()
+	})
+	d.tasks.Go(func() {
+		for packet := make([]byte, datagram.MaxSize); ; {
+			n, from, err := conn.Receive(packet)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				_ = clock.Sleep(d.ctx, d.cfg.Clock, beat)
+				continue
+			}
+			r, err := d.passes.Open(packet[:n])
+			if err != nil {
+				d.strayDatagrams.Add(1)
+				continue
+			}
+			d.datagrams.Add(1)
+			d.cfg.Faults.Arrive(fault.Clients, func() { d.onDatagram(r, from) })
+		}
+	})
+}
+
+func (d *Door) onDatagram(r *datagram.Request, from socket.Peer) {
+	req := &pb.Request{KeyId: r.Ticket.KeyID(), Body: &pb.Request_Renew{Renew: r.Renew}}
+	d.renewals.addDatagram(r.Ticket, req, func(response []byte) {
+		if codeOf(response) == pb.Code_CODE_UNAVAILABLE {
+			return // the client tries another door in any case
+		}
+		if packet := r.Reply(response); packet != nil {
+			d.cfg.Faults.Leave(fault.Clients, func() { from.Send(packet) })
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package door
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func renewalOf(session, number uint64) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: &pb.Session{Secret: session, Opened: 1}, Number: number}}}
+}
+
+// nextRenewals returns the next entry that has any, and skips all others.
+func (s *fakeServer) nextRenewals() (wire.Entry, []*pb.Request) {
+	for {
+		e, commands := <-s.bundles, new(pb.Commands)
+		if e.Kind == wire.KindRenewals && must(commands, wire.ParseMessage(e.Body, commands)).GetRequests()[0].GetRenew() != nil {
+			return e, commands.GetRequests()
+		}
+	}
+}
+
+func (s *fakeServer) confirm(e wire.Entry, requests []*pb.Request) {
+	responses := new(pb.Responses)
+	for range requests {
+		responses.Responses = append(responses.Responses, &pb.Response{})
+	}
+	s.out.SendCall(wire.TypeResults, e.Number, responses)
+}
+
+func TestRenewalsPassEventsThatAreStuck(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	c.append(1, 100)
+	first := <-leader.bundles
+	leader.clogged.Lock()
+	defer leader.clogged.Unlock()
+	c.append(2, largeBundle)
+	c.sync()
+	leader.store(first) // more are under way, so renewals begin to gather
+	c.expect(wire.TypeAcks)
+
+	c.ask(renewalOf(5, 1))
+	leader.confirm(leader.nextRenewals())
+	if reply := c.reply(); reply.GetError() != nil || reply.GetPass() == nil {
+		t.Fatalf("the renewal was answered with %v", reply)
+	}
+}
+
+func TestOtherRequestsCannotFillTheLaneOfRenewals(t *testing.T) {
+	r := newRig(t)
+	c, bulk := r.greet(), strings.Repeat("x", 64<<10)
+	for n := range uint64(2 * sharedWaitingBytes / len(bulk)) {
+		c.ask(&pb.Request{Body: &pb.Request_OpenSession{OpenSession: &pb.OpenSessionRequest{Secret: n, Worker: bulk}}})
+	}
+	c.ask(renewalOf(5, 1))
+	if _, requests := r.servers[0].nextRenewals(); len(requests) != 1 {
+		t.Fatalf("the entry has %d requests", len(requests))
+	}
+}
+
+func TestASessionHasOnePlaceInTheLane(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	c.ask(renewalOf(5, 1))
+	e, requests := leader.nextRenewals()
+	for _, number := range []uint64{2, 4, 3} {
+		c.ask(renewalOf(5, number))
+	}
+	for range 2 {
+		if reply := c.reply(); reply.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
+			t.Fatalf("a superseded renewal was answered with %v", reply)
+		}
+	}
+	leader.confirm(e, requests)
+	if _, requests = leader.nextRenewals(); len(requests) != 1 || requests[0].GetRenew().GetNumber() != 4 {
+		t.Fatalf("the next entry has %v, and should have only the latest", requests)
+	}
+}
