@@ -16,9 +16,9 @@ import (
 
 const (
 	closePatience = 5 * time.Second
-	// maxCalls is how many reads and operator's calls are sent at a time. It leaves half of a
-	// door's allowance to the sessions.
-	maxCalls = 16384
+	// maxCalls is how many reads and operator's calls are sent at a time. Long polls are counted apart,
+	// so that any number of follows leaves room for other calls. Together they fit what a door takes.
+	maxCalls, maxPolls = 16384, 98304
 )
 
 // Client is one connection to a cluster. It moves to another door by itself when that one fails,
@@ -27,7 +27,8 @@ type Client struct {
 	config Config
 	clock  clock.Clock
 	finder *dial.Finder
-	calls  chan struct{} // holds a value for each call that is under way
+	// These hold a value for each call that is under way.
+	calls, polls chan struct{}
 
 	// closing ends when Shutdown begins.
 	closing      context.Context
@@ -71,7 +72,7 @@ func dialWithClock(ctx context.Context, config Config, clk clock.Clock) (*Client
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), finder: dial.NewFinder(dial.Config{
+	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), polls: make(chan struct{}, maxPolls), finder: dial.NewFinder(dial.Config{
 		Addrs: config.Addrs, Cluster: config.Cluster, Access: access,
 		NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Clock: clk, Logger: config.Logger,
 	})}
@@ -219,9 +220,13 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
+	slots := c.calls
+	if waitMs > 0 {
+		slots = c.polls
+	}
 	select {
-	case c.calls <- struct{}{}:
-		defer func() { <-c.calls }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
@@ -239,7 +244,7 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 
 	c.lock()
 	defer c.unlock()
-	c.core.Cancel(call)
+	c.core.Withdraw(call)
 	switch {
 	case call.Setback() != nil:
 		return nil, fmt.Errorf("%w: %w", context.Cause(ctx), public(call.Setback()))

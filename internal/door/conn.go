@@ -109,6 +109,7 @@ func (c *conn) serve() {
 		c.dropAt.Store(0)
 		err = c.handleFrame()
 	}
+	c.door.queries.withdrawAll(c.raw)
 	refusal := refusalFor(err)
 	if refusal == nil {
 		_ = c.raw.Close()
@@ -224,25 +225,33 @@ func (c *conn) onRequest(body []byte) error {
 	if err != nil {
 		return err
 	}
+	from := caller{conn: c.raw, call: id}
+	if wire.IsWithdrawal(body) {
+		c.door.queries.withdraw(from)
+		return nil
+	}
 	req := new(pb.Request)
 	if err := wire.ParseMessage(body, req); err != nil {
 		return err
 	}
 	paged := req.GetRead() != nil || req.GetFeed() != nil
+	counted := !isReading(req) // reads have their own limit, so that they cannot crowd out sessions
 	reply := func(response []byte) {
-		c.unanswered.Add(-1)
+		if counted {
+			c.unanswered.Add(-1)
+		}
 		if paged && len(response) > smallPage && c.isBehind() {
 			response = behind
 		}
 		c.out.SendBytes(wire.TypeReply, id, response)
 	}
 	switch {
-	case c.unanswered.Add(1) > maxUnanswered && req.GetRenew() == nil:
+	case counted && c.unanswered.Add(1) > maxUnanswered && req.GetRenew() == nil:
 		reply(failure(pb.Code_CODE_UNAVAILABLE, "a connection can have %d requests unanswered", maxUnanswered))
 	case paged && c.isBehind():
 		reply(behind)
 	default:
-		c.door.handle(caller{conn: c.raw}, c.key, req, c.door.sessions.watch(c, req, reply))
+		c.door.handle(from, c.key, req, c.door.sessions.watch(c, req, reply))
 	}
 	return nil
 }

@@ -58,13 +58,12 @@ func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
 // askForPages asks for more than the door would hold for one client, and waits until it has answered.
 func askForPages(r *rig) (c *client, pages int) {
 	c, pages = r.greet(), 2*maxUnread>>20
-	conn := r.conns()[0]
 	for range pages {
 		c.ask(readRequest)
 	}
 	c.ask(renewRequest)
 	<-r.servers[0].bundles
-	r.until("every read is answered", func() bool { return conn.unanswered.Load() == 1 })
+	r.until("every read is answered", func() bool { return r.places() == 0 })
 	return c, pages
 }
 

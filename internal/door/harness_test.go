@@ -2,6 +2,7 @@ package door
 
 import (
 	"bytes"
+	"encoding/binary"
 	"log/slog"
 	"net"
 	"sync"
@@ -37,6 +38,7 @@ type fakeServer struct {
 	// clogged keeps the server from reading the connection for bundles.
 	clogged sync.Mutex
 	deaf    atomic.Bool // it drops queries
+	dropped sync.Map    // by their ids, whether the door still wants them
 }
 
 func must[T any](v T, err error) T {
@@ -174,9 +176,13 @@ func (s *fakeServer) serveQueries(conn net.Conn, _ uint64) {
 			return
 		}
 		if s.deaf.Load() {
+			s.dropped.Store(binary.LittleEndian.Uint64(body), !wire.IsWithdrawal(body[8:]))
 			continue
 		}
 		id, body, _ := wire.SplitID(body)
+		if wire.IsWithdrawal(body) {
+			continue
+		}
 		var req pb.Request
 		_ = wire.ParseMessage(body, &req)
 		resp := &pb.Response{Body: &pb.Response_Key{Key: &pb.Key{Id: req.GetKeyId()}}}
@@ -243,8 +249,10 @@ func (c *client) sync() map[wire.Status]int {
 	}
 }
 
+var lastCall atomic.Uint64
+
 func (c *client) ask(req *pb.Request) {
-	c.send(wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, 1), req))
+	c.send(wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, lastCall.Add(1)), req))
 }
 
 func (c *client) reply() *pb.Response {

@@ -2,6 +2,9 @@ package door
 
 import (
 	"bytes"
+	"net"
+	"slices"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -16,29 +19,52 @@ const (
 
 // queries passes each query to a server, and on to the next if that one cannot answer.
 type queries struct {
-	door *Door
+	door     *Door
+	lastCall atomic.Uint64 // numbers the calls that come without an id
 
 	mu      crowdLock
 	last    uint64
 	pending map[uint64]*query
+	readers map[net.Conn]*reader
+	places  int // taken by readers
 }
 
 type query struct {
+	id      uint64
 	request []byte
 	route   route
 	reply   replyFunc
 
-	at      *link   // where it is now, or nil while it waits for a server
-	sentAt  int64   // the beat in which it went there
-	tried   []*link // the servers that failed it since the last beat
-	failing int64   // beats in which it had no server
-	failure []byte  // the last server's refusal
+	reader  *reader // nil unless it may be withdrawn
+	call    uint64  // the reader's id for it
+	repeats int     // further copies that the reader has sent
+
+	copies  []sentCopy // at the servers that may be working on it
+	at      *link      // where it is now, or nil while it waits for a server
+	sentAt  int64      // the beat in which it went there
+	tried   []*link    // the servers that failed it since the last beat
+	failing int64      // beats in which it had no server
+	failure []byte     // the last server's refusal
 }
 
-func (qs *queries) add(req *pb.Request, r route, reply replyFunc) {
+type sentCopy struct {
+	to  *link
+	out *wire.Outbox
+}
+
+// newQuery refuses a request that is too large.
+func newQuery(req *pb.Request, r route, reply replyFunc) (*query, bool) {
 	q := &query{request: wire.AppendMessage(nil, req), route: r, reply: reply}
 	if len(q.request) > maxQueryBytes {
 		reply(failure(pb.Code_CODE_INVALID, "a query is at most %d bytes, and this one has %d", maxQueryBytes, len(q.request)))
+		return nil, false
+	}
+	return q, true
+}
+
+func (qs *queries) add(req *pb.Request, r route, reply replyFunc) {
+	q, ok := newQuery(req, r, reply)
+	if !ok {
 		return
 	}
 	defer qs.mu.leave(qs.mu.enter())
@@ -46,16 +72,47 @@ func (qs *queries) add(req *pb.Request, r route, reply replyFunc) {
 		reply(failure(pb.Code_CODE_UNAVAILABLE, "the door has %d queries unanswered: add a gateway", maxQueries))
 		return
 	}
-	qs.last++
-	qs.pending[qs.last] = q
-	qs.send(qs.last, q)
+	qs.start(q)
 }
 
-func (qs *queries) send(id uint64, q *query) {
+func (qs *queries) start(q *query) {
+	qs.last++
+	q.id, qs.pending[qs.last] = qs.last, q
+	qs.send(q)
+}
+
+// send asks a server. One that has a copy already drops that for the new one.
+func (qs *queries) send(q *query) {
 	var out *wire.Outbox
 	if q.at, out = qs.door.upstream.pick(q.route, q.tried); q.at != nil {
 		q.sentAt = qs.door.beats.Load()
-		out.SendBytes(wire.TypeRequest, id, q.request)
+		q.forgetCopy(q.at)
+		q.copies = append(q.copies, sentCopy{q.at, out})
+		out.SendBytes(wire.TypeRequest, q.id, q.request)
+	}
+}
+
+func (q *query) forgetCopy(at *link) {
+	q.copies = slices.DeleteFunc(q.copies, func(c sentCopy) bool { return c.to == at })
+}
+
+// finish forgets a query, and stops the work of every server but the one that has answered, if any has.
+func (qs *queries) finish(q *query, answered *link) {
+	delete(qs.pending, q.id)
+	if q.reader != nil {
+		qs.forgetReader(q)
+	}
+	for _, c := range q.copies {
+		if c.to != answered {
+			c.out.SendBytes(wire.TypeRequest, q.id, nil)
+		}
+	}
+}
+
+func (q *query) answer(response []byte) {
+	q.reply(response)
+	for range q.repeats {
+		q.reply(repeated)
 	}
 }
 
@@ -69,14 +126,15 @@ func (qs *queries) onReply(from *link, body []byte) error {
 	if q == nil || codeOf(response) == pb.Code_CODE_UNAVAILABLE {
 		if q != nil && q.at == from {
 			q.tried, q.failure = append(q.tried, from), bytes.Clone(response)
-			qs.send(id, q)
+			q.forgetCopy(from)
+			qs.send(q)
 		}
 		qs.mu.Unlock()
 		return nil
 	}
-	delete(qs.pending, id)
+	qs.finish(q, from)
 	qs.mu.Unlock()
-	q.reply(response)
+	q.answer(response)
 	return nil
 }
 
@@ -84,10 +142,10 @@ func (qs *queries) onReply(from *link, body []byte) error {
 func (qs *queries) reroute(from *link) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	for id, q := range qs.pending {
+	for _, q := range qs.pending {
 		if q.at == from {
 			q.tried = nil
-			qs.send(id, q)
+			qs.send(q)
 		}
 	}
 }
@@ -99,9 +157,9 @@ func (qs *queries) relieve(lagging *link) {
 	}
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	for id, q := range qs.pending {
+	for _, q := range qs.pending {
 		if q.at == lagging && q.route == (route{}) && len(q.tried) == 0 {
-			qs.send(id, q)
+			qs.send(q)
 		}
 	}
 }
@@ -109,7 +167,7 @@ func (qs *queries) relieve(lagging *link) {
 func (qs *queries) onBeat(now int64) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	for id, q := range qs.pending {
+	for _, q := range qs.pending {
 		if q.at != nil && q.at.silent.Load() <= quietBeats {
 			continue
 		}
@@ -120,13 +178,13 @@ func (qs *queries) onBeat(now int64) {
 		}
 		if q.failing++; q.failing <= patienceBeats {
 			q.tried = nil
-			qs.send(id, q)
+			qs.send(q)
 			continue
 		}
-		delete(qs.pending, id)
+		qs.finish(q, nil)
 		if q.failure == nil {
 			q.failure = failure(pb.Code_CODE_UNAVAILABLE, "the door %s cannot reach a server that could answer: see `driftproof status`", qs.door.cfg.Addr)
 		}
-		q.reply(q.failure)
+		q.answer(q.failure)
 	}
 }

@@ -23,6 +23,10 @@ func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply replyFunc
 		d.stampFor(from, req, reply)
 		return
 	}
+	if isReading(req) {
+		d.queries.read(from, req, reply)
+		return
+	}
 	d.route(from.conn, req, reply)
 }
 
@@ -60,8 +64,13 @@ func WithConn(ctx context.Context, conn net.Conn) context.Context {
 
 // Call handles a request as if a client with this key had sent it. An error in the response is returned as a *pb.Error.
 func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Response, error) {
-	from, _ := ctx.Value(connInContext{}).(net.Conn)
-	return d.await(ctx, func(reply replyFunc) { d.handle(caller{from, ctx.Done()}, key, req, reply) })
+	from := caller{call: d.queries.lastCall.Add(1), done: ctx.Done()}
+	from.conn, _ = ctx.Value(connInContext{}).(net.Conn)
+	resp, err := d.await(ctx, func(reply replyFunc) { d.handle(from, key, req, reply) })
+	if err != nil && isReading(req) {
+		d.queries.withdraw(from)
+	}
+	return resp, err
 }
 
 // Append sends one append as if a client with this key had, and waits for the answer. After an
@@ -80,7 +89,7 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, a wire.Append, events []
 	}
 	from := &sender{status: make(chan wire.Status, 1)}
 	for pause := firstRepeatPause; ; pause *= 2 {
-		if refused := d.appends.add(from, []tagged{t}, len(t.events)+commandOverhead); refused != 0 {
+		if refused := d.appends.add(from, []tagged{t}, len(t.events)+len(events)*eventCost+commandOverhead); refused != 0 {
 			return refused, nil
 		}
 		status, err := receive(ctx, d, from.status)

@@ -49,6 +49,8 @@ func (d *Door) stampFor(from caller, req *pb.Request, reply replyFunc) {
 type caller struct {
 	// conn takes turns with the other connections. It is nil for a call from within the process.
 	conn net.Conn
+	// call tells this request from the others that are unanswered on conn.
+	call uint64
 	// done, if set, is closed when the caller gives up this one call.
 	done <-chan struct{}
 }

@@ -17,9 +17,12 @@ const (
 	firstRetry   = 10 * time.Millisecond
 	longestRetry = 400 * time.Millisecond
 
-	// With this many copies unanswered, nothing is sent again on a timeout. An outage thus cannot
-	// fill the door's allowance of 32,768.
+	// With this many copies of sessions' requests unanswered, none is sent again on a timeout. An outage
+	// thus cannot fill the door's allowance of 32,768.
 	crowded = 8192
+	// plainCall is set in the id of a call that is not about a session. Those do not count toward crowded,
+	// since a door keeps only one copy of a read, and on a new connection they are sent last.
+	plainCall = 1 << 63
 )
 
 // Call is a request that awaits its reply. It is sent again until it has one.
@@ -36,6 +39,7 @@ type Call struct {
 	timer    timer
 	resendUp bool // the timer is set for the next copy, not for becoming overdue
 	overdue  bool
+	atDoor   bool // its latest copy is unanswered
 	pause    time.Duration
 	setback  *pb.Error
 }
@@ -59,7 +63,7 @@ func (t *callTable) inOrder() []*Call {
 // Call sends a request that is not about a session, and that the server may hold for wait. Unless
 // it is cancelled, done is called once, under the same rules as a Host's methods.
 func (c *Core) Call(r *pb.Request, wait time.Duration, done func(*pb.Response, error)) *Call {
-	call := &Call{request: r, wait: wait, resendAfter: resendQueryAfter, reply: func(r *pb.Response, err error) bool {
+	call := &Call{id: plainCall, request: r, wait: wait, resendAfter: resendQueryAfter, reply: func(r *pb.Response, err error) bool {
 		done(r, err)
 		return false
 	}}
@@ -68,6 +72,14 @@ func (c *Core) Call(r *pb.Request, wait time.Duration, done func(*pb.Response, e
 		return call
 	}
 	return c.start(call)
+}
+
+// Withdraw is Cancel for a call that Call returned. It also has the service stop working on it, if it is a read.
+func (c *Core) Withdraw(call *Call) {
+	if c.connected && call.atDoor && c.calls.byID[call.id] == call {
+		c.host.SendRequest(call.id, &pb.Request{})
+	}
+	c.Cancel(call)
 }
 
 // Cancel forgets a call, if it is not nil. The request may still take effect.
@@ -83,11 +95,14 @@ func (c *Core) Cancel(call *Call) {
 // Reply takes the door's answer to a request.
 func (c *Core) Reply(id uint64, r *pb.Response) {
 	c.heard()
-	c.calls.unanswered = max(c.calls.unanswered-1, 0)
+	if id&plainCall == 0 {
+		c.calls.unanswered = max(c.calls.unanswered-1, 0)
+	}
 	call := c.calls.byID[id]
 	if call == nil {
 		return
 	}
+	call.atDoor = false
 	var err error
 	if e := r.GetError(); e != nil {
 		if e.Code == pb.Code_CODE_UNAVAILABLE || e.Code == pb.Code_CODE_OUT_OF_ORDER {
@@ -108,7 +123,7 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 
 func (c *Core) start(call *Call) *Call {
 	c.calls.lastID++
-	call.id = c.calls.lastID
+	call.id |= c.calls.lastID
 	call.timer.fire = func() { c.callDue(call) }
 	c.calls.byID[call.id] = call
 	c.sendCall(call)
@@ -119,14 +134,16 @@ func (c *Core) sendCall(call *Call) {
 	if !c.connected {
 		return
 	}
-	c.calls.unanswered++
+	if call.atDoor = true; call.id&plainCall == 0 {
+		c.calls.unanswered++
+	}
 	c.host.SendRequest(call.id, call.request)
 	call.resendUp = false
 	c.set(&call.timer, c.now.Add(call.wait+overdueAfter))
 }
 
 func (c *Core) callDue(call *Call) {
-	if call.resendUp && !c.isCrowded() {
+	if call.resendUp && (!call.atDoor || !c.isCrowded()) {
 		c.sendCall(call)
 		return
 	}

@@ -15,6 +15,7 @@ type command struct {
 
 	shards   []string // to acquire, or in a release, whose queues to leave
 	releases []*Lease
+	names    map[string]bool // of shards and releases, until it is sent
 	pool     string
 	joined   func(error)
 	refusal  *pb.Error
@@ -57,21 +58,28 @@ func (s *Session) joinPool(pool string, leaving bool, done func(error)) {
 	s.sendSoon()
 }
 
-// commandFor returns a command of this kind that is last in the queue and has room.
-func (s *Session) commandFor(kind commandKind) *command {
+// commandFor returns a command of this kind that has room for a shard. It may lie before commands about
+// other shards, or else acquires and releases that alternate would each cost a round trip.
+func (s *Session) commandFor(kind commandKind, shard string) *command {
 	s.sendSoon()
-	if n := len(s.commands); n > 0 {
-		last := s.commands[n-1]
-		if last.kind == kind && !last.sent && len(last.shards)+len(last.releases) < wire.MaxShardsPerCall {
-			return last
+	for _, cmd := range slices.Backward(s.commands) {
+		if cmd.sent || cmd.kind == join || cmd.kind == leave {
+			break
+		}
+		if cmd.kind == kind && len(cmd.shards)+len(cmd.releases) < wire.MaxShardsPerCall {
+			cmd.names[shard] = true
+			return cmd
+		}
+		if cmd.kind == kind || cmd.names[shard] {
+			break
 		}
 	}
-	s.commands = append(s.commands, &command{kind: kind})
+	s.commands = append(s.commands, &command{kind: kind, names: map[string]bool{shard: true}})
 	return s.commands[len(s.commands)-1]
 }
 
 func (s *Session) queueRelease(l *Lease) {
-	cmd := s.commandFor(release)
+	cmd := s.commandFor(release, l.Shard)
 	cmd.releases = append(cmd.releases, l)
 }
 
@@ -87,7 +95,7 @@ func (s *Session) sendCommand() {
 		return
 	}
 	cmd := s.commands[0]
-	cmd.sent = true
+	cmd.sent, cmd.names = true, nil
 	s.counter++
 	s.command = s.call(s.request(cmd), func(u *pb.SessionUpdate) bool {
 		cmd.answered, cmd.version = true, u.GetVersion()

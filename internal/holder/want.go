@@ -49,7 +49,7 @@ func (w *Want) Cancel() {
 	case cl == nil:
 	case cl.asked == w:
 		cl.asked = nil
-		cmd := s.commandFor(release)
+		cmd := s.commandFor(release, w.Shard)
 		cmd.shards = append(cmd.shards, w.Shard)
 	default:
 		cl.behind = slices.DeleteFunc(cl.behind, func(other *Want) bool { return other == w })
@@ -76,7 +76,7 @@ func (s *Session) vacate(shard string) {
 	if w.wait {
 		kind = acquireOrWait
 	}
-	cmd := s.commandFor(kind)
+	cmd := s.commandFor(kind, shard)
 	cmd.shards = append(cmd.shards, shard)
 }
 

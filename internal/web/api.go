@@ -24,6 +24,7 @@ const (
 // newAPI serves the .proto's service. Connect answers a newcomer's first mistakes with a bare
 // status, or with one that invites a retry, so those are caught first and explained.
 func newAPI(s service) http.Handler {
+	s.pages = new(pageBudget)
 	_, api := pbconnect.NewDriftproofHandler(s, strictJSON(), connect.WithInterceptors(connect.UnaryInterceptorFunc(requireSession), connect.UnaryInterceptorFunc(readStamp)),
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes))
 	api = (&bodyBudget{limit: maxBodiesBytes}).guard(api)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/door"
@@ -28,6 +30,7 @@ const (
 type service struct {
 	door  *door.Door
 	clock clock.Clock
+	pages *pageBudget
 }
 
 func call[T any](ctx context.Context, s service, req *pb.Request, body func(*pb.Response) *T) (*T, error) {
@@ -91,18 +94,21 @@ func appendError(status wire.Status, req *pb.AppendRequest) error {
 // Follow goes on through a failover. If the door stays cut off it fails, so that the caller tries another.
 func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect.ServerStream[pb.ReadResponse]) error {
 	since := req.GetSinceUnixMs()
-	for failures := 0; ; {
-		page, err := s.Read(ctx, req)
+	// A page is no larger than all before it together, so a caller who reads nothing never costs a large one.
+	for failures, sent := 0, 0; ; {
+		resp, taken, err := s.page(ctx, &pb.Request{Body: &pb.Request_Read{Read: req}}, uint32(max(sent, smallPageBytes)))
+		page := resp.GetRead()
 		if err != nil {
 			if failures++; failures == followTries || ctx.Err() != nil || connect.CodeOf(err) != connect.CodeUnavailable {
 				return err
 			}
 		} else {
 			since = page.DropBefore(since)
-			if err := pages.Send(page); err != nil {
+			err := pages.Send(page)
+			if taken(); err != nil {
 				return err
 			}
-			failures = 0
+			failures, sent = 0, min(sent+proto.Size(page), math.MaxInt32)
 			req = &pb.ReadRequest{Shard: req.GetShard(), From: page.GetNext(), Limit: req.GetLimit(), Stale: req.GetStale(),
 				WaitMs: uint32(wire.MaxWait.Milliseconds())}
 		}
@@ -159,11 +165,13 @@ func (s service) Settle(ctx context.Context, req *pb.SettleRequest) (*pb.SettleR
 }
 
 func (s service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadResponse, error) {
-	return call(ctx, s, &pb.Request{Body: &pb.Request_Read{Read: req}}, (*pb.Response).GetRead)
+	resp, err := s.onePage(ctx, &pb.Request{Body: &pb.Request_Read{Read: req}})
+	return resp.GetRead(), err
 }
 
 func (s service) Feed(ctx context.Context, req *pb.FeedRequest) (*pb.FeedResponse, error) {
-	page, err := call(ctx, s, &pb.Request{Body: &pb.Request_Feed{Feed: req}}, (*pb.Response).GetFeed)
+	resp, err := s.onePage(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: req}})
+	page := resp.GetFeed()
 	if gap := page.Gap(); gap != nil && !req.GetSkipTrimmed() {
 		return nil, connectError(gap)
 	}

@@ -42,7 +42,7 @@ type Site struct {
 // Start returns a Site that is ready for Serve.
 func Start(c Config) *Site {
 	mux := http.NewServeMux()
-	mux.Handle(apiPath, authenticated(c.Door.Authenticate, newAPI(service{c.Door, c.Clock})))
+	mux.Handle(apiPath, authenticated(c.Door.Authenticate, newAPI(service{door: c.Door, clock: c.Clock})))
 	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
 	mux.Handle("POST "+backup.Path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(http.HandlerFunc(c.serveBackup))))
 	serveStatusPage(mux)
