@@ -298,7 +298,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49, 0}
 }
 
 type Error struct {
@@ -1320,6 +1320,244 @@ func (x *AppendResponse) GetNext() uint64 {
 	return 0
 }
 
+// Batch is an AppendRequest without its session.
+type Batch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       *uint32                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3,oneof" json:"shard_id,omitempty"`
+	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	Events        [][]byte               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Batch) GetShardId() uint32 {
+	if x != nil && x.ShardId != nil {
+		return *x.ShardId
+	}
+	return 0
+}
+
+func (x *Batch) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Batch) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Batch) GetEvents() [][]byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Batch) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type AppendManyRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	// At most 16,384. A shard may have several, in the order of their numbers.
+	Batches       []*Batch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendManyRequest) Reset() {
+	*x = AppendManyRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendManyRequest) ProtoMessage() {}
+
+func (x *AppendManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendManyRequest.ProtoReflect.Descriptor instead.
+func (*AppendManyRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AppendManyRequest) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+func (x *AppendManyRequest) GetBatches() []*Batch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+type AppendManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of the request's batches are durable: all but those in `failures`.
+	Stored uint32 `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	// In the order of the batches.
+	Failures      []*BatchFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendManyResponse) Reset() {
+	*x = AppendManyResponse{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendManyResponse) ProtoMessage() {}
+
+func (x *AppendManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendManyResponse.ProtoReflect.Descriptor instead.
+func (*AppendManyResponse) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AppendManyResponse) GetStored() uint32 {
+	if x != nil {
+		return x.Stored
+	}
+	return 0
+}
+
+func (x *AppendManyResponse) GetFailures() []*BatchFailure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+// BatchFailure has the error that Append would have given for one batch.
+type BatchFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The batch's place in its request, from 0.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchFailure) Reset() {
+	*x = BatchFailure{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchFailure) ProtoMessage() {}
+
+func (x *BatchFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
+func (*BatchFailure) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BatchFailure) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *BatchFailure) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 // SettleRequest asks what was stored under tokens.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1330,7 +1568,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1580,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1593,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SettleRequest) GetLeases() []*LeaseRef {
@@ -1377,7 +1615,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1627,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1640,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Settlement) GetEnded() bool {
@@ -1428,7 +1666,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1678,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1691,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettleResponse) GetSettlements() []*Settlement {
@@ -1474,7 +1712,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1724,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1737,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeRequest) GetShard() string {
@@ -1529,7 +1767,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1779,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1792,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DescribeRequest) GetShard() string {
@@ -1608,7 +1846,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1858,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1871,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardInfo) GetShard() string {
@@ -1725,7 +1963,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1975,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1988,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListShardsRequest) GetPrefix() string {
@@ -1786,7 +2024,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2036,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2049,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardInfo {
@@ -1836,7 +2074,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2086,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2099,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 type StampResponse struct {
@@ -1874,7 +2112,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2124,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2137,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StampResponse) GetStamp() uint64 {
@@ -1926,7 +2164,7 @@ type PoolSpec struct {
 
 func (x *PoolSpec) Reset() {
 	*x = PoolSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2176,7 @@ func (x *PoolSpec) String() string {
 func (*PoolSpec) ProtoMessage() {}
 
 func (x *PoolSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2189,7 @@ func (x *PoolSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSpec.ProtoReflect.Descriptor instead.
 func (*PoolSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PoolSpec) GetName() string {
@@ -1999,7 +2237,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2249,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2262,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -2049,7 +2287,7 @@ type PoolInfo struct {
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2299,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2312,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -2135,7 +2373,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2385,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2398,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -2183,7 +2421,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2433,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2446,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -2258,7 +2496,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2508,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2521,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -2348,7 +2586,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2598,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2611,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -2417,7 +2655,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2667,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2680,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -2505,7 +2743,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2755,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2768,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -2564,7 +2802,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2814,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2827,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -2638,7 +2876,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2888,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2901,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -2691,7 +2929,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2941,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2954,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -2748,7 +2986,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2998,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +3011,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -2812,7 +3050,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3062,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3075,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 type ListRetentionResponse struct {
@@ -2849,7 +3087,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3099,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3112,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -2900,7 +3138,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3150,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3163,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Key) GetId() uint64 {
@@ -2972,7 +3210,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3222,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3235,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -3018,7 +3256,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3268,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3281,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -3069,7 +3307,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3319,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3332,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3116,7 +3354,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3366,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3379,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Member) GetId() uint64 {
@@ -3182,7 +3420,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3432,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3445,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -3232,7 +3470,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3482,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3495,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 type ActivityRequest struct {
@@ -3268,7 +3506,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3518,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3531,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -3311,7 +3549,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3561,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3574,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -3389,7 +3627,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3639,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3652,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -3517,7 +3755,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3767,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3780,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -3640,7 +3878,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3890,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3903,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -3693,7 +3931,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3943,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3956,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -3821,7 +4059,23 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\t_shard_id\"6\n" +
 	"\x0eAppendResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x8c\x01\n" +
+	"\x05Batch\x12\x1e\n" +
+	"\bshard_id\x18\x01 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06events\x18\x04 \x03(\fR\x06events\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursorB\v\n" +
+	"\t_shard_id\"u\n" +
+	"\x11AppendManyRequest\x120\n" +
+	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12.\n" +
+	"\abatches\x18\x02 \x03(\v2\x14.driftproof.v1.BatchR\abatches\"e\n" +
+	"\x12AppendManyResponse\x12\x16\n" +
+	"\x06stored\x18\x01 \x01(\rR\x06stored\x127\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1b.driftproof.v1.BatchFailureR\bfailures\"P\n" +
+	"\fBatchFailure\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\x05error\"@\n" +
 	"\rSettleRequest\x12/\n" +
 	"\x06leases\x18\x01 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\"4\n" +
 	"\n" +
@@ -4028,7 +4282,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\x80\r\n" +
+	"ROLE_ADMIN\x10\x032\xac\x0e\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -4038,7 +4292,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aRelease\x12\x1d.driftproof.v1.ReleaseRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12H\n" +
 	"\bJoinPool\x12\x1e.driftproof.v1.JoinPoolRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12F\n" +
 	"\aChanges\x12\x1d.driftproof.v1.ChangesRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12E\n" +
-	"\x06Append\x12\x1c.driftproof.v1.AppendRequest\x1a\x1d.driftproof.v1.AppendResponse\x12E\n" +
+	"\x06Append\x12\x1c.driftproof.v1.AppendRequest\x1a\x1d.driftproof.v1.AppendResponse\x12Q\n" +
+	"\n" +
+	"AppendMany\x12 .driftproof.v1.AppendManyRequest\x1a!.driftproof.v1.AppendManyResponse\x12W\n" +
+	"\fAppendStream\x12 .driftproof.v1.AppendManyRequest\x1a!.driftproof.v1.AppendManyResponse(\x010\x01\x12E\n" +
 	"\x06Settle\x12\x1c.driftproof.v1.SettleRequest\x1a\x1d.driftproof.v1.SettleResponse\x12?\n" +
 	"\x04Read\x12\x1a.driftproof.v1.ReadRequest\x1a\x1b.driftproof.v1.ReadResponse\x12C\n" +
 	"\x06Follow\x12\x1a.driftproof.v1.ReadRequest\x1a\x1b.driftproof.v1.ReadResponse0\x01\x12?\n" +
@@ -4069,7 +4326,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(Role)(0),                         // 1: driftproof.v1.Role
@@ -4090,44 +4347,48 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*SessionUpdate)(nil),             // 16: driftproof.v1.SessionUpdate
 	(*AppendRequest)(nil),             // 17: driftproof.v1.AppendRequest
 	(*AppendResponse)(nil),            // 18: driftproof.v1.AppendResponse
-	(*SettleRequest)(nil),             // 19: driftproof.v1.SettleRequest
-	(*Settlement)(nil),                // 20: driftproof.v1.Settlement
-	(*SettleResponse)(nil),            // 21: driftproof.v1.SettleResponse
-	(*RevokeRequest)(nil),             // 22: driftproof.v1.RevokeRequest
-	(*DescribeRequest)(nil),           // 23: driftproof.v1.DescribeRequest
-	(*ShardInfo)(nil),                 // 24: driftproof.v1.ShardInfo
-	(*ListShardsRequest)(nil),         // 25: driftproof.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 26: driftproof.v1.ListShardsResponse
-	(*StampRequest)(nil),              // 27: driftproof.v1.StampRequest
-	(*StampResponse)(nil),             // 28: driftproof.v1.StampResponse
-	(*PoolSpec)(nil),                  // 29: driftproof.v1.PoolSpec
-	(*ListPoolsRequest)(nil),          // 30: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),                  // 31: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 32: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 33: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 34: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 35: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 36: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 37: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 38: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 39: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 40: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 41: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 42: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 43: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 44: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 45: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 46: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 47: driftproof.v1.ListKeysResponse
-	(*Member)(nil),                    // 48: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 49: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),             // 50: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 51: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 52: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 53: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 54: driftproof.v1.ClusterStatus
-	(*ActivityResponse_HotShard)(nil), // 55: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 56: driftproof.v1.ActivityResponse.OddClock
+	(*Batch)(nil),                     // 19: driftproof.v1.Batch
+	(*AppendManyRequest)(nil),         // 20: driftproof.v1.AppendManyRequest
+	(*AppendManyResponse)(nil),        // 21: driftproof.v1.AppendManyResponse
+	(*BatchFailure)(nil),              // 22: driftproof.v1.BatchFailure
+	(*SettleRequest)(nil),             // 23: driftproof.v1.SettleRequest
+	(*Settlement)(nil),                // 24: driftproof.v1.Settlement
+	(*SettleResponse)(nil),            // 25: driftproof.v1.SettleResponse
+	(*RevokeRequest)(nil),             // 26: driftproof.v1.RevokeRequest
+	(*DescribeRequest)(nil),           // 27: driftproof.v1.DescribeRequest
+	(*ShardInfo)(nil),                 // 28: driftproof.v1.ShardInfo
+	(*ListShardsRequest)(nil),         // 29: driftproof.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 30: driftproof.v1.ListShardsResponse
+	(*StampRequest)(nil),              // 31: driftproof.v1.StampRequest
+	(*StampResponse)(nil),             // 32: driftproof.v1.StampResponse
+	(*PoolSpec)(nil),                  // 33: driftproof.v1.PoolSpec
+	(*ListPoolsRequest)(nil),          // 34: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),                  // 35: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 36: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 37: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 38: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 39: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 40: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 41: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 42: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 43: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 44: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 45: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 46: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 47: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 48: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 49: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 50: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 51: driftproof.v1.ListKeysResponse
+	(*Member)(nil),                    // 52: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 53: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),             // 54: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 55: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 56: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 57: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 58: driftproof.v1.ClusterStatus
+	(*ActivityResponse_HotShard)(nil), // 59: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 60: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -4143,75 +4404,83 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	6,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
 	15, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
 	6,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
-	11, // 13: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
-	20, // 14: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
-	24, // 15: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	29, // 16: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	31, // 17: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	33, // 18: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	33, // 19: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	37, // 20: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	39, // 21: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	41, // 22: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	1,  // 23: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	44, // 24: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	3,  // 25: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	48, // 26: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	55, // 27: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	56, // 28: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	48, // 29: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	53, // 30: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	7,  // 31: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	8,  // 32: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	9,  // 33: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	10, // 34: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	12, // 35: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	13, // 36: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	14, // 37: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	17, // 38: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	19, // 39: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	34, // 40: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	34, // 41: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	36, // 42: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	23, // 43: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	25, // 44: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	30, // 45: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	50, // 46: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	51, // 47: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	27, // 48: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	29, // 49: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	22, // 50: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	40, // 51: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	41, // 52: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	42, // 53: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	16, // 54: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	16, // 55: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	5,  // 56: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	16, // 57: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	16, // 58: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	16, // 59: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	16, // 60: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	18, // 61: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	21, // 62: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	35, // 63: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	35, // 64: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	38, // 65: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	24, // 66: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	26, // 67: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	32, // 68: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	54, // 69: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	52, // 70: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	28, // 71: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	32, // 72: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	5,  // 73: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	24, // 74: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	5,  // 75: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	43, // 76: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	54, // [54:77] is the sub-list for method output_type
-	31, // [31:54] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	6,  // 13: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
+	19, // 14: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
+	22, // 15: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
+	4,  // 16: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
+	11, // 17: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
+	24, // 18: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
+	28, // 19: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
+	33, // 20: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	35, // 21: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	37, // 22: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	37, // 23: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	41, // 24: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	43, // 25: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	45, // 26: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	1,  // 27: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	48, // 28: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	3,  // 29: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	52, // 30: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	59, // 31: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	60, // 32: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	52, // 33: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	57, // 34: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	7,  // 35: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	8,  // 36: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	9,  // 37: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	10, // 38: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	12, // 39: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	13, // 40: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	14, // 41: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	17, // 42: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	20, // 43: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	20, // 44: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	23, // 45: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	38, // 46: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	38, // 47: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	40, // 48: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	27, // 49: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	29, // 50: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	34, // 51: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	54, // 52: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	55, // 53: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	31, // 54: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	33, // 55: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	26, // 56: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	44, // 57: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	45, // 58: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	46, // 59: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	16, // 60: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	16, // 61: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	5,  // 62: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	16, // 63: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	16, // 64: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	16, // 65: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	16, // 66: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	18, // 67: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	21, // 68: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	21, // 69: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	25, // 70: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	39, // 71: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	39, // 72: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	42, // 73: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	28, // 74: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	30, // 75: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	36, // 76: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	58, // 77: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	56, // 78: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	32, // 79: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	36, // 80: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	5,  // 81: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	28, // 82: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	5,  // 83: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	47, // 84: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	60, // [60:85] is the sub-list for method output_type
+	35, // [35:60] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -4220,13 +4489,14 @@ func file_driftproof_v1_driftproof_proto_init() {
 		return
 	}
 	file_driftproof_v1_driftproof_proto_msgTypes[13].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -27,23 +28,34 @@ type bodyBudget struct {
 
 func (b *bodyBudget) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body := &countedBody{ReadCloser: r.Body, budget: b, weight: 1}
+		body := &countedBody{ReadCloser: r.Body, budget: b, reply: w, weight: 1}
 		for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
 			if coding := r.Header.Get(header); coding != "" && coding != "identity" {
 				body.weight = maxInflation
 			}
 		}
 		defer func() { b.used.Add(-body.charged) }()
-		counted := *r
+		counted := r.WithContext(context.WithValue(r.Context(), bodyInContext{}, body))
 		counted.Body = body
-		next.ServeHTTP(w, &counted)
+		next.ServeHTTP(w, counted)
 	})
 }
 
 type countedBody struct {
 	io.ReadCloser
 	budget                *bodyBudget
+	reply                 http.ResponseWriter
 	weight, read, charged int64
+}
+
+type bodyInContext struct{}
+
+// endMessage makes a stream's next message count as a body of its own. What was read so far stays
+// charged until release is called.
+func (c *countedBody) endMessage() (release func()) {
+	charged := c.charged
+	c.read, c.charged = 0, 0
+	return func() { c.budget.used.Add(-charged) }
 }
 
 func (c *countedBody) Read(p []byte) (int, error) {

@@ -50,6 +50,10 @@ const (
 	DriftproofChangesProcedure = "/driftproof.v1.Driftproof/Changes"
 	// DriftproofAppendProcedure is the fully-qualified name of the Driftproof's Append RPC.
 	DriftproofAppendProcedure = "/driftproof.v1.Driftproof/Append"
+	// DriftproofAppendManyProcedure is the fully-qualified name of the Driftproof's AppendMany RPC.
+	DriftproofAppendManyProcedure = "/driftproof.v1.Driftproof/AppendMany"
+	// DriftproofAppendStreamProcedure is the fully-qualified name of the Driftproof's AppendStream RPC.
+	DriftproofAppendStreamProcedure = "/driftproof.v1.Driftproof/AppendStream"
 	// DriftproofSettleProcedure is the fully-qualified name of the Driftproof's Settle RPC.
 	DriftproofSettleProcedure = "/driftproof.v1.Driftproof/Settle"
 	// DriftproofReadProcedure is the fully-qualified name of the Driftproof's Read RPC.
@@ -93,6 +97,11 @@ type DriftproofClient interface {
 	JoinPool(context.Context, *pb.JoinPoolRequest) (*pb.SessionUpdate, error)
 	Changes(context.Context, *pb.ChangesRequest) (*pb.SessionUpdate, error)
 	Append(context.Context, *pb.AppendRequest) (*pb.AppendResponse, error)
+	// AppendMany sends batches for any of a session's shards in one call. Each is stored or refused by itself.
+	AppendMany(context.Context, *pb.AppendManyRequest) (*pb.AppendManyResponse, error)
+	// AppendStream is AppendMany without the wait. Requests go to the log in the order sent, and each gets one
+	// reply, in that order. The door ends a stream that has sent nothing for a minute.
+	AppendStream(context.Context) (*connect.BidiStreamForClientSimple[pb.AppendManyRequest, pb.AppendManyResponse], error)
 	Settle(context.Context, *pb.SettleRequest) (*pb.SettleResponse, error)
 	Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
 	// Follow sends the pages of a read, and then new events as they come.
@@ -170,6 +179,18 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+DriftproofAppendProcedure,
 			connect.WithSchema(driftproofMethods.ByName("Append")),
+			connect.WithClientOptions(opts...),
+		),
+		appendMany: connect.NewClient[pb.AppendManyRequest, pb.AppendManyResponse](
+			httpClient,
+			baseURL+DriftproofAppendManyProcedure,
+			connect.WithSchema(driftproofMethods.ByName("AppendMany")),
+			connect.WithClientOptions(opts...),
+		),
+		appendStream: connect.NewClient[pb.AppendManyRequest, pb.AppendManyResponse](
+			httpClient,
+			baseURL+DriftproofAppendStreamProcedure,
+			connect.WithSchema(driftproofMethods.ByName("AppendStream")),
 			connect.WithClientOptions(opts...),
 		),
 		settle: connect.NewClient[pb.SettleRequest, pb.SettleResponse](
@@ -275,6 +296,8 @@ type driftproofClient struct {
 	joinPool      *connect.Client[pb.JoinPoolRequest, pb.SessionUpdate]
 	changes       *connect.Client[pb.ChangesRequest, pb.SessionUpdate]
 	append        *connect.Client[pb.AppendRequest, pb.AppendResponse]
+	appendMany    *connect.Client[pb.AppendManyRequest, pb.AppendManyResponse]
+	appendStream  *connect.Client[pb.AppendManyRequest, pb.AppendManyResponse]
 	settle        *connect.Client[pb.SettleRequest, pb.SettleResponse]
 	read          *connect.Client[pb.ReadRequest, pb.ReadResponse]
 	follow        *connect.Client[pb.ReadRequest, pb.ReadResponse]
@@ -362,6 +385,20 @@ func (c *driftproofClient) Append(ctx context.Context, req *pb.AppendRequest) (*
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// AppendMany calls driftproof.v1.Driftproof.AppendMany.
+func (c *driftproofClient) AppendMany(ctx context.Context, req *pb.AppendManyRequest) (*pb.AppendManyResponse, error) {
+	response, err := c.appendMany.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AppendStream calls driftproof.v1.Driftproof.AppendStream.
+func (c *driftproofClient) AppendStream(ctx context.Context) (*connect.BidiStreamForClientSimple[pb.AppendManyRequest, pb.AppendManyResponse], error) {
+	return c.appendStream.CallBidiStreamSimple(ctx)
 }
 
 // Settle calls driftproof.v1.Driftproof.Settle.
@@ -505,6 +542,11 @@ type DriftproofHandler interface {
 	JoinPool(context.Context, *pb.JoinPoolRequest) (*pb.SessionUpdate, error)
 	Changes(context.Context, *pb.ChangesRequest) (*pb.SessionUpdate, error)
 	Append(context.Context, *pb.AppendRequest) (*pb.AppendResponse, error)
+	// AppendMany sends batches for any of a session's shards in one call. Each is stored or refused by itself.
+	AppendMany(context.Context, *pb.AppendManyRequest) (*pb.AppendManyResponse, error)
+	// AppendStream is AppendMany without the wait. Requests go to the log in the order sent, and each gets one
+	// reply, in that order. The door ends a stream that has sent nothing for a minute.
+	AppendStream(context.Context, *connect.BidiStream[pb.AppendManyRequest, pb.AppendManyResponse]) error
 	Settle(context.Context, *pb.SettleRequest) (*pb.SettleResponse, error)
 	Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
 	// Follow sends the pages of a read, and then new events as they come.
@@ -578,6 +620,18 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		DriftproofAppendProcedure,
 		svc.Append,
 		connect.WithSchema(driftproofMethods.ByName("Append")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftproofAppendManyHandler := connect.NewUnaryHandlerSimple(
+		DriftproofAppendManyProcedure,
+		svc.AppendMany,
+		connect.WithSchema(driftproofMethods.ByName("AppendMany")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftproofAppendStreamHandler := connect.NewBidiStreamHandler(
+		DriftproofAppendStreamProcedure,
+		svc.AppendStream,
+		connect.WithSchema(driftproofMethods.ByName("AppendStream")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftproofSettleHandler := connect.NewUnaryHandlerSimple(
@@ -688,6 +742,10 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofChangesHandler.ServeHTTP(w, r)
 		case DriftproofAppendProcedure:
 			driftproofAppendHandler.ServeHTTP(w, r)
+		case DriftproofAppendManyProcedure:
+			driftproofAppendManyHandler.ServeHTTP(w, r)
+		case DriftproofAppendStreamProcedure:
+			driftproofAppendStreamHandler.ServeHTTP(w, r)
 		case DriftproofSettleProcedure:
 			driftproofSettleHandler.ServeHTTP(w, r)
 		case DriftproofReadProcedure:
@@ -757,6 +815,14 @@ func (UnimplementedDriftproofHandler) Changes(context.Context, *pb.ChangesReques
 
 func (UnimplementedDriftproofHandler) Append(context.Context, *pb.AppendRequest) (*pb.AppendResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Append is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) AppendMany(context.Context, *pb.AppendManyRequest) (*pb.AppendManyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.AppendMany is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) AppendStream(context.Context, *connect.BidiStream[pb.AppendManyRequest, pb.AppendManyResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.AppendStream is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) Settle(context.Context, *pb.SettleRequest) (*pb.SettleResponse, error) {

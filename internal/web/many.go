@@ -1,0 +1,141 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxBatches = 16384
+	// The door reads no further in a stream that has this many requests or bytes unanswered.
+	streamRequests, streamBytes = 256, 8 << 20
+	// batchCost is what a batch takes in memory besides its events, and eventCost what an event takes besides its bytes.
+	batchCost, eventCost = 400, 24
+	// streamSilence is how long a stream may take to send its next request.
+	streamSilence = time.Minute
+)
+
+// startedAppends is a request whose batches are on their way.
+type startedAppends struct {
+	door.Appends
+	batches []door.Batch
+	size    int64
+}
+
+var errIncomplete = pb.Errorf(pb.Code_CODE_INVALID, "an append needs the shard_id and token of its grant, and as seq the stream's next number")
+
+func (s service) startAppends(ctx context.Context, req *pb.AppendManyRequest) (*startedAppends, error) {
+	if req.GetSession().GetSecret() == 0 || req.GetSession().GetOpened() == 0 {
+		return nil, invalid("the request needs the session that OpenSession returned, with both secret and opened")
+	}
+	if len(req.GetBatches()) > maxBatches {
+		return nil, invalid("a request holds at most %d batches, and this one has %d", maxBatches, len(req.GetBatches()))
+	}
+	a := &startedAppends{batches: make([]door.Batch, len(req.GetBatches()))}
+	for i, b := range req.GetBatches() {
+		to := &a.batches[i]
+		to.Append = wire.Append{Secret: wire.Secret(req.GetSession().GetSecret()), Shard: wire.ShardID(b.GetShardId()),
+			Token: wire.Token(b.GetToken()), Seq: wire.Seq(b.GetSeq()), Cursor: b.GetCursor()}
+		to.Events = b.GetEvents()
+		if b.ShardId == nil || b.GetToken() == 0 || b.GetSeq() == 0 {
+			to.Err = errIncomplete
+		}
+		a.size += batchCost + int64(wire.CodedSize(to.Events)) + eventCost*int64(len(to.Events))
+	}
+	var err error
+	a.Appends, err = s.door.StartAppends(keyOf(ctx), a.batches)
+	return a, connectError(err)
+}
+
+func (s service) finishAppends(ctx context.Context, a *startedAppends) *pb.AppendManyResponse {
+	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
+	defer cancel()
+	a.Wait(ctx)
+	resp := new(pb.AppendManyResponse)
+	for i := range a.batches {
+		b := &a.batches[i]
+		err := b.Err
+		if err == nil && b.Status == wire.Stored {
+			resp.Stored++
+			continue
+		}
+		if err == nil {
+			err = appendError(b.Status, &pb.AppendRequest{Token: uint64(b.Token), Seq: uint64(b.Seq)})
+		}
+		resp.Failures = append(resp.Failures, &pb.BatchFailure{Index: uint32(i), Error: pb.Failure(err).GetError()})
+	}
+	return resp
+}
+
+func (s service) AppendMany(ctx context.Context, req *pb.AppendManyRequest) (*pb.AppendManyResponse, error) {
+	a, err := s.startAppends(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	return s.finishAppends(ctx, a), nil
+}
+
+// AppendStream starts each request as it arrives, while another goroutine answers them in order.
+func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb.AppendManyRequest, pb.AppendManyResponse]) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body := ctx.Value(bodyInContext{}).(*countedBody)
+	type unanswered struct {
+		*startedAppends
+		release func()
+	}
+	queue, room, answered := make(chan unanswered, streamRequests), semaphore.NewWeighted(streamBytes), make(chan struct{})
+	go func() {
+		defer close(answered)
+		for a := range queue {
+			if ctx.Err() == nil && stream.Send(s.finishAppends(ctx, a.startedAppends)) != nil {
+				cancel()
+				_ = body.Close() // which ends the wait for a request
+			}
+			a.release()
+		}
+	}()
+	defer func() {
+		close(queue)
+		<-answered
+	}()
+
+	// The server's own deadline is for the whole body. Moving it is costly, so that is done once a second.
+	var deadline time.Time
+	for {
+		if now := clock.Steady(s.clock).Wall(); deadline.Sub(now) < streamSilence {
+			deadline = now.Add(streamSilence + time.Second)
+			_ = http.NewResponseController(body.reply).SetReadDeadline(deadline)
+		}
+		req, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		a, err := s.startAppends(ctx, req)
+		if err != nil {
+			return err
+		}
+		size := min(a.size, streamBytes)
+		if err := room.Acquire(ctx, size); err != nil {
+			return err
+		}
+		uncharge := body.endMessage()
+		queue <- unanswered{a, func() {
+			uncharge()
+			room.Release(size)
+		}}
+	}
+}
