@@ -14,6 +14,6 @@ COPY --from=build /driftproof /usr/local/bin/driftproof
 # The witness lives in /dev/shm, which Docker empties when a container restarts. To keep it, mount
 # a folder of the host's tmpfs there: -v /run/driftproof:/dev/shm
 ENV DRIFTPROOF_CONFIG=/etc/driftproof/driftproof.toml
-EXPOSE 7400 7450
+EXPOSE 7400 7400/udp 7450
 ENTRYPOINT ["/usr/local/bin/driftproof"]
 CMD ["server"]

@@ -10,6 +10,7 @@ spec:
   selector: { app: driftproof }
   ports:
     - { name: door, port: 7400 }
+    - { name: renewals, port: 7400, protocol: UDP }
     - { name: peer, port: 7450 }
 ---
 apiVersion: policy/v1
@@ -68,6 +69,7 @@ spec:
             - secretRef: { name: driftproof-archive, optional: true }
           ports:
             - { name: door, containerPort: 7400 }
+            - { name: renewals, containerPort: 7400, protocol: UDP }
             - { name: peer, containerPort: 7450 }
           startupProbe:
             httpGet: { path: /livez, port: door, scheme: HTTPS }

@@ -9,9 +9,15 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const keyCacheBeats = 5 * beatsPerSecond
+const (
+	keyCacheBeats = 5 * beatsPerSecond
+	// For renewals a key is remembered for longer than any lease, unless the door knows more than a cluster can have.
+	keptKeyBeats = int64(wire.MaxLease / beat)
+	maxKeptKeys  = 1 << 16
+)
 
 // keys remembers which key a secret belongs to, so that a fleet that connects at once asks once.
 // Remembering a revoked key is harmless: the servers check the key's id on every request.
@@ -30,15 +36,28 @@ type knownKey struct {
 
 // Authenticate returns the key that has this secret. A cluster with no keys accepts any, unless NeedsKeys.
 func (d *Door) Authenticate(ctx context.Context, secret string) (*pb.Key, error) {
-	k, hash := d.keys, sha256.Sum256([]byte(secret))
+	return d.keys.find(ctx, secret, false)
+}
+
+// AuthenticateRenewal is Authenticate, except that it waits for no server if it has seen the key before.
+func (d *Door) AuthenticateRenewal(ctx context.Context, secret string) (*pb.Key, error) {
+	return d.keys.find(ctx, secret, true)
+}
+
+func (k *keys) find(ctx context.Context, secret string, mayBeOld bool) (*pb.Key, error) {
+	d, hash := k.door, sha256.Sum256([]byte(secret))
 	k.mu.Lock()
 	known, ok := k.known[hash]
 	k.mu.Unlock()
-	if ok {
+	if ok && d.beats.Load() <= known.until {
+		return known.key, nil
+	}
+	asked := k.asking.DoChan(string(hash[:]), func() (any, error) { return k.ask(d.ctx, hash) })
+	if ok && mayBeOld {
 		return known.key, nil
 	}
 	select {
-	case result := <-k.asking.DoChan(string(hash[:]), func() (any, error) { return k.ask(d.ctx, hash) }):
+	case result := <-asked:
 		key, _ := result.Val.(*pb.Key)
 		return key, result.Err
 	case <-ctx.Done():
@@ -87,5 +106,8 @@ func (k *keys) forget(hash [sha256.Size]byte) {
 func (k *keys) expire(now int64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if len(k.known) <= maxKeptKeys {
+		now -= keptKeyBeats
+	}
 	maps.DeleteFunc(k.known, func(_ [sha256.Size]byte, known knownKey) bool { return now > known.until })
 }

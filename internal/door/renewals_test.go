@@ -1,6 +1,7 @@
 package door
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -77,5 +78,22 @@ func TestASessionHasOnePlaceInTheLane(t *testing.T) {
 	leader.confirm(e, requests)
 	if _, requests = leader.nextRenewals(); len(requests) != 1 || requests[0].GetRenew().GetNumber() != 4 {
 		t.Fatalf("the next entry has %v, and should have only the latest", requests)
+	}
+}
+
+func TestARenewalsKeyIsKnownWhileNoQueryIsAnswered(t *testing.T) {
+	r := newRig(t)
+	must(r.door.Authenticate(t.Context(), "secret"))
+	for _, s := range r.servers {
+		s.deaf.Store(true)
+	}
+	r.pass(2 * keyCacheBeats)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if key, err := r.door.AuthenticateRenewal(ended, "secret"); key.GetId() != keyID {
+		t.Errorf("a renewal got the key %v: %v", key, err)
+	}
+	if _, err := r.door.Authenticate(ended, "secret"); err == nil {
+		t.Error("another call got by on the old answer")
 	}
 }

@@ -16,18 +16,23 @@ const (
 	apiPath = "/" + pbconnect.DriftproofName + "/"
 	// maxRequestBytes fits the largest append in base64.
 	maxRequestBytes = 7 << 20
-	// maxStreams bounds the calls in flight on one HTTP/2 connection. A client queues any more, so
-	// with too few its long polls would hold up its renewals.
-	maxStreams = 4096
 )
 
-// newAPI serves the .proto's service. Connect answers a newcomer's first mistakes with a bare
-// status, or with one that invites a retry, so those are caught first and explained.
+// newAPI serves the .proto's service. Renewals use nothing that other calls can use up.
 func newAPI(s service) http.Handler {
 	s.pages = new(pageBudget)
-	_, api := pbconnect.NewDriftproofHandler(s, strictJSON(), connect.WithInterceptors(connect.UnaryInterceptorFunc(requireSession), connect.UnaryInterceptorFunc(readStamp)),
-		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes))
-	api = (&bodyBudget{limit: maxBodiesBytes}).guard(api)
+	handler := func(maxBytes int) http.Handler {
+		_, api := pbconnect.NewDriftproofHandler(s, strictJSON(), connect.WithInterceptors(connect.UnaryInterceptorFunc(requireSession), connect.UnaryInterceptorFunc(readStamp)),
+			connect.WithReadMaxBytes(maxBytes), connect.WithCompressMinBytes(maxRequestBytes))
+		return api
+	}
+	return sparingRenewals(
+		authenticated(s.door.AuthenticateRenewal, s.checked(handler(freeBodyBytes))),
+		authenticated(s.door.Authenticate, s.checked((&bodyBudget{limit: maxBodiesBytes}).guard(handler(maxRequestBytes)))))
+}
+
+// checked explains a newcomer's first mistakes. Connect answers them with a bare status, or with one that invites a retry.
+func (s service) checked(api http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := checkCall(r); err != nil {

@@ -12,7 +12,7 @@ import (
 const (
 	// maxBodiesBytes bounds the bodies of all calls that are being read or answered.
 	maxBodiesBytes = 256 << 20
-	// A body's first bytes are free, so that renewals pass however many large appends wait. They
+	// A body's first bytes are free, so that small calls pass however many large appends wait. They
 	// cost less than the call's goroutine.
 	freeBodyBytes = 2 << 10
 	// maxInflation is the most that gzip makes of one byte.

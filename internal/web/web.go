@@ -42,7 +42,7 @@ type Site struct {
 // Start returns a Site that is ready for Serve.
 func Start(c Config) *Site {
 	mux := http.NewServeMux()
-	mux.Handle(apiPath, authenticated(c.Door.Authenticate, newAPI(service{door: c.Door, clock: c.Clock})))
+	mux.Handle(apiPath, newAPI(service{door: c.Door, clock: c.Clock}))
 	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
 	mux.Handle("POST "+backup.Path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(http.HandlerFunc(c.serveBackup))))
 	serveStatusPage(mux)
@@ -68,7 +68,7 @@ func Start(c Config) *Site {
 		Handler: guard(c.LocalOnly, onlyFor(c.Cluster, unlessFull(mux))), Protocols: &protocols, MaxHeaderBytes: 16 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute,
 		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
-		ConnContext: door.WithConn,
+		ConnContext: withConn,
 		ErrorLog:    slog.NewLogLogger(c.Logger.Handler(), slog.LevelDebug),
 	}
 	go s.server.Serve(listener{s}) //nolint:errcheck // it only ever says that the site closed
