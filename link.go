@@ -106,6 +106,8 @@ func (c *Client) reasonToMove() dial.Reason {
 		return dial.Silent
 	case c.core.Door() == holder.DoorCutOff:
 		return dial.CutOff
+	case c.link.leave != "" && c.core.Backlogged():
+		return ""
 	}
 	return c.link.leave
 }

@@ -144,6 +144,9 @@ func (c *Core) sendCall(call *Call) {
 
 func (c *Core) callDue(call *Call) {
 	if call.resendUp && (!call.atDoor || !c.isCrowded()) {
+		if call.atDoor { // it may only be slow, and copies would make it slower
+			call.resendAfter = min(2*call.resendAfter, resendQueryAfter)
+		}
 		c.sendCall(call)
 		return
 	}

@@ -100,7 +100,7 @@ func New(host Host, random *rand.Rand) *Core {
 	c := &Core{host: host, rand: random, gridOrigin: clock.Instant(random.Int64N(int64(time.Hour))), bySecret: map[wire.Secret]*Session{}}
 	c.calls.byID = map[uint64]*Call{}
 	c.window.slots = make([]batch, 1) // slot 0 stands for none
-	c.window.allowed = windowBytes
+	c.window.allowed, c.window.flights.quickest = windowBytes, farthest
 	c.window.retry.fire = c.resendStalled
 	c.settling.timer.fire = c.settle
 	c.watch.timer.fire = c.checkDoor
@@ -150,8 +150,8 @@ func (c *Core) Connected() {
 		return
 	}
 	c.connected = true
-	c.watch.progressAt, c.window.allowed = c.now, windowBytes
-	c.window.flights, c.window.turnedBack = flights{}, false
+	c.watch.progressAt, c.window.allowed, c.window.turnedBack = c.now, windowBytes, false
+	c.window.flights.newDoor()
 	for _, s := range c.sessions {
 		s.dropRenewals()
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -86,4 +87,35 @@ func TestAClientThatIsTurnedBackPausesAllItsLeasesEverLonger(t *testing.T) {
 		h.pass(firstPause)
 	}
 	h.want("both are stored", !a.Pending() && !b.Pending())
+}
+
+func TestAClientBehindALongQueueKeepsItsDoor(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.roundTrip(l, time.Millisecond)
+	h.want("calm", !h.core.Backlogged())
+	for _, door := range []string{"at its first door", "at the next"} {
+		h.roundTrip(l, 1200*time.Millisecond)
+		copies := h.send(l, 1)
+		h.want("backlogged", h.core.Backlogged(), door)
+		h.pass(1500 * time.Millisecond)
+		h.want("no slower than before is not silent", h.core.Door() == DoorWell, door)
+		h.ack(wire.Stored, copies...)
+		for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
+			h.reply(renewal, testHold)
+		}
+		h.core.Connected()
+		h.reply(take(h, (*pb.Request).GetRenew), testHold)
+	}
+	h.roundTrip(l, time.Millisecond)
+	h.want("one quick answer ends it", !h.core.Backlogged())
+}
+
+func TestASlowCommandIsSentAgainEverLessOften(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.ack(wire.Fenced, h.send(l, 1)...)
+	h.pass(30 * time.Second)
+	copies := len(takeAll(h, (*pb.Request).GetSettle))
+	h.want("a few copies in 30 s", 2 <= copies && copies <= 6, copies)
 }

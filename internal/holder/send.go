@@ -69,7 +69,7 @@ func (c *Core) Ack(ack wire.Ack) {
 		c.noteStrain(c.now.Sub(b.sentAt))
 	}
 	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull { // those two skip the door's queue
-		w.flights.answered(c.now.Sub(b.sentAt))
+		w.flights.answered(b.sentAt, c.now)
 		w.passedUpTo = max(w.passedUpTo, b.sentAt)
 	}
 	switch ack.Status {

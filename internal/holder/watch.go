@@ -129,7 +129,7 @@ func (c *Core) checkDoor() {
 		w.sweptAt = c.now
 		c.sweepForgotten()
 	}
-	appendsDue := c.window.movedAt.Add(min(overdueAfter+max(c.strain(), c.window.flights.queued), longestStrain))
+	appendsDue := c.window.movedAt.Add(min(overdueAfter+max(c.strain(), c.queued()), longestStrain))
 	if c.calls.overdue == 0 && (c.window.inFlight == 0 || c.now < appendsDue) {
 		c.resetWatch()
 		if c.window.inFlight > 0 {
@@ -149,17 +149,17 @@ func (c *Core) checkDoor() {
 		every = probeEveryInOutage
 	}
 	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
-	every = min(max(every, 4*w.slowness, 4*c.strain(), min(c.window.flights.queued, probeEveryInOutage)), silentAtMost)
+	every = min(max(every, 4*w.slowness, 4*c.strain(), min(c.queued(), probeEveryInOutage)), silentAtMost)
 	if !w.probing && c.now.Sub(w.probedAt) >= every {
 		c.probe()
 	}
 
-	silentAt := max(w.probedAt, w.heardAt).Add(min(max(silentAfter+3*c.strain(), 4*w.slowness), silentAtMost))
+	silentAt := max(w.probedAt, w.heardAt).Add(min(max(silentAfter+3*max(c.strain(), c.queued()), 4*w.slowness), silentAtMost))
 	switch {
 	case w.probing && c.now >= silentAt:
 		w.verdict = DoorSilent
 	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2,
-		waited >= stuckAfter && c.now.Sub(max(w.progressAt, w.ledAt)) >= stuckAfter:
+		waited >= max(stuckAfter, min(2*c.queued(), 3*stuckAfter)) && c.now.Sub(max(w.progressAt, w.ledAt)) >= stuckAfter:
 		w.verdict = DoorCutOff
 	default:
 		w.verdict = DoorWell
