@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestACallIsRetriedUntilItHasOneOutcome(t *testing.T) {
@@ -77,4 +78,17 @@ func TestAcquiresAndReleasesThatAlternateShareCommands(t *testing.T) {
 	h.want("one release", len(release.GetRelease().Leases) == 3, release)
 	h.reply(release, 0)
 	h.want("a shard waits for its own release", slices.Equal(take(h, (*pb.Request).GetAcquire).GetAcquire().Shards, []string{"a"}))
+}
+
+func TestSessionsThatHaveEndedAreNeitherListedNorKept(t *testing.T) {
+	h := newHarness(t)
+	var opened []*Session
+	for secret := range wire.Secret(100) {
+		opened = append(opened, h.core.Open(1<<40+secret, time.Minute, "", nil))
+	}
+	for i, s := range opened {
+		s.Close()
+		live := h.core.Sessions()
+		h.want("the rest, oldest first", slices.Equal(live[1:], opened[i+1:]) && len(h.core.sessions) < 2*len(live), i)
+	}
 }

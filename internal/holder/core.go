@@ -86,7 +86,7 @@ type Core struct {
 
 	connected bool
 	aborted   error
-	sessions  []*Session // those that have not ended, oldest first
+	sessions  []*Session // oldest first; up to half may have ended
 	bySecret  map[wire.Secret]*Session
 
 	calls    callTable
@@ -205,7 +205,7 @@ func (c *Core) Abort(cause error) {
 	}
 	c.Disconnected()
 	c.aborted = cause
-	for _, s := range slices.Clone(c.sessions) {
+	for _, s := range c.Sessions() {
 		s.end(cause)
 	}
 	c.abandonSettling(cause)
@@ -219,7 +219,9 @@ func (c *Core) Abort(cause error) {
 func (c *Core) Err() error { return c.aborted }
 
 // Sessions returns those that have not ended, oldest first.
-func (c *Core) Sessions() []*Session { return slices.Clone(c.sessions) }
+func (c *Core) Sessions() []*Session { return slices.DeleteFunc(slices.Clone(c.sessions), hasEnded) }
+
+func hasEnded(s *Session) bool { return s.phase == ended }
 
 // renewalSlots is how many moments in a lease's duration a client renews at. Sessions that share a
 // connection thus share packets too.

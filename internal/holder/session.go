@@ -175,7 +175,9 @@ func (s *Session) end(cause error) {
 	s.phase, s.err = ended, cause
 	s.stopCalls()
 	delete(c.bySecret, s.secret)
-	c.sessions = slices.DeleteFunc(c.sessions, func(other *Session) bool { return other == s })
+	if len(c.sessions) >= 2*len(c.bySecret) { // a search for each would make closing them all quadratic
+		c.sessions = slices.DeleteFunc(c.sessions, hasEnded)
+	}
 
 	s.refuseWants(cause)
 	lost := fmt.Errorf("%w: %w", ErrLost, cause)
