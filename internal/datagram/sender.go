@@ -178,10 +178,15 @@ func (s *Sender) read(r *route, conn net.Conn) {
 		n, err := conn.Read(packet)
 		if err == nil {
 			s.receive(r, packet[:n])
-		} else if s.setRefused(r); !errors.Is(err, syscall.ECONNREFUSED) {
+		} else if s.setRefused(r); !isAboutOneDatagram(err) {
 			return
 		}
 	}
+}
+
+// isAboutOneDatagram reports whether an error is the network's word that a datagram did not arrive. The socket still works.
+func isAboutOneDatagram(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
 }
 
 func (s *Sender) receive(r *route, packet []byte) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -95,5 +96,22 @@ func TestARenewalsKeyIsKnownWhileNoQueryIsAnswered(t *testing.T) {
 	}
 	if _, err := r.door.Authenticate(ended, "secret"); err == nil {
 		t.Error("another call got by on the old answer")
+	}
+}
+
+func TestDatagramsDoNotPileUpInAnOutage(t *testing.T) {
+	r := newRig(t)
+	leader := r.servers[0]
+	send := func(session uint64) {
+		r.door.renewals.addDatagram(datagram.Ticket{}, renewalOf(session, 1), func([]byte) {})
+	}
+	send(1)
+	e, requests := leader.nextRenewals()
+	send(2)
+	r.pass(2 * stalledBeats)
+	send(3)
+	leader.confirm(e, requests)
+	if _, requests = leader.nextRenewals(); len(requests) != 1 || requests[0].GetRenew().GetSession().GetSecret() != 2 {
+		t.Fatalf("after the outage came %v", requests)
 	}
 }

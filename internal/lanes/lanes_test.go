@@ -98,3 +98,15 @@ func TestTicksCountOnlyCappedTimeAsLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherEntriesCannotTakeTheRoomOfRenewals(t *testing.T) {
+	var l Lanes
+	l.Lead(1)
+	entry := make([]byte, 1<<20)
+	for range (maxQueued + reserved) / len(entry) {
+		l.Add(wire.KindCommands, entry)
+	}
+	if !l.Add(wire.KindRenewals, make([]byte, 1<<10)) {
+		t.Error("a renewal was refused")
+	}
+}
