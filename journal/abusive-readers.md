@@ -12,7 +12,7 @@ So the large differences are real, and a ratio near 2 proves nothing either way.
 
 | Load | Cause | Change | Before | After |
 | --- | --- | --- | --- | --- |
-| 1,000 feeds that match nothing, 50,000 events/s | Feeds ran outside the read slots. Each woke at every entry, and took the state's lock for each stream | Turns, a cache of names, and paced looks | append p99 5,599 ms (calm 30), term 2 to 6, 12,686 events/s | 37 ms (calm 10, and 21 afterward), no election, 50,059/s |
+| 1,000 feeds that match nothing, 50,000 events/s | Feeds ran outside the read slots. Each woke at every entry, and took the state's lock for each stream | Turns, a cache of names, and paced looks | append p99 5,599 ms (calm 30), term 2 to 6, 12,686 events/s | 37 ms (calm 10, and 21 afterward); in a second run 52 ms (15, and 39 afterward); no election, 50,059/s |
 | 100 feeds that catch up, 200,000 events/s | The same, and one page looked at a million items | Turns of 65,536 items | 2,262 ms (calm 16), term 2 to 5, 2 caught up | 30 ms (calm 42), no election, all caught up in 2.4 s |
 | 10,000 watchers, 100 grants/s | One signal woke all at every grant | Topics: a name, a session's change, a session's end | 196 ms (calm 36) | 8.2 ms (calm 7.8) |
 | 30 writers of 8-byte events | The queue to the tail counted compressed bytes | It counts unpacked weight, and so does the door. A read waits only for its own stream's last entry | the next read took 18.9 s | 0.16 s, but see below |
@@ -45,6 +45,6 @@ The three changes for feeds were measured only together.
 
 - Tiny events now push back on everybody. Before, apply ran ahead of the store, at 60 million events a second against its 6 to 12, and readers paid.
   Now the probe's appends wait behind what the doors have admitted: their p99 rose from 0.5 to 2.4 s. A door takes one batch from each connection, however
-  heavy. It should take only a few such batches at a time, from all connections together.
+  heavy. It should take only a few such batches at a time, from all connections together. A trial with a limit of 65,536 such events gave a p99 of 107 ms, at the same rate of events.
 - Abandoned follows at 20,000 a second on two cores leave the probe's p99 at 47 to 111 ms, down from 133 to 293. Taking and withdrawing a query is not done in a turn.
 - A native connection may leave 16 MiB of pages unread, and a door has no bound on their sum.
