@@ -17,7 +17,7 @@ func unlessFull(next http.Handler) http.Handler {
 		if full := door.Full(r.Context()); full != nil {
 			w.Header().Set("Connection", "close")
 			switch r.URL.Path {
-			case "/livez", "/readyz", "/metrics", pbconnect.DriftproofRenewProcedure:
+			case "/livez", "/readyz", healthCheckPath, "/metrics", pbconnect.DriftproofRenewProcedure:
 			default:
 				_ = refusals.Write(w, r, connectError(full))
 				return

@@ -46,6 +46,7 @@ func Start(c Config) *Site {
 	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
 	mux.Handle("POST "+backup.Path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(http.HandlerFunc(c.serveBackup))))
 	serveStatusPage(mux)
+	serveStandardGRPC(mux, c.Door, c.Clock)
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := c.Door.Ready(); err != nil {
