@@ -35,15 +35,18 @@ var shardModel = porcupine.Model{
 			return true, s
 		case record.CallRead:
 			return p.Seq == s.events && p.Digest == s.digest, s
+		case record.CallEnd:
+			return p.Seq == s.events, s
 		}
 		// An append with an unknown outcome never returns, so it can also be placed last, where nobody sees it.
 		unknown := p.Outcome == record.Unknown
 		if p.Token != s.token || s.revoked {
 			return unknown, s
 		}
-		s.events++
-		s.digest, s.cursor = record.Chain(s.digest, s.events, p.Token, []byte(p.Data)), p.Data
-		return unknown || p.Seq == s.events, s
+		first := s.events + 1
+		s.events = first + p.More
+		s.digest, s.cursor = record.Chain(s.digest, first, p.Token, []byte(p.Data)), p.Data
+		return unknown || p.Seq == first, s
 	},
 }
 

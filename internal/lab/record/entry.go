@@ -135,6 +135,7 @@ const (
 	CallAppend  Call = "append"
 	CallRead    Call = "read"
 	CallRevoke  Call = "revoke"
+	CallEnd     Call = "end"  // a look at where the stream ends
 	CallHeld    Call = "held" // all the calls of Held() on one lease
 )
 
@@ -146,8 +147,10 @@ type Probe struct {
 	Began   Time
 	Outcome Outcome `json:",omitempty"` // of an append
 	Token   uint64  `json:",omitempty"` // of the lease
-	// Seq is the next number for an acquire, the number given to an append, and the count of events for a read.
+	// Seq is the next number for an acquire, the number given to an append, and the count of events for a read or an end.
 	Seq uint64 `json:",omitempty"`
+	// More counts the events of an append after the first.
+	More uint64 `json:",omitempty"`
 	// Data is the cursor for an acquire, and both event and cursor for an append. It is never repeated.
 	Data string `json:",omitempty"`
 	// Digest is the Chain of all events that a read returned.

@@ -1,0 +1,261 @@
+package nodesim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/replica"
+	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/store/archive"
+)
+
+const doorPort, peerPort = 7400, 7401
+
+// cluster is what its operator knows. Its fields, and those of its nodes, are guarded by world.mu.
+type cluster struct {
+	w       *world
+	id, key string
+	nodes   []*node // but for those that are gone for good
+	lastID  uint64
+	status  driftproof.Status
+	// harmed is the server whose disk may lack what it acknowledged. No system survives the loss of every
+	// copy, so there is one at a time. harms counts them.
+	harmed *node
+	harms  int
+	// rotting counts the damage that a running server may not have seen.
+	rotting int
+}
+
+// A node is a server or a gateway, with a supervisor that starts it again whenever it ends.
+type node struct {
+	*host
+	c             *cluster
+	id            uint64 // 0 for a gateway
+	data, witness *drive
+	oldCopies     []*drive
+
+	stop  func() error // nil unless it has started
+	ended chan struct{}
+	// doom, if set, ends the process in the middle of its work, after so many more changes to the disk.
+	doom      func()
+	doomAfter int
+	// excused says that it has been given a reason to fail by itself.
+	excused  bool
+	vouching bool
+	gone     bool
+}
+
+// found makes a cluster and starts it. It begins with a backup, unless that is nil.
+func (w *world) found(id string, servers, gateways int, b *backup.Backup) *cluster {
+	c, genesis := &cluster{w: w, id: id}, new(pb.Genesis)
+	if w.setup.Keys {
+		var hash []byte
+		c.key, hash = security.NewKey()
+		key := security.FirstKey(hash)
+		key.Name += "-" + id
+		genesis.Keys = append(genesis.Keys, key)
+	}
+	for range servers {
+		c.newServer()
+	}
+	for _, n := range c.nodes {
+		w.must(server.Found(n.name, server.Founding{Cluster: id, ID: n.id, Members: c.members(), Genesis: genesis, Backup: b, FS: n.data.Mem}), "founding")
+	}
+	for i := range gateways {
+		c.nodes = append(c.nodes, &node{host: w.newHost(fmt.Sprintf("%s-gateway%d", id, i+1)), c: c})
+	}
+	for _, n := range c.nodes {
+		n.launch()
+	}
+	return c
+}
+
+func (c *cluster) newServer() *node {
+	c.lastID++
+	h := c.w.newHost(fmt.Sprintf("%s%d", c.id, c.lastID))
+	n := &node{host: h, c: c, id: c.lastID, data: newDrive(h.dice), witness: newDrive(h.dice)}
+	c.w.locked(func() { c.nodes = append(c.nodes, n) })
+	return n
+}
+
+// servers needs world.mu.
+func (c *cluster) servers() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.id == 0 })
+}
+
+func (c *cluster) serversNow() (servers []*node) {
+	c.w.locked(func() { servers = c.servers() })
+	return servers
+}
+
+func (c *cluster) members() (members []*pb.Member) {
+	for _, n := range c.serversNow() {
+		members = append(members, &pb.Member{Id: n.id, PeerAddr: n.addr(peerPort), DoorAddr: n.addr(doorPort)})
+	}
+	return members
+}
+
+func (c *cluster) lastStatus() (text string) {
+	c.w.locked(func() { text = fmt.Sprintf("%+v", c.status) })
+	return text
+}
+
+// start is all that the simulation knows of a node's insides: thresholds so small that one run reaches them all.
+func (n *node) start(p *process, data, witness mount) (stop func() error, failed func() error, _ error) {
+	w, s := n.c.w, n.c.w.setup
+	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), Clock: p, Sockets: p, Logger: w.logger(n.host)}
+	if n.id == 0 {
+		g, err := server.StartGateway(server.GatewayConfig{Node: common})
+		return g.Stop, nil, err
+	}
+	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness,
+		Store: store.Options{WindowBytes: s.WindowBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second},
+		Limits: replica.Limits{SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
+			Log: consensus.Limits{TailBytes: 8 << 10, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
+	if s.Archive {
+		config.Store.Bucket, config.Store.KeepLocal = archive.Folder{FS: mount{p: p, drive: w.archive}, Dir: n.c.id}, time.Second
+	}
+	running, err := server.Start(config)
+	return running.Stop, func() error {
+		<-running.Done()
+		return running.Err()
+	}, err
+}
+
+// launch starts a process now, and another some time after each one ends.
+func (n *node) launch() {
+	w := n.c.w
+	p, ended := w.newProcess(n.host), make(chan struct{})
+	p.hiccups = w.setup.Hiccups
+	var data, witness mount
+	w.locked(func() {
+		n.ended, data, witness = ended, mount{p, n.data, n.beforeChange}, mount{p: p, drive: n.witness}
+		if n.gone {
+			n.kill(true)
+		}
+	})
+	go func() {
+		w.locked(p.awake)
+		stop, failed, err := n.start(p, data, witness)
+		refused := err != nil
+		if !refused {
+			w.locked(func() {
+				p.awake()
+				n.stop = stop
+			})
+			if failed == nil {
+				return
+			} else if err = failed(); err == nil {
+				return
+			}
+		}
+		w.locked(func() {
+			if p.awake(); !n.excused {
+				w.failf("%v failed for no reason: %v", n, err)
+			}
+			w.notef("%v has failed: %v", n, err)
+			if n.kill(false); refused && n.c.harmed == n && n.dice.chance(0.3) {
+				w.notef("the operator empties the disk of %v", n)
+				n.data = newDrive(n.dice)
+			}
+		})
+	}()
+	go func() {
+		<-ended
+		w.observer.rest(w.stormy, n.dice.outage())
+		w.sleep(10 * time.Millisecond)
+		var gone bool
+		if w.locked(func() { gone = n.gone }); !gone {
+			w.notef("%v starts", n)
+			n.launch()
+		}
+	}()
+}
+
+// kill needs world.mu.
+func (n *node) kill(power bool) {
+	if !n.process.dead {
+		n.c.w.notef("%v ends (power cut: %v)", n, power)
+		close(n.ended)
+	}
+	n.process.kill(power)
+	n.stop, n.doom = nil, nil
+	switch {
+	case n.id == 0:
+	case power:
+		n.data.Crash()
+		n.witness = newDrive(n.dice)
+	default:
+		n.data.Restart()
+		n.witness.Restart()
+	}
+}
+
+// crash kills the node, most often in the middle of its next work on the disk, and then calls then. It needs world.mu.
+func (n *node) crash(d dice, power bool, then func()) {
+	p := n.process
+	doom := func() {
+		if n.process == p && !p.dead {
+			n.kill(power)
+			then()
+		}
+	}
+	if n.id == 0 || d.chance(0.4) {
+		doom()
+		return
+	}
+	n.doom, n.doomAfter = doom, d.IntN(12)
+	n.c.w.after(200*time.Millisecond, doom)
+}
+
+func (n *node) beforeChange() {
+	if n.doomAfter--; n.doom != nil && n.doomAfter < 0 {
+		n.doom()
+	}
+}
+
+// retire turns a node off for good.
+func (n *node) retire() {
+	n.c.w.locked(func() {
+		n.gone, n.c.nodes = true, slices.DeleteFunc(slices.Clone(n.c.nodes), func(o *node) bool { return o == n })
+		n.kill(n.dice.chance(0.5))
+	})
+}
+
+// connect dials until it has a client, or returns nil once ctx has ended.
+func (c *cluster) connect(ctx context.Context, p *process, config driftproof.Config) *driftproof.Client {
+	w, given := c.w, config.Addrs
+	config.Cluster, config.IgnoreEnv, config.Dialer, config.Logger = c.id, true, p.dial, w.logger(p.host)
+	config.Key, config.Lease, config.Worker = cmp.Or(config.Key, c.key), w.setup.Lease, p.host.name
+	for ok := true; ok; ok = p.rest(ctx, 200*time.Millisecond) {
+		if config.Addrs = given; given == nil {
+			w.locked(func() {
+				for _, i := range p.dice.Perm(len(c.nodes)) {
+					config.Addrs = append(config.Addrs, c.nodes[i].addr(doorPort))
+				}
+			})
+		}
+		client, err := driftproof.Dial(clock.NewContext(ctx, p), config)
+		if w.expect(ctx, err, p.host.name+" dialling", driftproof.ErrUnavailable, driftproof.ErrWrongCluster) {
+			return client
+		}
+	}
+	return nil
+}
+
+// newClient returns a client on a host of its own, which faults can hit.
+func (w *world) newClient(name string, config driftproof.Config) (*process, *driftproof.Client) {
+	p := w.newProcess(w.newHost(name))
+	w.locked(func() { w.clients = append(w.clients, p.host) })
+	return p, w.cluster.connect(context.Background(), p, config)
+}

@@ -1,0 +1,138 @@
+package nodesim
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+// A drive is a disk.Mem that takes time. Its fields are guarded by world.mu.
+type drive struct {
+	*disk.Mem
+	// Until these times its syncs hang, its reads are slow, it is nearly full, and it fails every call.
+	hungUntil, slowUntil, tightUntil, brokenUntil time.Duration
+}
+
+func newDrive(d dice) *drive { return &drive{Mem: disk.NewMem(d.Rand)} }
+
+// mount is a drive as one process sees it.
+type mount struct {
+	p     *process
+	drive *drive
+	// beforeChange, if set, is called with world.mu held. It may kill the process.
+	beforeChange func()
+}
+
+type access int
+
+const (
+	reading access = iota
+	changing
+	syncing
+)
+
+// enter waits for as long as an access takes.
+func (m mount) enter(a access) error {
+	w, d := m.p.w, m.drive
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var delay time.Duration
+	if a == syncing {
+		delay = max(m.p.dice.upTo(w.setup.Sync), d.hungUntil-w.now())
+	} else if a == reading && w.now() < d.slowUntil {
+		delay = m.p.dice.upTo(5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)
+	}
+	if delay > 0 {
+		w.mu.Unlock()
+		w.sleep(delay)
+		w.mu.Lock()
+	}
+	if m.p.awake(); a != reading && m.beforeChange != nil {
+		m.beforeChange()
+		m.p.awake()
+	}
+	if w.now() < d.brokenUntil {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (m mount) do(a access, call func() error) error {
+	if err := m.enter(a); err != nil {
+		return err
+	}
+	return call()
+}
+
+func (m mount) open(a access, open func(string) (disk.File, error), name string) (disk.File, error) {
+	if err := m.enter(a); err != nil {
+		return nil, err
+	}
+	f, err := open(name)
+	if err != nil {
+		return nil, err
+	}
+	return file{f, m}, nil
+}
+
+func (m mount) Create(name string) (disk.File, error) { return m.open(changing, m.drive.Create, name) }
+func (m mount) Open(name string) (disk.File, error)   { return m.open(reading, m.drive.Open, name) }
+
+func (m mount) Remove(name string) error {
+	return m.do(changing, func() error { return m.drive.Remove(name) })
+}
+
+func (m mount) Rename(from, to string) error {
+	return m.do(changing, func() error { return m.drive.Rename(from, to) })
+}
+
+func (m mount) MkdirAll(dir string) error {
+	return m.do(changing, func() error { return m.drive.MkdirAll(dir) })
+}
+
+func (m mount) SyncDir(dir string) error {
+	return m.do(syncing, func() error { return m.drive.SyncDir(dir) })
+}
+
+func (m mount) List(dir string) ([]string, error) {
+	if err := m.enter(reading); err != nil {
+		return nil, err
+	}
+	return m.drive.List(dir)
+}
+
+func (m mount) Free() (uint64, error) {
+	m.p.w.mu.Lock()
+	defer m.p.w.mu.Unlock()
+	free, err := m.drive.Free()
+	if m.p.w.now() < m.drive.tightUntil {
+		free = min(free, 16<<20)
+	}
+	return free, err
+}
+
+type file struct {
+	disk.File
+	mount mount
+}
+
+func (f file) ReadAt(b []byte, offset int64) (int, error) {
+	if err := f.mount.enter(reading); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func (f file) WriteAt(b []byte, offset int64) (int, error) {
+	if err := f.mount.enter(changing); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func (f file) Truncate(size int64) error {
+	return f.mount.do(changing, func() error { return f.File.Truncate(size) })
+}
+
+func (f file) Sync() error { return f.mount.do(syncing, f.File.Sync) }

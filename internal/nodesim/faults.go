@@ -1,0 +1,353 @@
+package nodesim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+// storm makes the faults. Each runs with world.mu held, and undoes itself later.
+type storm struct {
+	*world
+	dice
+}
+
+var faults = map[string]func(storm){
+	"kill":        func(s storm) { s.anyNode().crash(s.dice, false, func() {}) },
+	"power cut":   func(s storm) { s.victim().crash(s.dice, true, func() {}) },
+	"blackout":    storm.blackout,
+	"stop":        storm.stopGently,
+	"pause":       func(s storm) { s.pause(s.anyNode().host) },
+	"partition":   storm.partition,
+	"cut links":   storm.cutLinks,
+	"packet loss": storm.losePackets,
+	"lag":         storm.lag,
+	"reset":       func(s storm) { s.reset(s.anyHost(), 0.5) },
+	"detour":      storm.misdirect,
+
+	"hung disk":   func(s storm) { n := s.victim(); s.until("hung in "+n.name, &n.data.hungUntil) },
+	"slow replay": storm.slowReplay,
+	"failed sync": func(s storm) { s.excuse().data.FailNextSync() },
+	"full disk":   storm.fillDisk,
+	"wipe":        func(s storm) { s.harm("wiped", func(n *node) { n.data = newDrive(n.dice) }) },
+	"rollback":    func(s storm) { s.harm("rolled back", rollBack) },
+	"damage":      func(s storm) { s.harm("damaged", s.damage) },
+	"rot":         storm.rot,
+	"archive": func(s storm) {
+		s.until("upset in the archive", pick(s.dice, &s.archive.brokenUntil, &s.archive.hungUntil, &s.archive.slowUntil))
+	},
+
+	"worker crash": func(s storm) { pick(s.dice, s.workers...).crash(s.chance(0.5)) },
+	"client pause": func(s storm) { s.pause(pick(s.dice, s.clients...)) },
+	"client cut":   func(s storm) { s.isolate(pick(s.dice, s.clients...)) },
+	"clock":        storm.upsetClock,
+}
+
+// rage makes faults until world.stormy ends. They come at random, and often just after something that the operator did.
+func (s storm) rage() {
+	for len(s.setup.Faults) > 0 {
+		timer := s.observer.AfterFunc(s.upTo(2*s.setup.FaultGap), s.jolt)
+		select {
+		case <-s.jolts:
+		case <-s.stormy.Done():
+			return
+		}
+		timer.Stop()
+		s.locked(func() {
+			if n := s.victim(); s.chance(0.3) && slices.Contains(s.setup.Faults, "rollback") {
+				old := n.data.Clone()
+				old.Crash()
+				n.oldCopies = append(n.oldCopies, &drive{Mem: old})
+			}
+			for more := s.stormy.Err() == nil; more; more = s.chance(0.3) {
+				name := pick(s.dice, s.setup.Faults...)
+				s.notef("FAULT %s", name)
+				faults[name](s)
+			}
+		})
+	}
+}
+
+func (w *world) jolt() {
+	select {
+	case w.jolts <- struct{}{}:
+	default:
+	}
+}
+
+// victim favours the leader.
+func (s storm) victim() *node {
+	servers := slices.DeleteFunc(s.cluster.servers(), func(n *node) bool { return n.process == nil })
+	if i := slices.IndexFunc(servers, func(n *node) bool { return n.id == s.cluster.status.Leader }); s.chance(0.4) && i >= 0 {
+		return servers[i]
+	}
+	return pick(s.dice, servers...)
+}
+
+func (s storm) anyNode() *node {
+	if n := pick(s.dice, s.cluster.nodes...); n.id == 0 {
+		return n
+	}
+	return s.victim()
+}
+
+func (s storm) anyHost() *host { return pick(s.dice, s.anyNode().host, pick(s.dice, s.clients...)) }
+
+// hosts returns all that faults may hit.
+func (s storm) hosts() []*host {
+	hosts := slices.Clone(s.clients)
+	for _, n := range s.cluster.nodes {
+		hosts = append(hosts, n.host)
+	}
+	return hosts
+}
+
+// lasting calls undo after an outage.
+func (s storm) lasting(undo func(), format string, args ...any) (end time.Duration) {
+	d := s.outage()
+	s.notef("  "+format+" for %v", append(args, d.Round(time.Millisecond))...)
+	s.after(d, undo)
+	s.calmAt = max(s.calmAt, s.now()+d)
+	return s.now() + d
+}
+
+func (s storm) until(what string, t *time.Duration) {
+	*t = max(*t, s.lasting(func() {}, "a disk is %s", what))
+}
+
+func (s storm) blackout() {
+	power := s.chance(0.7)
+	for _, n := range s.cluster.servers() {
+		if n.process != nil {
+			n.crash(s.dice, power, func() {})
+		}
+	}
+}
+
+func (s storm) stopGently() {
+	n := s.anyNode()
+	p, stop := n.process, n.stop
+	if stop == nil {
+		return
+	}
+	n.stop = nil
+	s.notef("  %v is told to stop", n)
+	stopped, ended := make(chan struct{}), n.ended
+	s.spawn(n.name+" to stop", func() {
+		go func() {
+			_ = stop() // its disk may be failing
+			close(stopped)
+		}()
+		select {
+		case <-ended:
+		case <-stopped:
+			s.locked(func() {
+				if !p.dead {
+					n.kill(false)
+				}
+			})
+		}
+	})
+}
+
+func (s storm) pause(h *host) {
+	p := h.process
+	p.pauses++
+	s.lasting(func() {
+		p.pauses--
+		p.resumed.Broadcast()
+	}, "%v is paused", h)
+}
+
+func (s storm) cut(links [][2]*host, format string, args ...any) {
+	for _, link := range links {
+		s.net.cuts[link]++
+	}
+	s.lasting(func() {
+		for _, link := range links {
+			s.net.cuts[link]--
+		}
+	}, format, args...)
+}
+
+// isolate cuts some hosts off from the rest, in one direction or both.
+func (s storm) isolate(inside ...*host) {
+	way := pick(s.dice, "in", "out", "both", "both", "both")
+	var links [][2]*host
+	for _, a := range inside {
+		for _, b := range s.hosts() {
+			if !slices.Contains(inside, b) && way != "in" {
+				links = append(links, [2]*host{a, b})
+			}
+			if !slices.Contains(inside, b) && way != "out" {
+				links = append(links, [2]*host{b, a})
+			}
+		}
+	}
+	s.cut(links, "%v is cut off (%s)", inside, way)
+}
+
+func (s storm) partition() {
+	first := s.anyNode().host
+	s.isolate(append(slices.DeleteFunc(s.hosts(), func(h *host) bool { return h == first || s.chance(0.75) }), first)...)
+}
+
+func (s storm) cutLinks() {
+	var links [][2]*host
+	for _, a := range s.cluster.nodes {
+		for _, b := range s.cluster.nodes {
+			if a != b && s.chance(0.3) {
+				links = append(links, [2]*host{a.host, b.host})
+			}
+		}
+	}
+	s.cut(links, "%v are cut", links)
+}
+
+func (s storm) losePackets() {
+	s.net.loss = pick(s.dice, 0.02, 0.2)
+	s.lasting(func() { s.net.loss = 0 }, "%v of the packets are lost", s.net.loss)
+}
+
+func (s storm) lag() {
+	h := s.anyHost()
+	h.lag = pick(s.dice, 0.02, 0.3)
+	s.lasting(func() { h.lag = 0 }, "what %v sends may be late", h)
+}
+
+func (s storm) reset(h *host, share float64) {
+	s.notef("  connections of %v are reset", h)
+	for _, c := range h.process.conns {
+		if s.chance(share) {
+			c.abort()
+			s.after(s.upTo(time.Millisecond, time.Second), c.peer.abort)
+		}
+	}
+}
+
+// misdirect has a server's address lead to another server, of this cluster or of a strange one.
+func (s storm) misdirect() {
+	meant, reached := s.victim().host, pick(s.dice, s.victim(), s.victim(), s.stranger.nodes[0]).host
+	way := detour{from: pick(s.dice, nil, s.anyNode().host), to: meant}
+	s.net.detours[way] = reached
+	s.reset(meant, 1)
+	s.lasting(func() { delete(s.net.detours, way) }, "the address of %v leads %v to %v", meant, way.from, reached)
+}
+
+func (s storm) slowReplay() {
+	n := s.victim()
+	s.until("slow in "+n.name, &n.data.slowUntil)
+	if s.chance(0.7) {
+		n.crash(s.dice, false, func() {})
+	}
+}
+
+func (s storm) excuse() *node {
+	n := s.victim()
+	s.notef("  in %v", n)
+	n.excused = true
+	return n
+}
+
+func (s storm) fillDisk() {
+	d := s.excuse().data
+	if s.chance(0.4) {
+		s.until("nearly full", &d.tightUntil)
+		return
+	}
+	d.SetFull(true)
+	s.lasting(func() { d.SetFull(false) }, "the disk is full")
+}
+
+// mayHarm reports whether the cluster can spare a server's disk now, and if so marks it.
+func (s storm) mayHarm(n *node) bool {
+	c := s.cluster
+	if s.stormy.Err() != nil || s.setup.Servers < 3 || n.vouching || c.harmed != nil && c.harmed != n {
+		return false
+	}
+	c.harmed, n.excused = n, true
+	c.harms++
+	return true
+}
+
+// harm changes a server's disk between two of its processes.
+func (s storm) harm(how string, change func(*node)) {
+	n := s.victim()
+	n.crash(s.dice, s.chance(0.5), func() {
+		if s.mayHarm(n) {
+			s.notef("  the disk of %v is %s", n, how)
+			change(n)
+		}
+	})
+}
+
+func rollBack(n *node) {
+	if len(n.oldCopies) > 0 {
+		n.data = &drive{Mem: pick(n.dice, n.oldCopies...).Clone()}
+	}
+}
+
+// damage changes or removes a part of one file.
+func (s storm) damage(n *node) {
+	files := n.data.Files()
+	if len(files) == 0 {
+		return
+	}
+	name := pick(s.dice, files...)
+	f, err := n.data.Open(name)
+	if err != nil {
+		return // the server has just removed it
+	}
+	size, _ := f.Size()
+	offset, how := s.Int64N(size+1), pick(s.dice, "removed", "cut", "zeroed", "changed", "changed", "changed")
+	s.notef("  %s of %v is %s at byte %d of %d", name, n, how, offset, size)
+	switch how {
+	case "removed":
+		err = n.data.Remove(name)
+	case "cut":
+		err = f.Truncate(offset)
+	case "zeroed":
+		_, err = f.WriteAt(make([]byte, min(size-offset, 8*disk.SectorSize)), offset/disk.SectorSize*disk.SectorSize)
+	default:
+		err = n.data.Corrupt(name, offset, pick(s.dice, 1, 600, 5000))
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		s.notef("  but that failed: %v", err)
+	}
+}
+
+// rot damages a disk under a running server, which may not notice before its next start.
+func (s storm) rot() {
+	n := s.victim()
+	if !s.mayHarm(n) {
+		return
+	}
+	s.damage(n)
+	s.cluster.rotting++
+	s.lasting(func() {
+		s.cluster.rotting--
+		s.cluster.harms++
+		n.kill(false)
+	}, "%v runs on", n)
+}
+
+func (s storm) upsetClock() {
+	h := s.anyHost()
+	p, step := h.process, pick(s.dice, -1, time.Duration(1))*s.upTo(time.Second, time.Minute, 9000*time.Hour)
+	switch {
+	case s.chance(0.25):
+		s.notef("  the wall clock of %v is off by %v", h, step)
+		h.wallError = step
+	case !s.setup.WildClocks:
+		p.setClock(0, s.clockRate())
+	case s.chance(0.4):
+		// A timer waits for a clock that went back, as for one that stands still. So the fault must be undone.
+		p.setClock(step, p.rate)
+		s.lasting(func() { p.setClock(max(-step, 0), p.rate) }, "the clock of %v steps by %v", h, step)
+	default:
+		p.setClock(0, pick(s.dice, 0, 0.1, 0.5, 2, 5))
+		s.lasting(func() { p.setClock(0, s.clockRate()) }, "the clock of %v runs at rate %v", h, p.rate)
+	}
+}

@@ -1,0 +1,250 @@
+package nodesim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+// An operator gives administrative commands, one after another, for as long as there are faults.
+type operator struct {
+	w *world
+	p *process
+	c *driftproof.Client
+	dice
+}
+
+func (w *world) operate(name string, acts ...func(operator)) {
+	w.spawn(name+" to finish", func() {
+		o := operator{w: w, dice: newDice(w.seed, name+" acts")}
+		o.p, o.c = w.newClient(name, driftproof.Config{})
+		if slices.Contains(w.setup.Faults, "lag") {
+			w.locked(func() { o.p.host.lag = 0.1 })
+		}
+		for o.p.rest(w.stormy, o.upTo(2*time.Second)) {
+			pick(o.dice, acts...)(o)
+		}
+	})
+}
+
+// try gives a command, and may give up waiting for it.
+func (o operator) try(what string, command func(context.Context) error, allowed ...error) bool {
+	ctx, cancel := clock.WithTimeout(context.Background(), o.p, pick(o.dice, 20*time.Millisecond, time.Second, time.Minute, time.Minute))
+	defer cancel()
+	o.w.notef("%v: %s", o.p.host, what)
+	o.tempt()
+	err := command(ctx)
+	o.w.notef("%v: %s: %v", o.p.host, what, err)
+	o.tempt()
+	return o.w.expect(ctx, err, what, allowed...)
+}
+
+// tempt may bring on a fault in the next moments.
+func (o operator) tempt() {
+	if o.chance(0.15) {
+		o.w.observer.AfterFunc(o.upTo(time.Millisecond, 10*o.w.setup.Latency+4*o.w.setup.Sync), o.w.jolt)
+	}
+}
+
+// insist gives a command until it succeeds.
+func (o operator) insist(what string, command func(context.Context) error, allowed ...error) {
+	for !o.try(what, command, allowed...) {
+		o.p.rest(context.Background(), 200*time.Millisecond)
+	}
+}
+
+func (o operator) describe(shard string) driftproof.ShardInfo {
+	info, _ := o.w.describe(context.Background(), o.p.host.name, o.c, shard)
+	return info
+}
+
+func (o operator) revoke() {
+	info, began := o.describe(pick(o.dice, allShards...)), o.w.ledger.now()
+	if info.Token != 0 && o.try(fmt.Sprintf("revoke token %d of %s", info.Token, info.Shard), func(ctx context.Context) error {
+		return o.c.Admin().Revoke(ctx, info.Shard, info.Token)
+	}) {
+		o.w.ledger.revoked(info.Shard, info.Token, began)
+	}
+}
+
+func (o operator) transfer() {
+	to := pick(o.dice, o.w.cluster.serversNow()...)
+	o.try("hand over to "+to.name, func(ctx context.Context) error { return o.c.Admin().TransferLeadership(ctx, to.id) },
+		driftproof.ErrRefused, driftproof.ErrNotFound, driftproof.ErrInvalid)
+}
+
+// vouch gives the operator's word for a disk, and only when it is true.
+func (o operator) vouch() {
+	n := pick(o.dice, o.w.cluster.serversNow()...)
+	if o.w.locked(func() { n.vouching = o.w.cluster.harmed != n }); n.vouching {
+		ctx, cancel := clock.WithTimeout(context.Background(), o.p, 2*time.Second)
+		defer cancel()
+		o.w.notef("%v: vouch for %v: %v", o.p.host, n, o.c.Admin().Vouch(ctx, n.id))
+		o.w.locked(func() { n.vouching = false })
+	}
+}
+
+// changePool checks that the last setting stays, whatever earlier commands are still on their way.
+func (o operator) changePool() {
+	want := driftproof.Pool{Name: pool, Shards: poolShards, RebalanceDelay: time.Duration(100+o.IntN(900)) * time.Millisecond}
+	o.insist(fmt.Sprintf("put %+v", want), func(ctx context.Context) error { return o.c.Admin().PutPool(ctx, want) })
+	o.p.rest(o.w.stormy, o.upTo(time.Second))
+	got, err := o.c.Admin().Pool(context.Background(), pool)
+	if o.w.must(err, "describing the pool"); got.RebalanceDelay != want.RebalanceDelay {
+		o.w.failf("the pool is %+v, after %+v was confirmed", got.Pool, want)
+	}
+}
+
+func (o operator) trim() {
+	info := o.describe(pick(o.dice, allShards...))
+	before := info.First + seq(o.Uint64N(uint64(info.Next-info.First)+1))
+	o.w.ledger.with(info.Shard, func(s *stream) { s.asked = max(s.asked, before) })
+	if o.try(fmt.Sprintf("trim %s below %d", info.Shard, before), func(ctx context.Context) error {
+		_, err := o.c.Admin().Trim(ctx, info.Shard, before)
+		return err
+	}, driftproof.ErrNotFound) {
+		o.w.ledger.with(info.Shard, func(s *stream) { s.gone = max(s.gone, before) })
+	}
+}
+
+// retain sets a rule and removes it. From then on, nothing more may be deleted.
+func (o operator) retain() {
+	shard := pick(o.dice, allShards...)
+	none, shards := driftproof.Retention{Name: shard}, []string{shard}
+	if o.chance(0.3) {
+		none, shards = driftproof.Retention{Name: "named/", IsPrefix: true}, namedShards
+	}
+	rule := none
+	if o.chance(0.5) {
+		rule.MaxAge = time.Second
+	} else {
+		rule.MaxBytes = pick[uint64](o.dice, 100, 3000)
+	}
+	for _, shard := range shards {
+		o.w.ledger.with(shard, func(s *stream) { s.ruled = true })
+	}
+	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, rule) })
+	o.p.rest(o.w.stormy, o.upTo(50*time.Millisecond, 3*time.Second))
+	o.insist("remove the rule", func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, none) })
+	for _, shard := range shards {
+		first := o.describe(shard).First
+		o.w.ledger.with(shard, func(s *stream) { s.ruled, s.asked, s.gone = false, max(s.asked, first), max(s.gone, first) })
+	}
+	rules, err := o.c.Admin().Retention(context.Background())
+	if o.w.must(err, "listing the rules"); len(rules) > 0 {
+		o.w.failf("the rules are %+v, after the last one was removed", rules)
+	}
+}
+
+// revokeKey makes a key, connects with it and revokes it. That client must get nothing done from then on.
+func (o operator) revokeKey() {
+	w := o.w
+	var key driftproof.Key
+	var secret string
+	if !o.try("create a key", func(ctx context.Context) (err error) {
+		key, secret, err = o.c.Admin().CreateKey(ctx, driftproof.Key{Name: fmt.Sprint("key", o.Uint32()), Role: driftproof.RoleAdmin})
+		return err
+	}) {
+		return
+	}
+	c := w.cluster.connect(w.stormy, o.p, driftproof.Config{Key: secret})
+	o.insist("revoke the key", func(ctx context.Context) error { return o.c.Admin().RevokeKey(ctx, key.ID) })
+	keys, err := o.c.Admin().Keys(context.Background())
+	if w.must(err, "listing the keys"); slices.Contains(keys, key) {
+		w.failf("key %d is listed after it was revoked", key.ID)
+	}
+	if c == nil {
+		return
+	}
+	defer c.Close()
+	for i := 0; i < 3 && o.p.rest(w.stormy, o.outage()/4); i++ {
+		ctx, cancel := clock.WithTimeout(w.stormy, o.p, 3*time.Second)
+		if o.chance(0.5) {
+			_, err = c.Describe(ctx, allShards[0])
+		} else {
+			err = c.Admin().TransferLeadership(ctx, pick(o.dice, w.cluster.serversNow()...).id)
+		}
+		if w.expect(ctx, err, "using a revoked key", driftproof.ErrUnauthenticated, driftproof.ErrDenied) {
+			w.failf("key %d still works after it was revoked", key.ID)
+		}
+		cancel()
+	}
+}
+
+// reshape adds a server or removes one. A removed server is turned off as soon as that is confirmed.
+func (o operator) reshape() {
+	c, admin := o.w.cluster, o.c.Admin()
+	servers := c.serversNow()
+	if len(servers) == 3 || len(servers) == 4 && o.chance(0.3) {
+		if c.lastID >= uint64(o.w.setup.Servers)+2 {
+			return // a client that was cut off must still know the address of some member
+		}
+		n := c.newServer()
+		n.launch()
+		o.insist("add "+n.name, func(ctx context.Context) error {
+			return admin.AddMember(ctx, driftproof.Member{ID: n.id, PeerAddr: n.addr(peerPort), DoorAddr: n.addr(doorPort)})
+		}, driftproof.ErrRefused)
+		o.awaitStatus(func(s driftproof.Status) bool {
+			return slices.ContainsFunc(s.Members, func(m driftproof.MemberStatus) bool { return m.ID == n.id && !m.Learner })
+		})
+		return
+	}
+	var n *node
+	o.w.locked(func() {
+		n = storm{o.w, o.dice}.victim()
+		n.excused = true
+	})
+	if o.w.setup.Servers-int(c.lastID)+len(servers) <= 1 && n.id <= uint64(o.w.setup.Servers) {
+		return
+	}
+	o.insist("remove "+n.name, func(ctx context.Context) error { return admin.RemoveMember(ctx, n.id) }, driftproof.ErrRefused)
+	n.retire()
+	if o.chance(0.7) {
+		o.w.jolt()
+	}
+}
+
+func (o operator) awaitStatus(reached func(driftproof.Status) bool) {
+	for done := false; !done; o.w.sleep(100 * time.Millisecond) {
+		o.w.locked(func() { done = reached(o.w.cluster.status) })
+	}
+}
+
+// monitor keeps the cluster's status fresh, and notices when a harmed disk is whole again.
+func (c *cluster) monitor(ctx context.Context) {
+	w := c.w
+	client := c.connect(ctx, w.observer, driftproof.Config{})
+	for w.observer.rest(ctx, 300*time.Millisecond) {
+		var harms int
+		var harmed bool
+		w.locked(func() { harms, harmed = c.harms, c.harmed != nil && c.rotting == 0 })
+		short, cancel := clock.WithTimeout(ctx, w.observer, 3*time.Second)
+		status, err := client.Admin().Status(short)
+		if w.expect(short, err, "asking for the status") {
+			w.locked(func() { c.status = status })
+		}
+		if harmed && status.Health == driftproof.Healthy && c.verify(short, client) == nil {
+			w.locked(func() {
+				if c.harms == harms {
+					w.notef("%v is whole again", c.harmed)
+					c.harmed = nil
+				}
+			})
+		}
+		cancel()
+	}
+}
+
+// verify returns nil if every server has been compared with the others, and they agree.
+func (c *cluster) verify(ctx context.Context, client *driftproof.Client) error {
+	v, err := client.Admin().Verify(ctx)
+	if err == nil && (len(v.Problems) > 0 || len(v.Servers) != len(c.serversNow())) {
+		err = errors.New(fmt.Sprint("servers ", v.Servers, " were compared: ", v.Problems))
+	}
+	return err
+}

@@ -1,0 +1,151 @@
+package nodesim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+// play is one run: load with faults, recovery, and a last look at everything.
+func (w *world) play() {
+	ctx, s, d := context.Background(), w.setup, newDice(w.seed, "play")
+	var endStorm, endLoad func()
+	w.stormy, endStorm = context.WithCancel(ctx)
+	w.loaded, endLoad = context.WithCancel(ctx)
+	monitored, endMonitor := context.WithCancel(ctx)
+	w.archive = newDrive(d)
+	w.cluster = w.found("server", s.Servers, s.Gateways, nil)
+	if slices.Contains(s.Faults, "detour") {
+		w.stranger = w.found("stranger", 1, 0, nil)
+	}
+	go w.cluster.monitor(monitored)
+	var c *driftproof.Client
+	w.within("the first pool", func() {
+		c = w.cluster.connect(ctx, w.observer, driftproof.Config{})
+		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: pool, Shards: poolShards, RebalanceDelay: 300 * time.Millisecond}), "making the pool")
+	})
+
+	for i := range s.Workers {
+		w.newWorker(i + 1)
+	}
+	followed := pick(d, allShards...)
+	go w.follow(followed)
+	go w.browse()
+	feed := w.newConsumer("consumer", driftproof.FeedOptions{Prefix: pick(d, "", "", "named/"), Shares: pick(d, 1, 1, 3), SkipTrimmed: true})
+	feedProcess, feedClient := w.newClient(feed.name, driftproof.Config{})
+	w.spawn("the consumer to rest", func() { feed.run(w.stormy, feedProcess, feedClient) })
+	w.startOperators()
+	go storm{w, newDice(w.seed, "storm")}.rage()
+	w.sleep(s.Length)
+
+	endStorm()
+	w.calm()
+	w.spawn("the cluster to be healthy", w.awaitHealth)
+	w.settle()
+	w.notef("the load ends")
+	for _, k := range w.workers {
+		k.stopped = w.await(k.name + " to stop")
+	}
+	endLoad()
+	w.settle()
+
+	w.within("a last append to each shard", func() { w.appendToAll(d, c) })
+	w.ledger.judge()
+	w.spawn("the consumer to finish", func() { feed.finish(feedClient) })
+	w.spawn("the follower to finish", func() {
+		for end := w.ledger.bounds()[followed].end; ; w.sleep(50 * time.Millisecond) {
+			if next, _ := w.followed.Load(followed); next == end {
+				return
+			}
+		}
+	})
+	w.spawn("a new consumer to finish", func() { w.newConsumer("a new consumer", driftproof.FeedOptions{Shares: 1}).finish(c) })
+	for _, n := range w.cluster.serversNow() {
+		w.spawn("a read of all that "+n.name+" holds", func() {
+			local := w.cluster.connect(ctx, w.observer, driftproof.Config{Addrs: []string{n.addr(doorPort)}, NoDiscovery: true, LocalReads: true})
+			for _, shard := range allShards {
+				w.read(ctx, "a reader of "+n.name, local, shard, driftproof.ReadOptions{}, nil)
+			}
+		})
+	}
+	w.settle()
+	w.within("the servers to agree", func() {
+		for err := w.cluster.verify(ctx, c); err != nil; err = w.cluster.verify(ctx, c) {
+			if w.notef("verify: %v", err); !w.cluster.everHarmed() {
+				w.must(err, "comparing servers whose disks were never harmed")
+			}
+			w.sleep(time.Second)
+		}
+	})
+	endMonitor()
+	if s.Restoring {
+		w.locked(func() {
+			for _, h := range w.clients {
+				h.process.kill(true)
+			}
+		})
+		w.restore(d)
+	}
+}
+
+func (w *world) startOperators() {
+	s := w.setup
+	w.operate("operator", operator.revoke, operator.transfer, operator.vouch, operator.changePool, operator.scrape)
+	if s.Deletes {
+		w.operate("trimmer", operator.trim, operator.retain)
+	}
+	if s.Keys {
+		w.operate("keeper of keys", operator.revokeKey)
+	}
+	if s.Reshapes && s.Servers >= 3 {
+		w.operate("keeper of members", operator.reshape)
+	}
+	if s.Restoring {
+		w.operate("keeper of backups", operator.backUp)
+	}
+}
+
+// calm waits until every fault has been undone.
+func (w *world) calm() {
+	var left time.Duration
+	w.locked(func() {
+		left = w.calmAt - w.now()
+		for _, h := range w.net.hosts {
+			h.lag = 0
+		}
+	})
+	w.sleep(max(left, 250*time.Millisecond))
+	w.notef("the faults have ended")
+}
+
+func (w *world) awaitHealth() {
+	w.locked(func() { w.cluster.status.Health = "" })
+	operator{w: w}.awaitStatus(func(s driftproof.Status) bool {
+		return s.Health == driftproof.Healthy && len(s.Members) == len(w.cluster.servers()) && w.cluster.harmed == nil
+	})
+}
+
+func (c *cluster) everHarmed() (harmed bool) {
+	c.w.locked(func() { harmed = c.harms > 0 })
+	return harmed
+}
+
+// appendToAll takes every shard, which shows what became of each append that had no answer.
+func (w *world) appendToAll(d dice, c *driftproof.Client) {
+	ctx, began := context.Background(), w.ledger.now()
+	take := func(l *driftproof.Lease) {
+		w.ledger.granted(l, began)()
+		w.must(w.appendSome(d, l), "appending with no fault")
+	}
+	granted := make(chan *driftproof.Lease, len(allShards))
+	s, err := c.NewSession(ctx, driftproof.SessionConfig{Lease: time.Minute, Hooks: driftproof.Hooks{Granted: func(l *driftproof.Lease) { granted <- l }}})
+	w.must(err, "opening the last session")
+	w.must(s.Join(ctx, pool), "joining the pool")
+	w.must(s.Queue(namedShards...), "queueing")
+	for range allShards {
+		take(<-granted)
+	}
+	w.must(s.Close(ctx), "closing the last session")
+}

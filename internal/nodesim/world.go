@@ -1,0 +1,220 @@
+// Package nodesim runs whole servers, gateways and clients in one program, under virtual time, with disks and a
+// network in memory. A seed chooses the cluster, the load, the operator's acts and the faults.
+//
+// It drives the product only through server.Found, server.Start, server.StartGateway, the Go client and HTTP.
+// Goroutines run in no fixed order, so a seed gives a similar run each time, and not the same one.
+package nodesim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// setup is what a seed decides before the run begins.
+type setup struct {
+	Servers, Gateways, Workers int
+	// Faults has the kinds that this run draws from. A few kinds at a time go deeper than all at once.
+	Faults        []string
+	FaultGap      time.Duration
+	Length        time.Duration // of the time with faults
+	Latency, Sync time.Duration
+	SocketBytes   int
+	Hiccups       float64
+	// WildClocks lets clocks leave the drift bound, where promise 5 does not hold.
+	WildClocks bool
+
+	WindowBytes, FanIn, Cores int
+	SnapshotBytes             int64
+	Archive                   bool
+
+	Lease, AppendGap time.Duration
+	// LargeBytes is how much the run may append in large events.
+	LargeBytes                         int
+	Reshapes, Deletes, Keys, Restoring bool
+}
+
+func newSetup(d dice) setup {
+	const ms = time.Millisecond
+	s := setup{
+		Servers: pick(d, 1, 3, 3, 3, 3, 3, 3, 4, 4, 5), Gateways: pick(d, 0, 1, 1, 2), Workers: pick(d, 2, 3, 4),
+		FaultGap: pick(d, 500*ms, 1500*ms, 4000*ms), Length: pick(d, 6, time.Duration(12), 20) * time.Second,
+		Latency: pick(d, ms/5, ms, 8*ms), Sync: pick(d, ms/2, 3*ms, 20*ms), SocketBytes: pick(d, 64<<10, 4<<20),
+		Hiccups: pick(d, 0, 0.002, 0.01), WildClocks: d.chance(0.25),
+		WindowBytes: pick(d, 4<<10, 16<<10, 64<<10), FanIn: pick(d, 2, 3, 4), Cores: pick(d, 1, 8),
+		SnapshotBytes: pick[int64](d, 16<<10, 256<<10, 4<<20), Archive: d.chance(0.4),
+		Lease: pick(d, time.Second, 2*time.Second, 4*time.Second), AppendGap: pick(d, 100*ms, 400*ms), LargeBytes: pick(d, 0, 0, 0, 0, 1<<20, 5<<20),
+		Reshapes: d.chance(0.4), Deletes: d.chance(0.6), Keys: d.chance(0.5), Restoring: d.chance(0.25),
+	}
+	share := pick(d, 0.15, 0.3, 1)
+	for _, name := range slices.Sorted(maps.Keys(faults)) {
+		if d.chance(share) {
+			s.Faults = append(s.Faults, name)
+		}
+	}
+	return s
+}
+
+type world struct {
+	scheduler
+	seed  uint64
+	setup setup
+	net   network
+	// observer is a process that no fault touches. Its clock tells the true time.
+	observer *process
+	ledger   *ledger
+	cluster  *cluster
+	archive  *drive
+	stranger *cluster // another cluster, which wrong addresses may lead to
+	clients  []*host
+	workers  []*worker
+	// stormy ends when the faults do, and loaded when the load does.
+	stormy, loaded context.Context
+	calmAt         time.Duration // when the last fault will have been undone
+	followed       sync.Map      // the next number that the follower of each stream waits for
+	backups        []saved
+	// jolts asks for a fault at once.
+	jolts chan struct{}
+
+	story struct {
+		sync.Mutex
+		out     io.Writer
+		failure error
+		awaited map[string]bool
+	}
+}
+
+// Run plays one seed, and returns the first promise that was broken. The story gets the setup, every fault and
+// command, and all that the nodes log.
+//
+// It takes over the Go runtime and leaves goroutines behind, so give each seed a process of its own.
+func Run(seed uint64, story io.Writer) error {
+	w := &world{seed: seed, setup: newSetup(newDice(seed, "setup")), jolts: make(chan struct{}, 1),
+		net: network{listeners: map[string]*listener{}, cuts: map[[2]*host]int{}, detours: map[detour]*host{}}}
+	w.story.out, w.story.awaited = story, map[string]bool{}
+	w.ledger = newLedger(w)
+	w.observer = w.newProcess(w.newHost("observer"))
+	w.observer.rate = 1
+	w.notef("seed %d: %+v", seed, w.setup)
+	w.locked(func() { w.after(time.Hour, func() { w.failf("the run has not ended after an hour") }) })
+	go func() {
+		w.play()
+		w.stopped.Store(true)
+	}()
+	w.run()
+
+	w.notef("%d events were confirmed", w.ledger.confirmedEvents.Load())
+	w.story.Lock()
+	defer w.story.Unlock()
+	return w.story.failure
+}
+
+// Write adds a line to the story.
+func (w *world) Write(line []byte) (int, error) {
+	w.story.Lock()
+	defer w.story.Unlock()
+	if w.story.failure == nil {
+		fmt.Fprintf(w.story.out, "%9.4f %s", w.now().Seconds(), line)
+	}
+	return len(line), nil
+}
+
+func (w *world) notef(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
+
+func (w *world) logger(h *host) *slog.Logger {
+	plain := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
+			return slog.Attr{}
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(labelled{w, h}, &slog.HandlerOptions{ReplaceAttr: plain}))
+}
+
+type labelled struct {
+	w    *world
+	host *host
+}
+
+func (l labelled) Write(line []byte) (int, error) {
+	l.w.notef("    %v: %s", l.host, bytes.TrimSuffix(bytes.TrimPrefix(line, []byte("msg=")), []byte("\n")))
+	return len(line), nil
+}
+
+// failf ends the run, though its caller goes on for a moment.
+func (w *world) failf(format string, args ...any) {
+	w.story.Lock()
+	defer w.story.Unlock()
+	if w.story.failure == nil {
+		w.story.failure = fmt.Errorf("at %.4f s: %s", w.now().Seconds(), fmt.Sprintf(format, args...))
+	}
+	w.stopped.Store(true)
+}
+
+// must ends the run and the calling goroutine if err is not nil.
+func (w *world) must(err error, doing string) {
+	if err != nil {
+		w.failf("%s: %v", doing, err)
+		select {}
+	}
+}
+
+// expect fails the run unless err is nil, comes from the end of ctx, or is one of the allowed errors. It reports whether err is nil.
+func (w *world) expect(ctx context.Context, err error, doing string, allowed ...error) bool {
+	if err != nil && ctx.Err() == nil && !slices.ContainsFunc(allowed, func(a error) bool { return errors.Is(err, a) }) {
+		w.failf("%s: %v", doing, err)
+	}
+	return err == nil
+}
+
+// await names something that must happen once the faults have ended. Call the result when it has.
+func (w *world) await(what string) (happened func()) {
+	w.story.Lock()
+	defer w.story.Unlock()
+	w.story.awaited[what] = true
+	return func() {
+		w.story.Lock()
+		defer w.story.Unlock()
+		delete(w.story.awaited, what)
+	}
+}
+
+// spawn runs something that must return.
+func (w *world) spawn(what string, f func()) {
+	done := w.await(what)
+	go func() {
+		f()
+		done()
+	}()
+}
+
+// patience bounds each step of the recovery. It covers a dead connection's keep-alive and the longest pause between retries.
+const patience = 75 * time.Second
+
+// settle waits for all that is awaited.
+func (w *world) settle() {
+	for deadline := w.now() + patience; ; w.sleep(50 * time.Millisecond) {
+		w.story.Lock()
+		left := slices.Sorted(maps.Keys(w.story.awaited))
+		w.story.Unlock()
+		if len(left) == 0 {
+			return
+		} else if w.now() > deadline {
+			w.must(fmt.Errorf("%s. The last status: %s", strings.Join(left, "; "), w.cluster.lastStatus()), "no progress with no fault, waiting for")
+		}
+	}
+}
+
+// within runs one step, which must end in time.
+func (w *world) within(what string, f func()) {
+	w.spawn(what, f)
+	w.settle()
+}
