@@ -28,11 +28,12 @@ type history struct {
 	byShard []*lease
 	offsets []uint32
 
-	mu        sync.Mutex // guards the rest while records load
-	partial   bool       // a host lost power, and some of its records with it
-	reads     map[uint32][]read
-	probes    map[string][]probe // by shard
-	durations [record.Metrics]record.Histogram
+	mu          sync.Mutex // guards the rest while records load
+	partial     bool       // a host lost power, and some of its records with it
+	reads       map[uint32][]read
+	probes      map[string][]probe // by shard
+	durations   [record.Metrics]record.Histogram
+	suspensions suspensions
 }
 
 type process struct {
@@ -152,8 +153,14 @@ func (h *history) loadProcess(p *process) error {
 			held := &p.leases[l].held
 			held.from, held.until = cmp.Or(held.from, at), max(held.until, since)
 		},
-		End:  func(at record.Time, l record.Lease, how record.End) { p.leases[l].ended, p.leases[l].how = at, how },
-		Note: h.note,
+		End: func(at record.Time, l record.Lease, how record.End) { p.leases[l].ended, p.leases[l].how = at, how },
+		Note: func(at record.Time, n record.Note) {
+			if n.SuspendedSince != 0 {
+				h.noteSuspension(p, n.SuspendedSince, at)
+			} else {
+				h.note(at, n)
+			}
+		},
 	})
 	if errors.Is(err, record.ErrDamaged) && len(h.Dirs) > 1 && h.endedBy(p.Machine, forever) {
 		h.mu.Lock()

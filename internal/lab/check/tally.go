@@ -261,6 +261,7 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 		r.TokensChanged = max(r.TokensChanged, back.Grants-t.grantsBefore)
 	}
 	r.Takeover = report.Takeovers{Count: t.takeover.Count(), P50: millis(t.takeover.Quantile(0.5)), Max: millis(t.takeover.Max)}
+	r.HealthySuspended = t.suspensions.report()
 	r.EventsChecked = back.Events
 
 	started := t.allHeld

@@ -149,8 +149,17 @@ func (w *worker) hooks() driftproof.Hooks {
 		w.conn.full.open.Store(true)
 		w.rouse()
 	}
+	var suspendedSince record.Time
+	resumed := func() {
+		if suspendedSince != 0 {
+			w.record.Note(record.Now(), record.Note{SuspendedSince: suspendedSince})
+			suspendedSince = 0
+		}
+	}
 	return driftproof.Hooks{
-		Granted: func(l *driftproof.Lease) { holdings[l] = w.grant(l) },
+		Suspended: func() { suspendedSince = record.Now() },
+		Resumed:   resumed,
+		Granted:   func(l *driftproof.Lease) { holdings[l] = w.grant(l) },
 		Recalled: func(l *driftproof.Lease) {
 			h := holdings[l]
 			h.recalled = true
@@ -162,7 +171,10 @@ func (w *worker) hooks() driftproof.Hooks {
 		Lost:     func(l *driftproof.Lease) { ended(l, record.Lost) },
 		Appended: w.answer,
 		Writable: writable,
-		Ended:    func(error) { writable() },
+		Ended: func(error) {
+			resumed()
+			writable()
+		},
 	}
 }
 

@@ -57,6 +57,8 @@ type Note struct {
 	Read      *Read      `json:",omitempty"`
 	Probe     *Probe     `json:",omitempty"`
 	Durations *Durations `json:",omitempty"`
+	// SuspendedSince is when a suspension of one worker began. The note's time is when it ended.
+	SuspendedSince Time `json:",omitempty"`
 	// Violation is a broken promise that the process saw by itself.
 	Violation string `json:",omitempty"`
 }

@@ -26,11 +26,12 @@ type Report struct {
 	Elections    int     `json:"elections"`
 	GeneratorLag Waits   `json:"generator_lag_ms"`
 
-	AcquireAllS        float64   `json:"acquire_all_s"`
-	HealthyLeasesLost  int64     `json:"healthy_leases_lost"`
-	TokensChanged      int64     `json:"tokens_changed"`
-	Takeover           Takeovers `json:"takeover_ms"`
-	StaleWritesRefused int64     `json:"stale_writes_refused"`
+	AcquireAllS        float64     `json:"acquire_all_s"`
+	HealthyLeasesLost  int64       `json:"healthy_leases_lost"`
+	HealthySuspended   Suspensions `json:"healthy_suspended_ms"`
+	TokensChanged      int64       `json:"tokens_changed"`
+	Takeover           Takeovers   `json:"takeover_ms"`
+	StaleWritesRefused int64       `json:"stale_writes_refused"`
 
 	TailLag     Waits `json:"tail_lag_ms"`
 	FeedLag     Waits `json:"feed_lag_ms"`
@@ -70,6 +71,14 @@ type Takeovers struct {
 	Count int64   `json:"count"`
 	P50   float64 `json:"p50"`
 	Max   float64 `json:"max"`
+}
+
+// Suspensions counts the times that a worker's leases were suspended, and says for how many milliseconds.
+type Suspensions struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50"`
+	Max   float64 `json:"max"`
+	Total float64 `json:"total"`
 }
 
 // Setup is what the run had to work with.

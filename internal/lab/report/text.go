@@ -63,6 +63,9 @@ func (r *Report) summary() (rows [][2]string) {
 	add("stalls", "longest gap %s ms, %s elections", r.LongestGapMs, float64(r.Elections))
 	add("leases", "all held after %s s, %s granted later, %s healthy ones lost, %s stale writes refused",
 		r.AcquireAllS, float64(r.TokensChanged), float64(r.HealthyLeasesLost), float64(r.StaleWritesRefused))
+	if s := r.HealthySuspended; s.Count > 0 {
+		add("suspended", "healthy workers %s times, p50 %s, max %s, in all %s ms", float64(s.Count), s.P50, s.Max, s.Total)
+	}
 	if r.Takeover.Count > 0 {
 		add("takeover", "%s shards, p50 %s, max %s ms", float64(r.Takeover.Count), r.Takeover.P50, r.Takeover.Max)
 	}
