@@ -319,7 +319,9 @@ type LedgerUpdate struct {
 	After    uint64     `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
 	Through  uint64     `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
 	// The service time at `through`.
-	ServiceMs     int64 `protobuf:"varint,6,opt,name=service_ms,json=serviceMs,proto3" json:"service_ms,omitempty"`
+	ServiceMs int64 `protobuf:"varint,6,opt,name=service_ms,json=serviceMs,proto3" json:"service_ms,omitempty"`
+	// The term of a leader that feeds another process. It should have applied an entry of that term.
+	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (x *LedgerUpdate) GetThrough() uint64 {
 func (x *LedgerUpdate) GetServiceMs() int64 {
 	if x != nil {
 		return x.ServiceMs
+	}
+	return 0
+}
+
+func (x *LedgerUpdate) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -701,6 +710,354 @@ func (x *FeedPlace) GetSeq() uint64 {
 	return 0
 }
 
+// ListRuns asks a peer for its runs that reach into the log indexes above `after`, through `through`.
+type ListRuns struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Set     uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
+	After   uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// If the answer would have this sum, the peer waits a while for news.
+	KnownSum      uint64 `protobuf:"fixed64,4,opt,name=known_sum,json=knownSum,proto3" json:"known_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRuns) Reset() {
+	*x = ListRuns{}
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRuns) ProtoMessage() {}
+
+func (x *ListRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
+func (*ListRuns) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListRuns) GetSet() uint32 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+func (x *ListRuns) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListRuns) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *ListRuns) GetKnownSum() uint64 {
+	if x != nil {
+		return x.KnownSum
+	}
+	return 0
+}
+
+// RunList says what a storage node has of a set, and what it is making.
+type RunList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []string               `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// Its disk and its ledger keep up, so the others may wait for it.
+	Able bool `protobuf:"varint,2,opt,name=able,proto3" json:"able,omitempty"`
+	// The ends of the runs that it is making.
+	Sorting       []uint64 `protobuf:"varint,3,rep,packed,name=sorting,proto3" json:"sorting,omitempty"`
+	Merging       []uint64 `protobuf:"varint,4,rep,packed,name=merging,proto3" json:"merging,omitempty"`
+	Sum           uint64   `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunList) Reset() {
+	*x = RunList{}
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunList) ProtoMessage() {}
+
+func (x *RunList) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunList.ProtoReflect.Descriptor instead.
+func (*RunList) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RunList) GetFiles() []string {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *RunList) GetAble() bool {
+	if x != nil {
+		return x.Able
+	}
+	return false
+}
+
+func (x *RunList) GetSorting() []uint64 {
+	if x != nil {
+		return x.Sorting
+	}
+	return nil
+}
+
+func (x *RunList) GetMerging() []uint64 {
+	if x != nil {
+		return x.Merging
+	}
+	return nil
+}
+
+func (x *RunList) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+// HistoryCall has the arguments of a server's call about a set's events. Each call sets the ones that it takes.
+type HistoryCall struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Set      uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
+	AtIndex  uint64                 `protobuf:"varint,2,opt,name=at_index,json=atIndex,proto3" json:"at_index,omitempty"`
+	AtDigest uint64                 `protobuf:"fixed64,3,opt,name=at_digest,json=atDigest,proto3" json:"at_digest,omitempty"`
+	Shard    uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	From     uint64                 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	End      uint64                 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	Index    uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Token    uint64                 `protobuf:"varint,8,opt,name=token,proto3" json:"token,omitempty"`
+	Lead     bool                   `protobuf:"varint,9,opt,name=lead,proto3" json:"lead,omitempty"`
+	// Of a page of the feed.
+	Place    *FeedPlace `protobuf:"bytes,10,opt,name=place,proto3" json:"place,omitempty"`
+	Share    uint32     `protobuf:"varint,11,opt,name=share,proto3" json:"share,omitempty"`
+	Shares   uint32     `protobuf:"varint,12,opt,name=shares,proto3" json:"shares,omitempty"`
+	InBlocks bool       `protobuf:"varint,13,opt,name=in_blocks,json=inBlocks,proto3" json:"in_blocks,omitempty"`
+	Ranged   bool       `protobuf:"varint,14,opt,name=ranged,proto3" json:"ranged,omitempty"`
+	Ranges   []uint32   `protobuf:"varint,15,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Bytes    uint32     `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Of retention, in nanoseconds.
+	Now           int64    `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
+	MinAge        int64    `protobuf:"varint,18,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
+	BySize        bool     `protobuf:"varint,19,opt,name=by_size,json=bySize,proto3" json:"by_size,omitempty"`
+	Archived      []string `protobuf:"bytes,20,rep,name=archived,proto3" json:"archived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryCall) Reset() {
+	*x = HistoryCall{}
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryCall) ProtoMessage() {}
+
+func (x *HistoryCall) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
+func (*HistoryCall) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryCall) GetSet() uint32 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetAtIndex() uint64 {
+	if x != nil {
+		return x.AtIndex
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetAtDigest() uint64 {
+	if x != nil {
+		return x.AtDigest
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetLead() bool {
+	if x != nil {
+		return x.Lead
+	}
+	return false
+}
+
+func (x *HistoryCall) GetPlace() *FeedPlace {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *HistoryCall) GetShare() uint32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetShares() uint32 {
+	if x != nil {
+		return x.Shares
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetInBlocks() bool {
+	if x != nil {
+		return x.InBlocks
+	}
+	return false
+}
+
+func (x *HistoryCall) GetRanged() bool {
+	if x != nil {
+		return x.Ranged
+	}
+	return false
+}
+
+func (x *HistoryCall) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *HistoryCall) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetMinAge() int64 {
+	if x != nil {
+		return x.MinAge
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetBySize() bool {
+	if x != nil {
+		return x.BySize
+	}
+	return false
+}
+
+func (x *HistoryCall) GetArchived() []string {
+	if x != nil {
+		return x.Archived
+	}
+	return nil
+}
+
 var File_driftproof_internal_storage_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_storage_proto_rawDesc = "" +
@@ -730,7 +1087,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\rsealed_digest\x18\x04 \x01(\x06R\fsealedDigest\x12%\n" +
 	"\x0esealed_windows\x18\x05 \x01(\x04R\rsealedWindows\x12\x1a\n" +
 	"\barchived\x18\x06 \x03(\tR\barchived\x12\x16\n" +
-	"\x06spared\x18\a \x01(\x04R\x06spared\"\xde\x01\n" +
+	"\x06spared\x18\a \x01(\x04R\x06spared\"\xf2\x01\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +
@@ -738,7 +1095,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x05 \x01(\x04R\athrough\x12\x1d\n" +
 	"\n" +
-	"service_ms\x18\x06 \x01(\x03R\tserviceMs\"\xaf\x01\n" +
+	"service_ms\x18\x06 \x01(\x03R\tserviceMs\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"\xaf\x01\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12 \n" +
@@ -768,7 +1126,40 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05milli\x18\x02 \x01(\x03R\x05milli\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seqB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\"i\n" +
+	"\bListRuns\x12\x10\n" +
+	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1b\n" +
+	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\"y\n" +
+	"\aRunList\x12\x14\n" +
+	"\x05files\x18\x01 \x03(\tR\x05files\x12\x12\n" +
+	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
+	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
+	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xfa\x03\n" +
+	"\vHistoryCall\x12\x10\n" +
+	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
+	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
+	"\tat_digest\x18\x03 \x01(\x06R\batDigest\x12\x14\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\x04R\x04from\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12\x14\n" +
+	"\x05token\x18\b \x01(\x04R\x05token\x12\x12\n" +
+	"\x04lead\x18\t \x01(\bR\x04lead\x124\n" +
+	"\x05place\x18\n" +
+	" \x01(\v2\x1e.driftproof.internal.FeedPlaceR\x05place\x12\x14\n" +
+	"\x05share\x18\v \x01(\rR\x05share\x12\x16\n" +
+	"\x06shares\x18\f \x01(\rR\x06shares\x12\x1b\n" +
+	"\tin_blocks\x18\r \x01(\bR\binBlocks\x12\x16\n" +
+	"\x06ranged\x18\x0e \x01(\bR\x06ranged\x12\x16\n" +
+	"\x06ranges\x18\x0f \x03(\rR\x06ranges\x12\x14\n" +
+	"\x05bytes\x18\x10 \x01(\rR\x05bytes\x12\x10\n" +
+	"\x03now\x18\x11 \x01(\x03R\x03now\x12\x17\n" +
+	"\amin_age\x18\x12 \x01(\x03R\x06minAge\x12\x17\n" +
+	"\aby_size\x18\x13 \x01(\bR\x06bySize\x12\x1a\n" +
+	"\barchived\x18\x14 \x03(\tR\barchivedB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_storage_proto_rawDescOnce sync.Once
@@ -782,7 +1173,7 @@ func file_driftproof_internal_storage_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_storage_proto_rawDescData
 }
 
-var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_driftproof_internal_storage_proto_goTypes = []any{
 	(*Verdict)(nil),      // 0: driftproof.internal.Verdict
 	(*SetMember)(nil),    // 1: driftproof.internal.SetMember
@@ -791,6 +1182,9 @@ var file_driftproof_internal_storage_proto_goTypes = []any{
 	(*NodeReport)(nil),   // 4: driftproof.internal.NodeReport
 	(*SetReport)(nil),    // 5: driftproof.internal.SetReport
 	(*FeedPlace)(nil),    // 6: driftproof.internal.FeedPlace
+	(*ListRuns)(nil),     // 7: driftproof.internal.ListRuns
+	(*RunList)(nil),      // 8: driftproof.internal.RunList
+	(*HistoryCall)(nil),  // 9: driftproof.internal.HistoryCall
 }
 var file_driftproof_internal_storage_proto_depIdxs = []int32{
 	1, // 0: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
@@ -798,11 +1192,12 @@ var file_driftproof_internal_storage_proto_depIdxs = []int32{
 	2, // 2: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
 	0, // 3: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
 	5, // 4: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_storage_proto_init() }
@@ -816,7 +1211,7 @@ func file_driftproof_internal_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_storage_proto_rawDesc), len(file_driftproof_internal_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,9 @@ type Event = run.Event
 
 // History is one set's events on one node. An error with CODE_UNAVAILABLE says that another node may do better.
 type History interface {
+	// Await waits, as every call does, until the node has come far enough. Call it before taking a reader's turn.
+	// For a remote node it does nothing, since each call there gives up its turn anyway.
+	Await(ctx context.Context, at At) error
 	// Read yields a stream's events from `from` up to, not including, end, until yield returns false or the set has no
 	// next one. If it yields nothing and does not fail, the set never held that event. lastAppend is a log index
 	// at or after the last of them. An event that is gone gives CODE_TRIMMED.
@@ -70,6 +73,10 @@ type PageQuery struct {
 	Ranges []wire.ShardID
 	// Match, unless nil, picks among the rest.
 	Match func(wire.ShardID) bool
+	// A page ends at about 1 MiB. A local node also ends it once Full, unless nil, says so. A remote one cannot
+	// ask, and ends it at Bytes, unless that is zero, counting each name as the longest possible.
+	Full  func() bool
+	Bytes int
 }
 
 // PageSink takes a page. The node does not know what is trimmed, so the sink leaves that out.

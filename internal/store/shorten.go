@@ -17,7 +17,7 @@ type StateAt func(wire.ShardID) (token wire.Token, next wire.Seq)
 // abandon sets a run aside. What it holds through a snapshot's index is nowhere else, and stays.
 func (s *Store) abandon(r catalog.Run, snapshot uint64, state StateAt) error {
 	if r.After >= snapshot {
-		return s.catalog.Abandon(r, nil)
+		return s.catalog.Abandon(r)
 	}
 	c, err := s.seek(s.ctx, r, scan, 0, 0)
 	if err != nil {

@@ -25,7 +25,7 @@ import (
 // Service is what a connection is for. Each has connections of its own, so none queues behind another.
 type Service uint8
 
-// The services of a server. A gateway may use only Link, Query and Renewal.
+// The services of a server. A gateway may use only Link, Query, Renewal and Bundles.
 const (
 	Raft Service = 1 + iota
 	RaftBulk
@@ -36,9 +36,15 @@ const (
 	// identify ends after the handshake, which says which process is at an address.
 	identify
 	Renewal
+	// Bundles carries a door's bundles to a storage node, and receipts back. Ledger feeds a storage node,
+	// Storage carries all other calls to one, and Blob copies bytes.
+	Bundles
+	Ledger
+	Storage
+	Blob
 )
 
-func (s Service) openToGateways() bool { return s == Link || s == Query || s == Renewal }
+func (s Service) openToGateways() bool { return s == Link || s == Query || s == Renewal || s == Bundles }
 
 const (
 	handshakeTimeout = 5 * time.Second

@@ -150,6 +150,9 @@ func (d *Draft) Verify(ctx context.Context) error {
 	return d.catalog.verify(ctx, d.Run, d.name, nil)
 }
 
+// Hold opens the draft's file. The caller releases it.
+func (d *Draft) Hold() (*Handle, error) { return d.catalog.openFile(d.Run, d.name, nil) }
+
 // Discard removes the draft, unless it was installed. If that fails, the next Open does it.
 func (d *Draft) Discard() {
 	if d.name != "" {

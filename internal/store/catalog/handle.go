@@ -13,8 +13,8 @@ import (
 	"github.com/driftproof/driftproof/internal/store/run"
 )
 
-// maxOpen bounds the runs that stay open between uses, and so the memory of their indexes' tops.
-const maxOpen = 128
+// MaxOpen bounds the runs that stay open between uses, and so the memory of their indexes' tops.
+const MaxOpen = 512
 
 // Handle is an open run. It stays readable after the run has been replaced.
 type Handle struct {
@@ -99,7 +99,7 @@ type handles struct {
 }
 
 func newHandles() handles {
-	lru, _ := simplelru.NewLRU(maxOpen, func(_ Run, h *Handle) { h.Release() }) // fails only for a size below 1
+	lru, _ := simplelru.NewLRU(MaxOpen, func(_ Run, h *Handle) { h.Release() }) // fails only for a size below 1
 	return handles{lru: lru}
 }
 

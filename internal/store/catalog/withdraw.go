@@ -14,20 +14,20 @@ func (c *Catalog) Remove(r Run) error {
 	return c.withdraw(r, nil, func(name string) error { return c.fs.Remove(name) })
 }
 
-// Abandon moves a run to AbandonedDir. If start is not nil, it is a part of that run, and takes its place.
-func (c *Catalog) Abandon(r Run, start *Draft) error {
-	if start != nil {
-		defer start.Discard()
+// Abandon moves a run to AbandonedDir. The drafts are its first parts, and take its place.
+func (c *Catalog) Abandon(r Run, parts ...*Draft) error {
+	for _, d := range parts {
+		defer d.Discard()
 	}
 	if err := c.fs.MkdirAll(AbandonedDir); err != nil {
 		return err
 	}
-	return c.withdraw(r, start, func(name string) error {
+	return c.withdraw(r, parts, func(name string) error {
 		return errors.Join(c.fs.Rename(name, path.Join(AbandonedDir, r.File())), c.fs.SyncDir(AbandonedDir))
 	})
 }
 
-func (c *Catalog) withdraw(r Run, start *Draft, takeAway func(name string) error) error {
+func (c *Catalog) withdraw(r Run, parts []*Draft, takeAway func(name string) error) error {
 	c.installing.Lock()
 	defer c.installing.Unlock()
 	runs := slices.Clone(c.Runs())
@@ -35,13 +35,12 @@ func (c *Catalog) withdraw(r Run, start *Draft, takeAway func(name string) error
 	if i < 0 {
 		return nil
 	}
-	if start == nil {
-		runs = slices.Delete(runs, i, i+1)
-	} else {
-		if err := errors.Join(c.fs.Rename(start.name, path.Join(Dir, start.File())), c.fs.SyncDir(Dir)); err != nil {
+	runs = slices.Delete(runs, i, i+1)
+	for n, d := range parts {
+		if err := errors.Join(c.fs.Rename(d.name, path.Join(Dir, d.File())), c.fs.SyncDir(Dir)); err != nil {
 			return err
 		}
-		runs[i], start.name = start.Run, ""
+		runs, d.name = slices.Insert(runs, i+n, d.Run), ""
 	}
 	if err := takeAway(path.Join(Dir, r.File())); err != nil {
 		return err

@@ -9,15 +9,14 @@ import (
 	"github.com/minio/minlz"
 )
 
-// Sealing must keep up with any burst, and what it writes is soon merged, so it uses the cheap
-// codec. Merges can wait, and what they write stays, so they use the tight one.
+// Only unmerged runs of version 1 use the cheap codec.
 const (
 	codecMinLZ = 1 + iota
 	codecZstd
 )
 
-func codecFor(level uint8) byte {
-	if level == 0 {
+func codecFor(e Extent) byte {
+	if e.Level == 0 && !e.chained() {
 		return codecMinLZ
 	}
 	return codecZstd

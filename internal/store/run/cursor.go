@@ -111,7 +111,7 @@ func (c *FileCursor) step() bool {
 	if !s.Trimmed {
 		c.group.events += count >> 1
 	}
-	if d.bad || c.group.left == 0 || c.group.size > maxBlock || c.group.events > maxBlock || checkOrder(last, s) != nil {
+	if d.bad || c.group.left == 0 || c.group.size > maxBlock || c.group.events > maxBlock || checkOrder(last, s, c.r.info.chained()) != nil {
 		c.err = c.r.fail(c.r.footer.IndexOffset+c.r.spans.at(c.nextPage-1).offset, damaged("a page's spans are malformed or out of order"))
 		return false
 	}

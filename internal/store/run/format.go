@@ -29,6 +29,9 @@
 // that of the page's previous range, token, first number, count.
 //
 // The top has one fixed-width pageRef for each span page, then one for each ended page.
+//
+// Version 2 adds to each ended range its log index minus the run's After, and to the top each Cut and then a
+// filter of the streams. It lets a stream lack the stretches during which it was in another set.
 package run
 
 import (
@@ -41,7 +44,7 @@ import (
 )
 
 const (
-	version = 1
+	version = 2
 	magic   = "DPRUN\r\n"
 
 	blockTarget = 32 << 10
@@ -121,30 +124,52 @@ type footer struct {
 	IndexOffset           int64
 	SpanPages, EndedPages uint32
 	TopSum                uint32
+	Cuts, FilterBytes     uint32
 }
 
-var footerSize = binary.Size(footer{}) + len(magic) + 1 + 4
+const (
+	// footerSize is that of version 1, which chainedFields more bytes precede in version 2.
+	footerSize    = 61 + len(magic) + 1 + 4
+	chainedFields = 24
+)
+
+func (f *footer) fields(chained bool) []any {
+	fields := []any{&f.After, &f.Through, &f.Level, &f.StartMilli, &f.EndMilli, &f.Events, &f.IndexOffset, &f.SpanPages, &f.EndedPages, &f.TopSum}
+	if chained {
+		return append([]any{&f.AfterDigest, &f.Digest, &f.Cuts, &f.FilterBytes}, fields...)
+	}
+	return fields
+}
 
 func (f *footer) appendTo(b []byte) (_ []byte, sum uint32) {
-	start := len(b)
-	b, _ = binary.Append(b, le, f) // a fixed-size struct cannot fail
-	b = append(append(b, magic...), version)
+	start, v := len(b), byte(1)
+	if f.chained() {
+		v = version
+	}
+	for _, field := range f.fields(f.chained()) {
+		b, _ = binary.Append(b, le, field) // a number cannot fail
+	}
+	b = append(append(b, magic...), v)
 	sum = checksum(b[start:])
 	return le.AppendUint32(b, sum), sum
 }
 
+// parse reads a footer, whose version follows from its size.
 func (f *footer) parse(b []byte) (sum uint32, err error) {
 	body, sum := b[:len(b)-4], le.Uint32(b[len(b)-4:])
 	switch v := body[len(body)-1]; {
 	case string(body[len(body)-1-len(magic):len(body)-1]) != magic:
 		return 0, damaged("it does not end like a run")
-	case v != version:
-		return 0, fmt.Errorf("%w %d: this program reads version %d of the run format", wire.ErrVersion, v, version)
+	case v == 0 || v > version:
+		return 0, fmt.Errorf("%w %d: this program reads versions 1 to %d of the run format", wire.ErrVersion, v, version)
 	case checksum(body) != sum:
 		return 0, damaged("the footer's checksum does not match")
 	}
-	_, err = binary.Decode(body, le, f)
-	return sum, err
+	for _, field := range f.fields(len(b) > footerSize) {
+		n, _ := binary.Decode(body, le, field) // the size is fixed
+		body = body[n:]
+	}
+	return sum, nil
 }
 
 // key orders spans by their first number, and ended ranges by their token.

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"container/heap"
 	"iter"
 
@@ -17,7 +18,16 @@ func Merge(parts ...Cursor) Cursor {
 	return &merged{parts: parts}
 }
 
+// MergeSparse is Merge for a set, which lacks the stretches during which a stream was in another.
+func MergeSparse(parts ...Cursor) Cursor {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return &merged{parts: parts, gaps: true}
+}
+
 type merged struct {
+	gaps    bool
 	parts   []Cursor
 	order   order // order[0] is the current part
 	started bool
@@ -41,7 +51,7 @@ func (m *merged) Next() bool {
 	}
 	last := m.span
 	m.span = m.parts[m.order.part()].Span()
-	m.err = checkOrder(last, m.span)
+	m.err = checkOrder(last, m.span, m.gaps)
 	return m.err == nil
 }
 
@@ -74,6 +84,7 @@ func MergeEnded(runs ...*Reader) iter.Seq2[wire.Range, error] {
 		nexts, heads := make([]func() (wire.Range, error, bool), len(runs)), make([]wire.Range, len(runs))
 		advance := func(i int) (_ wire.ShardID, ok bool) {
 			heads[i], err, ok = nexts[i]()
+			heads[i].Index = cmp.Or(heads[i].Index, runs[i].info.Through)
 			return heads[i].Shard, ok
 		}
 		for i := 0; i < len(runs) && err == nil; i++ {

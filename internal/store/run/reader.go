@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"iter"
@@ -17,14 +18,19 @@ type Reader struct {
 	footer       footer
 	index        io.ReaderAt
 	spans, ended pageRefs
+	cuts         []Cut
+	filter       filter
 }
 
 // Open reads the footer and the top of the run that info describes. It reads nothing before
 // IndexOffset, so the blocks may be kept elsewhere.
 func Open(info Info, index io.ReaderAt) (*Reader, error) {
 	r := &Reader{info: info, index: index}
-	offset := info.Bytes - int64(footerSize)
-	b := make([]byte, footerSize)
+	b := make([]byte, footerSize, footerSize+chainedFields)
+	if info.chained() {
+		b = b[:cap(b)]
+	}
+	offset := info.Bytes - int64(len(b))
 	if err := readFull(index, b, offset); err != nil {
 		return nil, r.fail(offset, err)
 	}
@@ -33,7 +39,8 @@ func Open(info Info, index io.ReaderAt) (*Reader, error) {
 	if err != nil {
 		return nil, r.fail(offset, err)
 	}
-	topSize := (int64(f.SpanPages) + int64(f.EndedPages)) * pageRefSize
+	refsSize := (int64(f.SpanPages) + int64(f.EndedPages)) * pageRefSize
+	topSize := refsSize + int64(f.Cuts)*int64(binary.Size(Cut{})) + int64(f.FilterBytes)
 	if (Info{f.Extent, f.Events, info.Bytes, sum}) != info || f.IndexOffset < 0 || f.IndexOffset > offset-topSize {
 		return nil, r.fail(offset, damaged("the footer does not match the name"))
 	}
@@ -42,9 +49,13 @@ func Open(info Info, index io.ReaderAt) (*Reader, error) {
 		return nil, r.fail(offset-topSize, err)
 	}
 	split := int(f.SpanPages) * pageRefSize
-	r.spans, r.ended = top[:split], top[split:]
+	r.spans, r.ended, r.cuts, r.filter = top[:split], top[split:refsSize], make([]Cut, f.Cuts), top[topSize-int64(f.FilterBytes):]
+	_, _ = binary.Decode(top[refsSize:], le, r.cuts) // the size is right
 	return r, nil
 }
+
+// Cuts returns the places at which the run's parts met, in order. A run of version 1 does not know them.
+func (r *Reader) Cuts() []Cut { return r.cuts }
 
 // Header says what the run covers.
 func (r *Reader) Header() Header { return r.footer.Header }
@@ -130,6 +141,9 @@ func (r *Reader) endedPages(from, end int) iter.Seq2[wire.Range, error] {
 				e.Shard += wire.ShardID(d.uvarint())
 				e.Token, e.First = wire.Token(d.uvarint()), wire.Seq(d.uvarint())
 				e.End = e.First + wire.Seq(d.uvarint())
+				if r.info.chained() {
+					e.Index = r.info.After + d.uvarint()
+				}
 				if d.bad {
 					err = r.fail(r.footer.IndexOffset+r.ended.at(i).offset, damaged("a page is cut short"))
 				}

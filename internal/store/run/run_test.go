@@ -232,7 +232,7 @@ func FuzzRun(f *testing.F) {
 	f.Add([]byte{}, []byte{}, []byte{}, []byte(r.spans))
 
 	f.Fuzz(func(t *testing.T, block, spans, ranges, extraRef []byte) {
-		file := compress(nil, block, codecFor(uint8(len(block)%2)))
+		file := compress(nil, block, codecFor(Extent{Level: uint8(len(block) % 2)}))
 		page := append(le.AppendUint32(appendUvarints(nil, uint64(len(file))), checksum(file)), spans...)
 		top := pageRef{size: uint32(len(page)), sum: checksum(page)}.appendTo(nil)
 		top = append(top, extraRef[:len(extraRef)/pageRefSize*pageRefSize]...)
@@ -245,7 +245,7 @@ func FuzzRun(f *testing.F) {
 			t.Fatalf("the error %v does not name the run", err)
 		}
 		for i := 1; i < len(list); i++ {
-			if err := checkOrder(list[i-1].Span, list[i].Span); err != nil {
+			if err := checkOrder(list[i-1].Span, list[i].Span, false); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -23,5 +23,5 @@ func (r *Reader) HoldsTrimmed(first func(wire.ShardID) wire.Seq) (bool, error) {
 func (r *Reader) WriteKept(ctx context.Context, dst io.Writer, blocks io.ReaderAt, first func(wire.ShardID) wire.Seq) (Info, error) {
 	c := r.Seek(blocks, 0, 0)
 	defer c.Close()
-	return Write(ctx, dst, Contents{Header: r.Header(), Spans: c, Ended: r.Ended(), First: first, CanWait: func() bool { return true }})
+	return Write(ctx, dst, Contents{Header: r.Header(), Spans: c, Ended: r.Ended(), Cuts: r.cuts, First: first, CanWait: func() bool { return true }})
 }

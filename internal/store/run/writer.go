@@ -19,6 +19,8 @@ type Contents struct {
 	Spans Cursor
 	// Ended is sorted by (stream, token).
 	Ended iter.Seq2[wire.Range, error]
+	// Cuts are for a merged run.
+	Cuts []Cut
 	// First, if set, returns a stream's first kept number. Earlier events are left out.
 	First func(wire.ShardID) wire.Seq
 	// Scratch, if set, makes a file in which a large index waits until the blocks have been written.
@@ -35,7 +37,7 @@ type Scratch interface {
 	io.Closer
 }
 
-// Write writes a run. It fails if a stream's numbers are not contiguous.
+// Write writes a run. It fails if a stream's numbers go back, or in version 1 if they have a gap.
 func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	w := writers.Get().(*writer)
 	defer w.recycle()
@@ -52,7 +54,14 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	if err := w.addEnded(c.Ended); err != nil {
 		return Info{}, err
 	}
-	w.footer.EndedPages, w.footer.TopSum = uint32(w.top.len())-w.footer.SpanPages, checksum(w.top)
+	w.footer.EndedPages = uint32(w.top.len()) - w.footer.SpanPages
+	if c.chained() {
+		f := newFilter(w.streams)
+		w.footer.Cuts, w.footer.FilterBytes = uint32(len(c.Cuts)), uint32(len(f))
+		w.top, _ = binary.Append(w.top, le, c.Cuts) // fixed-size structs cannot fail
+		w.top = append(w.top, f...)
+	}
+	w.footer.TopSum = checksum(w.top)
 	end, sum := w.footer.appendTo(w.top)
 	if w.write(end); w.err == nil {
 		w.err = w.out.Flush()
@@ -74,6 +83,7 @@ type writer struct {
 	offset  int64
 	groups  int
 	footer  footer
+	streams []wire.ShardID
 
 	// The open group.
 	spans           []Span
@@ -109,7 +119,7 @@ func (w *writer) recycle() {
 		_ = w.scratch.Close() // nothing in it is needed any more
 	}
 	w.out.Reset(nil)
-	*w = writer{out: w.out, spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
+	*w = writer{out: w.out, streams: w.streams[:0], spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
 		raw: w.raw, packed: w.packed, pages: w.pages[:0], top: w.top[:0]}
 	writers.Put(w)
 }
@@ -126,11 +136,13 @@ func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error
 	var first wire.Seq
 	for w.err == nil && c.Next() {
 		s := c.Span()
-		if err := checkOrder(last, s); err != nil {
+		if err := checkOrder(last, s, w.footer.chained()); err != nil {
 			return err
 		}
-		if firstKept != nil && (last.End == 0 || s.Shard != last.Shard) {
-			first = firstKept(s.Shard)
+		if last.End == 0 || s.Shard != last.Shard {
+			if w.streams = append(w.streams, s.Shard); firstKept != nil {
+				first = firstKept(s.Shard)
+			}
 		}
 		last = s
 		if s.Trimmed || s.End <= first {
@@ -157,17 +169,17 @@ func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error
 }
 
 // checkOrder says why s cannot follow last, which is zero at the start.
-func checkOrder(last, s Span) error {
-	if s.First == 0 || s.End <= s.First || last.End != 0 && (s.Shard < last.Shard || s.Shard == last.Shard && s.First != last.End) {
+func checkOrder(last, s Span, gaps bool) error {
+	if s.First == 0 || s.End <= s.First || last.End != 0 && (s.Shard < last.Shard || s.Shard == last.Shard && (s.First < last.End || s.First > last.End && !gaps)) {
 		return fmt.Errorf("events %d to %d of stream %d cannot follow event %d of stream %d",
 			s.First, s.End-1, s.Shard, last.End-1, last.Shard)
 	}
 	return nil
 }
 
-// extend returns the open group's last span if it is of this stream and kind, or else a new one.
+// extend returns the open group's last span if it is of this stream and kind and ends at first, or else a new one.
 func (w *writer) extend(shard wire.ShardID, first wire.Seq, trimmed bool) *Span {
-	if n := len(w.spans); n > 0 && w.spans[n-1].Shard == shard && w.spans[n-1].Trimmed == trimmed {
+	if n := len(w.spans); n > 0 && w.spans[n-1].Shard == shard && w.spans[n-1].Trimmed == trimmed && w.spans[n-1].End == first {
 		return &w.spans[n-1]
 	}
 	if len(w.spans) == groupSpans {
@@ -205,7 +217,7 @@ func (w *writer) endGroup() {
 	w.packed = w.packed[:0]
 	if len(w.heads) > 0 {
 		w.raw = append(append(binary.AppendUvarint(w.raw[:0], uint64(len(w.heads))), w.heads...), w.payloads...)
-		w.packed = compress(w.packed, w.raw, codecFor(w.footer.Level))
+		w.packed = compress(w.packed, w.raw, codecFor(w.footer.Extent))
 		w.write(w.packed)
 	}
 	w.pages = le.AppendUint32(binary.AppendUvarint(w.pages, uint64(len(w.packed))), checksum(w.packed))
@@ -292,7 +304,9 @@ func (w *writer) addEnded(ranges iter.Seq2[wire.Range, error]) error {
 		last = k
 		w.beginPage(k)
 		w.pages = appendUvarints(w.pages, uint64(r.Shard-w.pageShard), uint64(r.Token), uint64(r.First), uint64(r.End-r.First))
-		w.pageShard = r.Shard
+		if w.pageShard = r.Shard; w.footer.chained() {
+			w.pages = binary.AppendUvarint(w.pages, r.Index-w.footer.After)
+		}
 		if len(w.pages) >= pageTarget {
 			w.flushPages()
 		}

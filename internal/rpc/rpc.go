@@ -1,0 +1,271 @@
+// Package rpc carries calls between nodes. A call has a connection to itself, on which both sides may send
+// frames until the callee ends it. Connections are reused, and one whose other side falls silent is closed.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	typeWorking = wire.TypePeer + iota // the callee is still at it
+	typeDone                           // ends a call; the body is its result
+	typeFailed                         // ends a call; pb.Error
+	// TypeUser and the types above it belong to the services.
+	TypeUser
+
+	// A callee shows this often that it is alive, and a caller gives up after patience with no frame.
+	pulse    = 250 * time.Millisecond
+	patience = 8 * pulse
+	// maxIdle connections to one node are kept.
+	maxIdle = 16
+)
+
+// ErrUnreachable is wrapped when a call got no answer.
+var ErrUnreachable = errors.New("no answer")
+
+// Conn is one side of a call. Send may be called concurrently.
+type Conn struct {
+	conn   net.Conn
+	frames *wire.Reader
+
+	sending sync.Mutex
+	buf     []byte
+}
+
+func newConn(conn net.Conn) *Conn { return &Conn{conn: conn, frames: wire.NewReader(conn)} }
+
+// Send writes one frame, whose body is the parts one after another.
+func (c *Conn) Send(t wire.Type, parts ...[]byte) error {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	c.buf = wire.BeginFrame(c.buf[:0], t)
+	for _, p := range parts {
+		c.buf = append(c.buf, p...)
+	}
+	wire.EndFrame(c.buf)
+	_, err := c.conn.Write(c.buf)
+	return err
+}
+
+// Next returns the caller's next frame to a callee. Its body, like the request's, is valid until the next.
+func (c *Conn) Next() (wire.Type, []byte, error) { return c.frames.Next() }
+
+// Handler answers one call. Its context ends if the caller is found to be gone.
+type Handler func(ctx context.Context, c *Conn, t wire.Type, request []byte) (result []byte, _ error)
+
+// Serve answers the calls on a connection until it or the context ends.
+func Serve(ctx context.Context, clk clock.Clock, conn net.Conn, handle Handler) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	c := newConn(conn)
+	for {
+		t, request, err := c.frames.Next()
+		if err != nil {
+			return
+		}
+		stop := c.showLife(clk, cancel)
+		result, err := handle(ctx, c, t, request)
+		if stop(); err != nil {
+			failure, coded := errors.AsType[*pb.Error](err)
+			if !coded {
+				failure = &pb.Error{Message: strings.ToValidUTF8(err.Error(), "?")}
+			}
+			err = c.Send(typeFailed, wire.AppendMessage(nil, failure))
+		} else {
+			err = c.Send(typeDone, result)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// showLife sends pulses until stop is called. One that comes late is passed over by the next call.
+func (c *Conn) showLife(clk clock.Clock, gone func()) (stop func()) {
+	var mu sync.Mutex
+	var timer clock.Timer
+	stopped := false
+	mu.Lock()
+	defer mu.Unlock()
+	timer = clk.AfterFunc(pulse, func() {
+		if c.Send(typeWorking) != nil {
+			gone()
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if !stopped {
+			timer.Reset(pulse)
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		stopped = true
+		timer.Stop()
+	}
+}
+
+// Client makes calls to one service. It is safe for concurrent use.
+type Client struct {
+	Net     *transport.Network
+	Clock   clock.Clock
+	Service transport.Service
+
+	mu     sync.Mutex
+	idle   map[address][]*Conn
+	closed bool
+}
+
+type address struct {
+	id   uint64
+	addr string
+}
+
+// Call is one call. The bodies that its functions get are valid only until they return.
+type Call struct {
+	Type    wire.Type
+	Request []byte
+	// Frame, if set, takes the frames that precede the result. An error ends the call.
+	Frame func(c *Conn, t wire.Type, body []byte) error
+	// Result, if set, takes the result.
+	Result func(body []byte) error
+}
+
+// Do makes a call. It returns the callee's error with its code, or that of one of the call's functions.
+// The callee may get the request twice.
+func (c *Client) Do(ctx context.Context, to *pb.Member, call Call) error {
+	key := address{to.GetId(), to.GetPeerAddr()}
+	for {
+		conn, reused := c.take(key)
+		if !reused {
+			dialing, cancel := clock.WithTimeout(ctx, c.Clock, patience)
+			raw, err := c.Net.Dial(dialing, to, c.Service)
+			if cancel(); err != nil {
+				return unreachable(ctx, to, err)
+			}
+			conn = newConn(raw)
+		}
+		x := exchange{Conn: conn, Call: call}
+		err := x.run(ctx, c.Clock)
+		if x.ended {
+			c.keep(key, conn)
+			return err
+		}
+		_ = conn.conn.Close()
+		if x.broken == nil {
+			return err
+		}
+		// An idle connection may have been closed long ago, by a node that has since come back.
+		if !reused || x.heard || x.silent || ctx.Err() != nil {
+			return unreachable(ctx, to, x.broken)
+		}
+	}
+}
+
+func unreachable(ctx context.Context, to *pb.Member, cause error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w from node %d: %v", ErrUnreachable, to.GetId(), cause) //nolint:errorlint // its code is not the callee's
+}
+
+// exchange is one attempt at a call.
+type exchange struct {
+	*Conn
+	Call
+	heard, silent bool
+	ended         bool  // the connection can carry another call
+	broken        error // why the connection failed
+}
+
+func (x *exchange) run(ctx context.Context, clk clock.Clock) error {
+	hangUp := func() { _ = x.conn.Close() }
+	timer, unwatch := clk.AfterFunc(patience, hangUp), context.AfterFunc(ctx, hangUp)
+	defer func() { x.ended = unwatch() && x.ended && !x.silent }()
+	err := x.Send(x.Type, x.Request)
+	for {
+		var t wire.Type
+		var body []byte
+		if err == nil {
+			t, body, err = x.frames.Next()
+		}
+		// The time that the call's own functions take is not the callee's.
+		if x.silent = !timer.Stop(); err != nil {
+			if x.broken = err; x.silent {
+				x.broken = fmt.Errorf("it was silent for %v", patience)
+			}
+			return x.broken
+		}
+		x.heard = x.heard || t != typeWorking
+		switch {
+		case t == typeFailed:
+			failure := new(pb.Error)
+			if err := wire.ParseMessage(body, failure); err != nil {
+				return err
+			}
+			x.ended = true
+			return failure
+		case t == typeDone:
+			if x.ended = true; x.Result == nil {
+				return nil
+			}
+			return x.Result(body)
+		case t != typeWorking && x.Frame != nil:
+			if err := x.Frame(x.Conn, t, body); err != nil {
+				return err
+			}
+		}
+		timer.Reset(patience)
+	}
+}
+
+func (c *Client) take(key address) (*Conn, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	conns := c.idle[key]
+	if len(conns) == 0 {
+		return nil, false
+	}
+	c.idle[key] = conns[:len(conns)-1]
+	return conns[len(conns)-1], true
+}
+
+func (c *Client) keep(key address, conn *Conn) {
+	c.mu.Lock()
+	room := !c.closed && len(c.idle[key]) < maxIdle
+	if room {
+		if c.idle == nil {
+			c.idle = map[address][]*Conn{}
+		}
+		c.idle[key] = append(c.idle[key], conn)
+	}
+	c.mu.Unlock()
+	if !room {
+		_ = conn.conn.Close()
+	}
+}
+
+// Close closes the idle connections, and the others as their calls end.
+func (c *Client) Close() {
+	c.mu.Lock()
+	idle := c.idle
+	c.idle, c.closed = nil, true
+	c.mu.Unlock()
+	for _, conns := range idle {
+		for _, conn := range conns {
+			_ = conn.conn.Close()
+		}
+	}
+}

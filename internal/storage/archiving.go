@@ -1,0 +1,253 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+)
+
+// deleteGrace keeps a superseded object while the other nodes still read from it. It is cut to
+// KeepLocal if that is shorter.
+const deleteGrace = time.Minute
+
+// archiveLevel is the lowest of the runs that move to object storage.
+const archiveLevel = 1
+
+// archiveOnce does one round of the work for object storage.
+//
+// A run moves in three steps. The node that leads uploads it and reads all of it back. Its name is committed.
+// Each node then fetches the run's index from the object, which shows that it can reach it,
+// and only then drops its own copy. The last two steps each wait until a majority of the set finds
+// the object. An object is deleted only once a committed run supersedes it.
+// That stays true for good, so a former leader or a late commit cannot delete what is needed.
+func (s *set) archiveOnce(ctx context.Context, lead bool) (change *pb.ArchiveChange, err error) {
+	s.archiving.Lock()
+	defer s.archiving.Unlock()
+	l := s.layout.Load()
+	names := l.state.GetArchived()
+	if s.node.archive == nil || !l.chain.Current {
+		if s.node.archive == nil && len(names) > 0 {
+			err = errNoArchive
+		}
+		return nil, s.problems.report(archiving, err)
+	}
+	archived, superseded := sortLedger(names)
+	for _, a := range archived {
+		err = cmp.Or(err, s.adopt(ctx, a.Info, lead))
+	}
+	if lead {
+		uploaded, failed := s.uploadNext(ctx, archived)
+		if uploaded != "" {
+			change = &pb.ArchiveChange{Add: []*pb.ArchivedRun{{Name: uploaded}}}
+		}
+		if failed == nil {
+			failed = s.collect(ctx, names, archived)
+		}
+		if failed == nil && len(superseded) > 0 {
+			change = &pb.ArchiveChange{Add: change.GetAdd(), Remove: superseded}
+		}
+		err = cmp.Or(err, failed)
+	}
+	if err = s.problems.report(archiving, err); change != nil {
+		return change, nil
+	}
+	return nil, err
+}
+
+var errNoArchive = errors.New("the cluster keeps old runs in object storage, and this node was started without --archive")
+
+type noArchive struct{}
+
+func (noArchive) ReadAt([]byte, int64) (int, error) { return 0, errNoArchive }
+
+// objectPrefix keeps the sets' objects apart. Those of set 0 have none.
+func (s *set) objectPrefix() string {
+	if s.id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("set%d-", s.id)
+}
+
+func (s *set) objectName(info run.Info) string {
+	return s.objectPrefix() + catalog.Run{Info: info}.File()
+}
+
+func (s *set) object(ctx context.Context, info run.Info, how access) io.ReaderAt {
+	if s.node.archive == nil {
+		return noArchive{}
+	}
+	return s.node.archive.Reader(ctx, s.objectName(info), info.Bytes, how == scan)
+}
+
+// sortLedger splits the committed runs into those that count and those that others supersede.
+func sortLedger(names []string) (archived catalog.Runs, superseded []string) {
+	var all []run.Info
+	for _, name := range names {
+		if info, ok := run.ParseName(name); ok {
+			all = append(all, info)
+		}
+	}
+	slices.SortFunc(all, run.Compare)
+	for _, info := range slices.Compact(all) {
+		if n := len(archived); n > 0 && archived[n-1].Supersedes(info) {
+			superseded = append(superseded, info.Name())
+		} else {
+			archived = append(archived, catalog.Run{Info: info, Archived: true})
+		}
+	}
+	return archived, superseded
+}
+
+// improves reports whether a local run should take an archived one's place in object storage.
+func improves(local, archived run.Info) bool {
+	return local.Supersedes(archived) && (local.Level > archived.Level || local.Events < archived.Events)
+}
+
+// adopt replaces the local runs that an archived one covers by its index.
+func (s *set) adopt(ctx context.Context, info run.Info, leading bool) error {
+	if r, ok := s.runs().Next(info.After); ok {
+		if r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) || leading && improves(r.Info, info) {
+			return nil
+		}
+		// An earlier leader may have put the object where only it can find it.
+		if leading && !r.Archived && r.Info == info && len(s.peers()) > 0 && errors.Is(s.find(ctx, info), fs.ErrNotExist) {
+			if err := s.upload(ctx, r); err != nil {
+				return err
+			}
+		}
+	}
+	if len(s.runs().Overlap(info.After, info.Through)) < len(s.catalog.Runs().Overlap(info.After, info.Through)) {
+		return nil // runs that may be of another history are in the way
+	}
+	if slices.ContainsFunc(s.runs().Overlap(info.After, info.Through), func(r catalog.Run) bool { return !r.Archived }) {
+		if err := s.checkShared(ctx, info); err != nil {
+			return err
+		}
+	}
+	s.learn(run.Cut{Index: info.Through, Digest: info.Digest})
+	object := s.object(ctx, info, scan)
+	draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+		r, err := run.Open(info, object)
+		if err == nil {
+			_, err = io.Copy(dst, io.NewSectionReader(object, r.IndexOffset(), info.Bytes-r.IndexOffset()))
+		}
+		return catalog.Run{Info: info, Archived: true}, err
+	})
+	if err == nil {
+		if err = draft.Verify(ctx); err == nil {
+			return s.install(draft)
+		}
+		draft.Discard()
+	}
+	s.node.archive.Forget()
+	return err
+}
+
+// uploadNext uploads the oldest run that is due, and returns its name.
+func (s *set) uploadNext(ctx context.Context, archived catalog.Runs) (uploaded string, _ error) {
+	err := s.attempt(ctx, func(*layout) error {
+		for _, r := range s.settled() {
+			if a, ok := archived.Next(r.After); r.Archived || r.Level < archiveLevel || ok && !improves(r.Info, a.Info) {
+				continue
+			}
+			h, err := s.header(r)
+			if err != nil || h.EndMilli > s.serviceTime()-s.cfg.KeepLocal.Milliseconds() {
+				return err
+			}
+			if err := s.checkSameArchive(ctx, archived); err != nil {
+				return err
+			}
+			if err := s.upload(ctx, r); err != nil {
+				return err
+			}
+			uploaded = r.Name()
+			return nil
+		}
+		return nil
+	})
+	return uploaded, err
+}
+
+func (s *set) upload(ctx context.Context, r catalog.Run) error {
+	// If only the peers were missing last time, sending it all again would not help.
+	if s.find(ctx, r.Info) == nil {
+		if err := s.checkShared(ctx, r.Info); err != nil {
+			return err
+		}
+	}
+	h, err := s.catalog.Hold(r)
+	if err != nil {
+		return err
+	}
+	defer h.Release()
+	// Another leader may have stored this very run already, and damaged bytes must not replace it.
+	if err := h.Verify(ctx, h.File); err != nil {
+		return err
+	}
+	if err := s.node.archive.Put(ctx, s.objectName(r.Info), io.NewSectionReader(h.File, 0, r.Bytes)); err != nil {
+		return err
+	}
+	object := s.object(ctx, r.Info, scan)
+	stored, err := run.Open(r.Info, object)
+	if err == nil {
+		err = stored.Verify(ctx, object)
+	}
+	if err != nil {
+		return fmt.Errorf("reading back the upload: %v", err) //nolint:errorlint // the local run is not to blame
+	}
+	return s.checkShared(ctx, r.Info)
+}
+
+// collector is what the node that leads knows of the objects that are no longer needed.
+type collector struct {
+	listedAt []string         // the ledger at the last listing
+	needless map[string]int64 // since which service time, by name
+}
+
+// collect deletes the objects that committed runs have made needless, whoever uploaded them.
+func (s *set) collect(ctx context.Context, committed []string, archived catalog.Runs) error {
+	c, now := &s.collector, s.serviceTime()
+	if !slices.Equal(committed, c.listedAt) {
+		names, err := s.node.archive.List(ctx)
+		if err != nil {
+			return err
+		}
+		needless := map[string]int64{}
+		for _, name := range names {
+			file, ours := strings.CutPrefix(name, s.objectPrefix())
+			stem, _, _ := strings.Cut(file, ".")
+			info, isRun := run.ParseName(stem)
+			// Other names with a committed run's stem are left over from broken uploads.
+			if a, ok := archived.Next(info.After); ours && isRun && ok && name != s.objectName(a.Info) && (a.Info == info || a.Supersedes(info)) {
+				needless[name] = cmp.Or(c.needless[name], now)
+			}
+		}
+		c.listedAt, c.needless = committed, needless
+	}
+	for name, since := range c.needless {
+		if now-since >= min(deleteGrace, s.cfg.KeepLocal).Milliseconds() {
+			if err := s.node.archive.Delete(ctx, name); err != nil {
+				return err
+			}
+			delete(c.needless, name)
+		}
+	}
+	return nil
+}
+
+// learn notes a cut of this history, so that a run which ends there is trusted.
+func (s *set) learn(c run.Cut) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chain.Cuts[c.Index] = c.Digest
+}

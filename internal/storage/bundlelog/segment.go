@@ -1,0 +1,140 @@
+package bundlelog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A segment's name has its format version and a random salt. The file is a row of records:
+//
+//	salt u64, the bundle's name, its checksum u64, the body's size u32, CRC-32C of these u32, body
+//
+// The salt tells a record from those of the file's earlier use, and finds the next one after damage.
+// A record means the same wherever it lies, so neither segments nor records have an order.
+const (
+	// Dir is the folder of segments.
+	Dir = "bundles"
+
+	version    = 1
+	nameFormat = "%016x.v%d"
+	headerSize = 8 + wire.BundleNameSize + 8 + 4 + 4
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+type segment struct {
+	salt uint64
+	file disk.File
+	// size is that of the file, which may be more than has been written since its reuse.
+	size, written, synced int64
+	// lastWindow is the highest in the names of its bundles.
+	lastWindow uint64
+	names      []wire.BundleName
+}
+
+func segmentName(salt uint64) string { return path.Join(Dir, fmt.Sprintf(nameFormat, salt, version)) }
+
+// header precedes a bundle's body.
+type header struct {
+	name wire.BundleName
+	sum  uint64
+	size uint32
+}
+
+func (h header) put(b []byte, salt uint64) {
+	b = le.AppendUint32(le.AppendUint64(h.name.AppendTo(le.AppendUint64(b[:0], salt)), h.sum), h.size)
+	le.AppendUint32(b, crc32.Checksum(b, castagnoli))
+}
+
+func parseHeader(b *[headerSize]byte, salt uint64) (h header, ok bool) {
+	name, rest, _ := wire.ParseBundleName(b[8:]) // the size is fixed
+	return header{name, le.Uint64(rest), le.Uint32(rest[8:])},
+		le.Uint64(b[:]) == salt && le.Uint32(rest[12:]) == crc32.Checksum(b[:headerSize-4], castagnoli)
+}
+
+// openSegment syncs a segment that a killed process may have left unsynced, and gives found each record.
+// It reads no bodies: each is checked whenever it is used.
+func openSegment(fsys disk.FS, salt uint64, found func(*segment, header, int64)) (_ *segment, err error) {
+	s := &segment{salt: salt}
+	if s.file, err = fsys.Open(segmentName(salt)); err != nil {
+		return nil, err
+	}
+	if s.size, err = s.file.Size(); err == nil {
+		err = s.file.Sync()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	s.written, s.synced = s.size, s.size
+	var b [headerSize]byte
+	for at := int64(0); at+headerSize <= s.size; {
+		n, _ := s.file.ReadAt(b[:], at) // what cannot be read is missing, and comes from a peer
+		if h, ok := parseHeader(&b, salt); ok && n == headerSize && at+headerSize+int64(h.size) <= s.size {
+			found(s, h, at+headerSize)
+			at += headerSize + int64(h.size)
+		} else {
+			at = s.findSalt(at + 1)
+		}
+	}
+	return s, nil
+}
+
+// findSalt returns the next offset at which a record may start.
+func (s *segment) findSalt(at int64) int64 {
+	salt := le.AppendUint64(nil, s.salt)
+	for buf := make([]byte, min(s.size-at, 1<<20)); at+headerSize <= s.size; at += int64(len(buf) - len(salt)) {
+		n, _ := s.file.ReadAt(buf, at)
+		if i := bytes.Index(buf[:n], salt); i >= 0 {
+			return at + int64(i)
+		}
+	}
+	return s.size
+}
+
+// newSegment makes an empty segment with a durable name. It reuses spare, unless that is nil: writing over
+// blocks that the file has already spares each sync the file system's journal.
+func newSegment(fsys disk.FS, spare *segment) (_ *segment, err error) {
+	s := &segment{salt: rand.Uint64()} //nolint:gosec // no client ever sees it
+	if spare != nil && !disk.Shared(spare.file) && fsys.Rename(segmentName(spare.salt), segmentName(s.salt)) == nil {
+		s.file, s.size = spare.file, spare.size
+	} else {
+		if spare != nil {
+			_ = spare.remove(fsys) // or else the next start finds it
+		}
+		if s.file, err = fsys.Create(segmentName(s.salt)); err != nil {
+			return nil, err
+		}
+	}
+	if err := fsys.SyncDir(Dir); err != nil {
+		return nil, errors.Join(err, s.remove(fsys))
+	}
+	return s, nil
+}
+
+func (s *segment) remove(fsys disk.FS) error {
+	_ = s.file.Close() // nothing in it is needed
+	if err := fsys.Remove(segmentName(s.salt)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *segment) read(body []byte, offset int64) error {
+	if n, err := s.file.ReadAt(body, offset); n < len(body) {
+		return errors.Join(err, io.ErrUnexpectedEOF)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+)
+
+// export gives add each run through a cut. Archived runs are read from object storage, and every checksum is
+// checked on the way.
+func (s *set) export(ctx context.Context, through uint64, first firstKept, add func(func(io.Writer) (run.Info, error)) error) error {
+	err := s.await(ctx, longPatience, func() bool { return s.runs().Reach(catalog.Origin) >= through })
+	for at := uint64(catalog.Origin); at < through && err == nil; {
+		var r catalog.Run
+		var h *catalog.Handle
+		err = s.serve(ctx, func(l *layout) (err error) {
+			var ok bool
+			if r, ok = l.runs.Next(at); !ok {
+				return errMissing(at + 1)
+			}
+			h, err = s.catalog.Hold(r)
+			return err
+		})
+		if err == nil {
+			err = s.exportRun(ctx, r, h, at, through, first, add)
+			h.Release()
+			at = r.Through
+		}
+	}
+	if failed, ok := errors.AsType[*run.Error](err); ok && ctx.Err() == nil {
+		s.suspect(failed)
+	}
+	return err
+}
+
+// exportRun gives add what a run holds above after, through through. Merges go on during an export, so it may
+// hold more at either end.
+func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, after, through uint64, first firstKept,
+	add func(func(io.Writer) (run.Info, error)) error) error {
+	blocks := s.blocks(ctx, r, h, scan)
+	if r.After == after && r.Through <= through {
+		return add(func(dst io.Writer) (run.Info, error) {
+			if trimmed, err := h.HoldsTrimmed(first); err != nil {
+				return r.Info, err
+			} else if trimmed {
+				return h.WriteKept(ctx, dst, blocks, first)
+			}
+			return r.Info, copyWhole(ctx, &teeAt{src: blocks, dst: dst}, r, h)
+		})
+	}
+	through = min(through, r.Through)
+	parts := h.Parts(after, through)
+	if len(parts) == 0 || parts[0].After != after || parts[len(parts)-1].Through != through {
+		return unavailable(fmt.Errorf("the run that ended at log index %d or %d is already merged with others", after, through))
+	}
+	for _, part := range parts {
+		if err := add(func(dst io.Writer) (run.Info, error) {
+			contents := h.Part(blocks, part)
+			defer contents.Spans.Close()
+			contents.First = first
+			return run.Write(ctx, dst, contents)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func copyWhole(ctx context.Context, blocks *teeAt, r catalog.Run, h *catalog.Handle) error {
+	if err := h.Verify(ctx, blocks); blocks.failed != nil {
+		return blocks.failed
+	} else if err != nil {
+		return err
+	}
+	if blocks.copied != h.IndexOffset() {
+		return fmt.Errorf("the run %s has %d bytes of blocks, and its index names %d", r.Name(), h.IndexOffset(), blocks.copied)
+	}
+	index := r.Bytes - h.IndexOffset()
+	_, err := io.CopyN(blocks.dst, io.NewSectionReader(h.File, h.File.Size()-index, index), index)
+	return err
+}
+
+// teeAt copies out the blocks that Verify reads, which is each one once and in order. So they are
+// read only once, and the bytes sent are the bytes checked.
+type teeAt struct {
+	src    io.ReaderAt
+	dst    io.Writer
+	copied int64
+	failed error // of dst, for which the run is not to blame
+}
+
+func (t *teeAt) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := t.src.ReadAt(b, offset)
+	if n == len(b) && offset == t.copied {
+		t.copied += int64(n)
+		if _, t.failed = t.dst.Write(b); t.failed != nil {
+			return 0, t.failed
+		}
+	}
+	return n, err
+}

@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// setsDir has a folder for each set but set 0, whose files lie at the top of the node's folder.
+const setsDir = "sets"
+
+// eventDirs are all the folders of a set, and so all places at which a node may have its events.
+var eventDirs = []string{catalog.Dir, catalog.AbandonedDir, bundlelog.Dir}
+
+// RunsDir returns where a node keeps a set's runs.
+func RunsDir(id wire.SetID) string { return path.Join(setDir(id), catalog.Dir) }
+
+func setDir(id wire.SetID) string {
+	if id == 0 {
+		return "."
+	}
+	return path.Join(setsDir, fmt.Sprint(id))
+}
+
+func folderOf(root disk.FS, id wire.SetID) disk.FS {
+	if id == 0 {
+		return root
+	}
+	return subFolder{root, setDir(id)}
+}
+
+func hasFiles(folder disk.FS) bool {
+	return slices.ContainsFunc(eventDirs, func(dir string) bool {
+		names, _ := folder.List(dir)
+		return len(names) > 0
+	})
+}
+
+func removeFiles(folder disk.FS) (err error) {
+	for _, dir := range eventDirs {
+		err = errors.Join(err, emptyDir(folder, dir))
+	}
+	return err
+}
+
+func emptyDir(folder disk.FS, dir string) error {
+	names, err := folder.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		err = errors.Join(err, folder.Remove(path.Join(dir, name)))
+	}
+	return errors.Join(err, folder.SyncDir(dir))
+}
+
+// subFolder is the tree below one folder of another.
+type subFolder struct {
+	root disk.FS
+	dir  string
+}
+
+func (f subFolder) Create(name string) (disk.File, error) { return f.root.Create(f.join(name)) }
+func (f subFolder) Open(name string) (disk.File, error)   { return f.root.Open(f.join(name)) }
+func (f subFolder) Remove(name string) error              { return f.root.Remove(f.join(name)) }
+func (f subFolder) Rename(from, to string) error          { return f.root.Rename(f.join(from), f.join(to)) }
+func (f subFolder) List(dir string) ([]string, error)     { return f.root.List(f.join(dir)) }
+func (f subFolder) SyncDir(dir string) error              { return f.root.SyncDir(f.join(dir)) }
+func (f subFolder) Free() (uint64, error)                 { return f.root.Free() }
+func (f subFolder) join(name string) string               { return path.Join(f.dir, name) }
+
+// MkdirAll also makes the way to the folder durable.
+func (f subFolder) MkdirAll(dir string) error {
+	if err := f.root.MkdirAll(f.join(dir)); err != nil {
+		return err
+	}
+	return errors.Join(f.root.SyncDir("."), f.root.SyncDir(path.Dir(f.dir)))
+}

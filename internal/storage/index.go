@@ -1,0 +1,313 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/internal/blob"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/turns"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// A verdict may overtake its bundle, which needed only a majority. The bundle gets this long to come from its door.
+	doorGrace = 20 * time.Millisecond
+	// So many missing bundles are fetched at once.
+	fetchAhead = 8
+	fetchRetry = 100 * time.Millisecond
+)
+
+func nameOf(v *pb.Verdict) wire.BundleName {
+	name, _, _ := wire.ParseBundleName(v.GetName()) // a garbled one is found nowhere
+	return name
+}
+
+// inLog reports whether a verdict needs no bundle from elsewhere, and whether all that it needs is synced.
+func (s *set) inLog(v *pb.Verdict) (written, synced bool) {
+	if len(v.GetName()) == 0 {
+		return true, true
+	}
+	return s.log.Has(nameOf(v), v.GetSum())
+}
+
+func (s *set) loadLocal(v *pb.Verdict, buf *[]byte) (_ []byte, err error) {
+	if len(v.GetName()) == 0 {
+		return v.GetBody(), nil
+	}
+	*buf, err = s.log.Get(nameOf(v), v.GetSum(), *buf)
+	return *buf, err
+}
+
+// loader loads bundles from the log, or else from a peer, so a full or stalled disk stops no read.
+func (s *set) loader(ctx context.Context) window.Loader {
+	return func(v *pb.Verdict, buf *[]byte) (body []byte, err error) {
+		if body, err = s.loadLocal(v, buf); err == nil {
+			return body, nil
+		}
+		if errors.Is(err, bundlelog.ErrDamaged) {
+			s.damaged.Store(true)
+		}
+		failed := turns.Aside(ctx, func() (err error) {
+			body, err = s.fetchBundle(ctx, v, func(error) {})
+			return err
+		})
+		if failed != nil {
+			return nil, fmt.Errorf("%w, and %w", err, failed)
+		}
+		return body, nil
+	}
+}
+
+// fetchBundle copies a bundle from a peer, and hands it to the log, which calls stored.
+func (s *set) fetchBundle(ctx context.Context, v *pb.Verdict, stored func(error)) ([]byte, error) {
+	body, err := blob.FromAny(ctx, s.peersUpFirst(), func(peer *pb.Member) ([]byte, error) {
+		var body bytes.Buffer
+		err := s.node.blobs.Fetch(ctx, peer, bundleBlob(s.id, nameOf(v), v.GetSum()), wire.MaxFrame, &body)
+		if err == nil && wire.BundleSum(body.Bytes()) != v.GetSum() {
+			err = fmt.Errorf("node %d sent other bytes", peer.GetId())
+		}
+		return body.Bytes(), err
+	})
+	if err == nil {
+		s.log.Append(nameOf(v), v.GetSum(), body, stored)
+	}
+	return body, err
+}
+
+func (s *set) bundlesWritten() {
+	if s.awaitsBundle.Load() {
+		s.toIndex.ring()
+	}
+}
+
+// indexer is the state of the goroutine that indexes verdicts in order.
+type indexer struct {
+	*set
+	bundle wire.Bundle
+	buf    []byte
+	// Bundles of verdicts through overdue have had their grace.
+	overdue uint64
+	fetched map[*pb.Verdict][]byte
+}
+
+func (s *set) indexAll() {
+	x := indexer{set: s}
+	for s.toIndex.wait(s.ctx) {
+		for x.step() && s.ctx.Err() == nil {
+			continue
+		}
+	}
+}
+
+// step works on the oldest window that has unindexed verdicts, and reports whether there was one.
+func (x *indexer) step() bool {
+	l := x.layout.Load()
+	if len(l.windows) > 0 {
+		x.raise(l.windows[0], l.windows[0].After)
+	}
+	for i, w := range l.windows {
+		verdicts := w.Unindexed()
+		if len(verdicts) == 0 || w.passed.Load() {
+			continue
+		}
+		last := verdicts[len(verdicts)-1].GetIndex()
+		missing := func(v *pb.Verdict) bool {
+			written, _ := x.inLog(v)
+			return !written
+		}
+		// A run is quicker to copy than its bundles are. At a start, it is there already.
+		if cut := i < len(l.windows)-1; cut && (l.inRuns(w) && len(verdicts) > fetchAhead || (last <= l.chain.Sealed || l.inRuns(w)) && slices.ContainsFunc(verdicts, missing)) {
+			w.passed.Store(true)
+			x.raise(w, last)
+		} else if err := x.problems.report(indexing, x.index(l, w, verdicts)); err != nil {
+			x.pause(fetchRetry, func() bool { return x.layout.Load() != l })
+		} else if !verdicts[len(verdicts)-1].GetCut() {
+			return true
+		}
+		x.toPlan.ring()
+		return true
+	}
+	_ = x.problems.report(indexing, nil)
+	return false
+}
+
+// index goes on until the layout changes.
+func (x *indexer) index(l *layout, w *held, verdicts []*pb.Verdict) error {
+	for i, v := range verdicts {
+		x.behindSince.Store(int64(x.cfg.Clock.Now()))
+		if !window.HasBundle(v) {
+			w.Index(nil, 0)
+		} else if body, err := x.load(l, verdicts[i:]); err != nil {
+			return fmt.Errorf("the bundle of log entry %d is missing, and %w", v.GetIndex(), err)
+		} else if err := x.bundle.Parse(body); err != nil {
+			return fmt.Errorf("the bundle of log entry %d: %w", v.GetIndex(), err)
+		} else {
+			w.Index(&x.bundle, len(body))
+		}
+		if x.raise(w, v.GetIndex()); x.layout.Load() != l {
+			break
+		}
+	}
+	x.behindSince.Store(0)
+	return nil
+}
+
+// raise shows reads more, unless the ledger has been taken afresh meanwhile.
+func (x *indexer) raise(w *held, index uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if index > x.visible.index.Load() && slices.Contains(x.windows, w) {
+		x.visible.set(index)
+	}
+}
+
+// load returns the first verdict's bundle. If that has to come from a peer, so do the next missing ones.
+func (x *indexer) load(l *layout, verdicts []*pb.Verdict) ([]byte, error) {
+	v := verdicts[0]
+	if body, ok := x.fetched[v]; ok {
+		delete(x.fetched, v)
+		return body, nil
+	}
+	arrived := func() bool {
+		written, _ := x.inLog(v)
+		return written
+	}
+	if !arrived() && v.GetIndex() > x.overdue {
+		if x.pause(doorGrace, arrived); !arrived() {
+			x.overdue = l.windows[len(l.windows)-1].Header().Through
+		}
+	}
+	if body, err := x.loadLocal(v, &x.buf); err == nil {
+		return body, nil
+	}
+	var missing []*pb.Verdict
+	for _, next := range verdicts[:min(len(verdicts), 4*fetchAhead)] {
+		if written, _ := x.inLog(next); next == v || !written && next.GetIndex() <= x.overdue {
+			missing = append(missing, next)
+		}
+	}
+	bodies, failures := make([][]byte, len(missing)), make([]error, len(missing))
+	var group errgroup.Group
+	group.SetLimit(fetchAhead)
+	for i := range missing {
+		group.Go(func() error {
+			bodies[i], failures[i] = x.fetchBundle(x.ctx, missing[i], func(error) {})
+			return nil
+		})
+	}
+	_ = group.Wait()
+	x.fetched = map[*pb.Verdict][]byte{}
+	for i := 1; i < len(missing); i++ {
+		if failures[i] == nil {
+			x.fetched[missing[i]] = bodies[i]
+		}
+	}
+	return bodies[0], failures[0]
+}
+
+// pause waits for at most d, until done says so.
+func (x *indexer) pause(d time.Duration, done func() bool) {
+	ctx, cancel := clock.WithTimeout(x.ctx, x.cfg.Clock, d)
+	defer cancel()
+	x.awaitsBundle.Store(true)
+	defer x.awaitsBundle.Store(false)
+	for !done() && x.toIndex.wait(ctx) {
+		continue
+	}
+}
+
+// unsynced moves the mark of what is synced on, and returns the next few indexed verdicts whose bundles are not.
+func (s *set) unsynced() (through uint64, lacking []*pb.Verdict) {
+	s.mu.Lock()
+	if s.damaged.Swap(false) {
+		s.logged = 0
+	}
+	l, start, visible, known := s.layout.Load(), s.logged, s.visible.index.Load(), s.chain.Known
+	s.mu.Unlock()
+	through = known
+	for _, w := range l.windows {
+		if l.inRuns(w) {
+			continue
+		}
+		for _, v := range w.Verdicts(start, known) {
+			if _, synced := s.inLog(v); !synced || v.GetIndex() > visible {
+				if through = min(through, v.GetIndex()-1); v.GetIndex() > visible || len(lacking) == 4*fetchAhead {
+					break
+				}
+				if v.GetIndex() > l.chain.Sealed {
+					lacking = append(lacking, v)
+				}
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.logged == start && s.layout.Load() == l {
+		s.logged = through
+	}
+	return through, lacking
+}
+
+// completeThrough returns the index through which the disk holds every event.
+func (s *set) completeThrough() uint64 {
+	l := s.layout.Load()
+	if l.state == nil {
+		return 0
+	}
+	if reach := l.runs.Reach(catalog.Origin); reach < l.chain.Sealed {
+		return reach
+	}
+	through, _ := s.unsynced()
+	return through
+}
+
+// refill fetches the indexed bundles that the log has lost or could not take.
+func (s *set) refill() {
+	var before []*pb.Verdict
+	clock.Every(s.ctx, s.cfg.Clock, 2*fetchRetry, func() {
+		_, lacking := s.unsynced()
+		// What was not lacking a moment ago is probably just being synced.
+		for len(before) > 0 && len(lacking) > 0 && lacking[0].GetIndex() <= before[len(before)-1].GetIndex() {
+			if s.problems.report(refilling, s.fetchAll(lacking)) != nil {
+				return
+			}
+			before = []*pb.Verdict{{Index: math.MaxUint64}}
+			if _, lacking = s.unsynced(); len(lacking) < 4*fetchAhead {
+				break
+			}
+		}
+		if before = lacking; len(lacking) == 0 {
+			_ = s.problems.report(refilling, nil)
+		}
+	})
+}
+
+func (s *set) fetchAll(verdicts []*pb.Verdict) error {
+	var group errgroup.Group
+	group.SetLimit(fetchAhead)
+	for _, v := range verdicts {
+		group.Go(func() error {
+			stored := make(chan error, 1)
+			var buf []byte
+			if body, err := s.loadLocal(v, &buf); err == nil { // its sync failed
+				s.log.Append(nameOf(v), v.GetSum(), body, func(err error) { stored <- err })
+			} else if _, failed := s.fetchBundle(s.ctx, v, func(err error) { stored <- err }); failed != nil {
+				return errors.Join(fmt.Errorf("the bundle of log entry %d: %w", v.GetIndex(), err), failed)
+			}
+			return <-stored
+		})
+	}
+	return group.Wait()
+}

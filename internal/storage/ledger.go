@@ -1,0 +1,148 @@
+package storage
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/store/run"
+)
+
+// A feeder of an earlier term is ignored until the later one has been silent for this long. A vouch can lower terms.
+const deposedFor = 5 * time.Second
+
+// ledger is a node's copy of a set's ledger. It needs the set's lock.
+type ledger struct {
+	state *pb.SetState // nil until the set is fed
+	chain plan.Chain
+	// digest and serviceMilli are as of chain.Known.
+	digest       uint64
+	serviceMilli int64
+	windows      []*held
+	term         uint64
+	fedAt        clock.Instant
+	// Every bundle that counted through this index has been synced here, or is in a run.
+	logged uint64
+	// sealable is the planner's latest word.
+	sealable run.Cut
+}
+
+// held is a window that the node holds.
+type held struct {
+	window.Window
+	cutAt clock.Instant // needs the set's lock
+	// passed says that the indexer has left the window to a run.
+	passed atomic.Bool
+}
+
+func (s *set) feed(u *pb.LedgerUpdate) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.cfg.Clock.Now()
+	if u.GetTerm() < s.term && now.Sub(s.fedAt) < deposedFor {
+		return true
+	}
+	state, changed := u.GetState(), u.GetState() != nil
+	if state == nil || u.GetAfter() != state.GetSealed() {
+		if s.state == nil || u.GetAfter() != s.chain.Known {
+			return false
+		}
+	} else if contradicts := s.contradicts(u); contradicts || u.GetAfter() > s.chain.Known {
+		if contradicts {
+			s.problems.logger.Warn("the ledger has gone back, as can happen after a vouch, and is taken afresh", "from", s.chain.Known, "to", u.GetThrough())
+			s.node.drawIncarnation()
+		}
+		s.restart(state)
+	}
+	s.term, s.fedAt = u.GetTerm(), now
+	for _, v := range u.GetVerdicts() {
+		if v.GetIndex() > s.chain.Known {
+			s.add(v, now)
+			changed = changed || v.GetCut()
+		}
+	}
+	if s.chain.Known, s.serviceMilli = max(s.chain.Known, u.GetThrough()), u.GetServiceMs(); s.digest == 0 {
+		// Released runs become known to be of this history as the log is replayed.
+		changed = changed || len(s.catalog.Runs().From(s.chain.Undigested)) > len(s.catalog.Runs().From(s.chain.Known))
+		s.chain.Undigested = s.chain.Known
+	}
+	if state != nil {
+		s.state, s.chain.Sealed, s.chain.Cuts[state.GetSealed()] = state, state.GetSealed(), state.GetSealedDigest()
+	}
+	if current := s.node.current(s.chain.Known); changed || current != s.chain.Current {
+		s.chain.Current = current
+		s.publish()
+	}
+	if len(u.GetVerdicts()) > 0 {
+		s.toIndex.ring()
+	}
+	return true
+}
+
+// contradicts reports whether a feeder's first update is of another history than the ledger so far, or ends before it.
+func (s *set) contradicts(u *pb.LedgerUpdate) bool {
+	if s.state == nil || u.GetAfter() > s.chain.Known {
+		return false
+	}
+	digest := u.GetState().GetSealedDigest()
+	for _, v := range u.GetVerdicts() {
+		if v.GetIndex() <= s.chain.Known {
+			digest = v.GetDigest()
+		}
+	}
+	isCut := slices.ContainsFunc(s.windows, func(w *held) bool { return w.After == u.GetAfter() })
+	return u.GetThrough() < s.chain.Known || u.GetAfter() < s.chain.Sealed || digest != s.digest || !isCut
+}
+
+// restart forgets every verdict. Runs must hold all that is sealed.
+func (s *set) restart(state *pb.SetState) {
+	sealed, digest := state.GetSealed(), state.GetSealedDigest()
+	s.ledger = ledger{digest: digest, logged: sealed, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
+		windows: []*held{{Window: window.Window{After: sealed, AfterDigest: digest}}}}
+	if digest == 0 {
+		s.chain.Undigested = sealed
+	}
+	s.visible.set(sealed)
+}
+
+func (s *set) add(v *pb.Verdict, now clock.Instant) {
+	open := s.windows[len(s.windows)-1]
+	open.Add(v)
+	if s.digest == 0 {
+		s.chain.Undigested = v.GetIndex() - 1
+	}
+	if s.digest = v.GetDigest(); v.GetCut() {
+		open.cutAt, s.chain.Cuts[v.GetIndex()] = now, s.digest
+		s.windows = append(s.windows, &held{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}})
+	}
+}
+
+// dismissed reports whether a current ledger no longer lists this node.
+func (s *set) dismissed() bool {
+	l := s.layout.Load()
+	listed := func(m *pb.SetMember) bool { return m.GetId() == s.cfg.ID }
+	return l.chain.Current && !slices.ContainsFunc(l.state.GetMembers(), listed) && !slices.ContainsFunc(l.state.GetNext(), listed)
+}
+
+func (s *set) serviceTime() (milli int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.serviceMilli
+}
+
+// verdict returns the verdict of a log index, if a window that is held has one.
+func (l *layout) verdict(index uint64) (*pb.Verdict, *held) {
+	for _, w := range slices.Backward(l.windows) {
+		if w.After < index {
+			if found := w.Verdicts(index-1, index); len(found) > 0 {
+				return found[0], w
+			}
+			return nil, w
+		}
+	}
+	return nil, nil
+}

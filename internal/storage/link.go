@@ -1,0 +1,178 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Frames of the Bundles service.
+const (
+	typeStore    = wire.TypePeer + iota // set u64, the bundle's name, its body
+	typeReceipts                        // repeated: a bundle's name, incarnation u64
+	typeRefusal                         // a bundle's name, text
+)
+
+const (
+	// linkBacklog bytes may wait for one node. A slower one gets its bundles from its peers.
+	linkBacklog = 16 << 20
+	// A connection is given up when it has owed an answer, and given none, at two looks this far apart.
+	linkPatience = 2 * time.Second
+
+	firstRedial, lastRedial = 10 * time.Millisecond, 250 * time.Millisecond
+)
+
+// serveDoor stores a door's bundles, and sends a receipt for each once it is synced.
+func (n *Node) serveDoor(conn net.Conn, _ uint64) {
+	out := wire.NewOutbox(conn, linkBacklog)
+	defer conn.Close()
+	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
+	for frames := wire.NewReader(conn); ; {
+		t, body, err := frames.Next()
+		var id uint64
+		var name wire.BundleName
+		if err == nil {
+			id, body, err = wire.SplitID(body)
+		}
+		if err == nil {
+			name, body, err = wire.ParseBundleName(body)
+		}
+		if err != nil || t != typeStore {
+			return
+		}
+		answer := func(err error) {
+			if err != nil {
+				out.Stage(typeRefusal, func(b []byte) []byte { return append(name.AppendTo(b), err.Error()...) })
+			} else {
+				out.StageMore(typeReceipts, func(b []byte) []byte { return wire.AppendID(name.AppendTo(b), n.incarnation.Load()) })
+			}
+			out.Flush()
+		}
+		if s, err := n.set(wire.SetID(id)); err != nil {
+			answer(err)
+		} else {
+			s.log.Append(name, wire.BundleSum(body), body, answer)
+		}
+	}
+}
+
+// LinkEvents are called from a Link's own goroutine, one at a time. Refused and Up may be nil.
+type LinkEvents struct {
+	Receipt func(wire.BundleName, wire.Receipt)
+	// Refused says that the node could not store a bundle.
+	Refused func(wire.BundleName, error)
+	// Up says that a connection is new. What was sent before and has had no answer will get none.
+	Up func()
+}
+
+// Link is a door's connection to one storage node, which it makes again whenever it is lost.
+type Link struct {
+	stop context.CancelFunc
+	done sync.WaitGroup
+	out  atomic.Pointer[wire.Outbox] // nil while there is no connection
+	// sent and answered count the bundles of the present connection.
+	sent, answered atomic.Uint64
+}
+
+// NewLink starts to connect.
+func NewLink(network *transport.Network, clk clock.Clock, to *pb.SetMember, events LinkEvents) *Link {
+	ctx, stop := context.WithCancel(context.Background())
+	l := &Link{stop: stop}
+	l.done.Go(func() {
+		redial(ctx, network, clk, asPeer(to), transport.Bundles, func(conn net.Conn) { l.use(conn, clk, to.GetId(), events) })
+	})
+	return l
+}
+
+// redial gives use one connection after another, until the context ends.
+func redial(ctx context.Context, network *transport.Network, clk clock.Clock, to *pb.Member, svc transport.Service, use func(net.Conn)) {
+	for pause := firstRedial; ; pause = min(2*pause, lastRedial) {
+		dialing, cancel := clock.WithTimeout(ctx, clk, linkPatience)
+		conn, err := network.Dial(dialing, to, svc)
+		if cancel(); err == nil {
+			began, unwatch := clk.Now(), context.AfterFunc(ctx, func() { _ = conn.Close() })
+			use(conn)
+			unwatch()
+			if _ = conn.Close(); clk.Now().Sub(began) > lastRedial {
+				pause = firstRedial
+			}
+		}
+		if clock.Sleep(ctx, clk, pause) != nil {
+			return
+		}
+	}
+}
+
+// closeIfSilent closes a connection that owes answers and gives none. It does so until stop is called.
+func closeIfSilent(conn net.Conn, clk clock.Clock, sent, answered *atomic.Uint64) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	var owed, heard uint64
+	go clock.Every(ctx, clk, linkPatience, func() {
+		if now := answered.Load(); now == heard && owed > now {
+			_ = conn.Close()
+		}
+		owed, heard = sent.Load(), answered.Load()
+	})
+	return stop
+}
+
+func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvents) {
+	l.sent.Store(0)
+	l.answered.Store(0)
+	defer closeIfSilent(conn, clk, &l.sent, &l.answered)()
+	l.out.Store(wire.NewOutbox(conn, 2*linkBacklog))
+	defer l.out.Store(nil)
+	if events.Up != nil {
+		events.Up()
+	}
+	for frames := wire.NewReader(conn); ; {
+		t, body, err := frames.Next()
+		for err == nil && len(body) > 0 {
+			var name wire.BundleName
+			var incarnation uint64
+			if name, body, err = wire.ParseBundleName(body); err != nil {
+				return
+			}
+			if l.answered.Add(1); t == typeRefusal {
+				if events.Refused != nil {
+					events.Refused(name, errors.New(strings.ToValidUTF8(string(body), "?")))
+				}
+				break
+			}
+			if incarnation, body, err = wire.SplitID(body); err == nil {
+				events.Receipt(name, wire.Receipt{Node: node, Incarnation: incarnation})
+			}
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// Send copies a bundle out, and never blocks. It returns false if the node is not connected, or is too far behind.
+// A bundle that is sent again just gets another receipt.
+func (l *Link) Send(set wire.SetID, name wire.BundleName, body []byte) bool {
+	out := l.out.Load()
+	if out == nil || out.Queued() >= linkBacklog {
+		return false
+	}
+	l.sent.Add(1)
+	out.Stage(typeStore, func(b []byte) []byte { return append(name.AppendTo(wire.AppendID(b, uint64(set))), body...) })
+	out.Flush()
+	return true
+}
+
+// Close ends the link, and returns once no event can follow. An event must not call it.
+func (l *Link) Close() {
+	l.stop()
+	l.done.Wait()
+}

@@ -1,0 +1,185 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/turns"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A call waits this long for the node to catch up, before it leaves the asker to try another. It gives up
+// after a quarter of that with no progress.
+const (
+	readPatience = 2 * time.Second
+	longPatience = 2 * time.Minute
+)
+
+// local is a set's History in this process.
+type local struct {
+	node *Node
+	id   wire.SetID
+}
+
+// await waits until reached says so. It is asked again whenever reads see more.
+func (s *set) await(ctx context.Context, patience time.Duration, reached func() bool) error {
+	if reached() {
+		return nil
+	}
+	waiting, cancel := clock.WithTimeout(ctx, s.cfg.Clock, patience)
+	defer cancel()
+	stalled := s.cfg.Clock.AfterFunc(patience/4, cancel)
+	defer stalled.Stop()
+	err := turns.Aside(ctx, func() error {
+		for {
+			moved, news := s.visible.moved.wait(), s.news.wait()
+			if reached() {
+				return nil
+			}
+			select {
+			case <-moved:
+				stalled.Reset(patience / 4)
+			case <-news:
+			case <-s.ctx.Done():
+				return errors.New("it is shutting down")
+			case <-waiting.Done():
+				return fmt.Errorf("it has not caught up%s", prefixed(": ", s.problems.first()))
+			}
+		}
+	})
+	if err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return unavailable(err)
+}
+
+func prefixed(prefix, text string) string {
+	if text == "" {
+		return ""
+	}
+	return prefix + text
+}
+
+// sees reports whether reads see a verdict, and of the same history as the asker's.
+func (s *set) sees(at At) bool {
+	l := s.layout.Load()
+	if s.visible.index.Load() < at.Index || len(l.windows) == 0 {
+		return false
+	}
+	if first := l.windows[0]; at.Index <= first.After {
+		return at.Index < first.After || at.Digest == first.AfterDigest
+	}
+	v, _ := l.verdict(at.Index)
+	return v.GetDigest() == at.Digest
+}
+
+func (h local) reach(ctx context.Context, at At) (*set, error) {
+	return h.reachWithin(ctx, at, readPatience)
+}
+
+func (h local) reachWithin(ctx context.Context, at At, patience time.Duration) (*set, error) {
+	s, err := h.node.set(h.id)
+	if err != nil {
+		return nil, err
+	}
+	if s.sees(at) {
+		return s, nil
+	}
+	return s, s.await(ctx, patience, func() bool { return s.sees(at) })
+}
+
+// long runs a call that may take a while, and ends it if the set closes.
+func (h local) long(ctx context.Context, at At, call func(context.Context, *set) error) error {
+	s, err := h.reachWithin(ctx, at, longPatience)
+	if err != nil {
+		return err
+	}
+	// A call that writes must be over before the set's files are closed or removed.
+	s.calls.RLock()
+	defer s.calls.RUnlock()
+	inner, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	if s.ctx.Err() == nil {
+		err = call(inner, s)
+	}
+	if s.ctx.Err() != nil {
+		return errClosed
+	}
+	return err
+}
+
+func (h local) Await(ctx context.Context, at At) error {
+	_, err := h.reach(ctx, at)
+	return err
+}
+
+func (h local) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
+	s, err := h.reach(ctx, at)
+	if err != nil {
+		return err
+	}
+	r := streamRead{set: s, ctx: ctx, id: id, from: from, end: end, last: min(lastAppend, at.Index), yield: yield}
+	return s.serve(ctx, r.read)
+}
+
+func (h local) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (last wire.Range, _ error) {
+	s, err := h.reach(ctx, at)
+	if err == nil {
+		err = s.serve(ctx, func(l *layout) (err error) {
+			last, err = s.lastEnded(l, at.Index, id, token)
+			return err
+		})
+	}
+	return last, err
+}
+
+func (h local) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, end wire.Seq) ([]byte, bool, error) {
+	s, err := h.reach(ctx, at)
+	if err != nil {
+		return nil, false, err
+	}
+	return s.cursor(ctx, index, id, end)
+}
+
+func (h local) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
+	s, err := h.reach(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	return s.page(ctx, q, to)
+}
+
+func (h local) Expire(ctx context.Context, at At, rules Retention) error {
+	return h.long(ctx, at, func(ctx context.Context, s *set) error { return s.expire(ctx, at.Index, rules) })
+}
+
+func (h local) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ error) {
+	err := h.long(ctx, at, func(ctx context.Context, s *set) (err error) {
+		d, err = s.digestOf(ctx, of)
+		return err
+	})
+	return d, err
+}
+
+func (h local) Export(ctx context.Context, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
+	return h.long(ctx, at, func(ctx context.Context, s *set) error { return s.export(ctx, at.Index, first, add) })
+}
+
+func (h local) Tidy(ctx context.Context, trims Trims) error {
+	return h.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.tidy(ctx, trims) })
+}
+
+func (h local) Archive(ctx context.Context, lead bool) (change *pb.ArchiveChange, _ error) {
+	err := h.long(ctx, At{}, func(ctx context.Context, s *set) (err error) {
+		change, err = s.archiveOnce(ctx, lead)
+		return err
+	})
+	return change, err
+}

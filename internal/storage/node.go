@@ -1,0 +1,274 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/blob"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/store/archive"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/turns"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Config is what a Node needs.
+type Config struct {
+	ID     uint64
+	FS     disk.FS
+	Clock  clock.Clock
+	Logger *slog.Logger
+	Net    *transport.Network
+	// Blobs is the process's exchange. If it is nil, the node makes its own.
+	Blobs *blob.Exchange
+	Options
+}
+
+// Options are the settings of a Node. The zero value keeps all history on the local disk.
+type Options struct {
+	// Bucket, if set, takes merged runs once they are KeepLocal old in service time.
+	Bucket    archive.Bucket
+	KeepLocal time.Duration
+	// ScrubPause is the rest before each pass of the scrub. It defaults to ten minutes.
+	ScrubPause time.Duration
+
+	// FanIn (16) decides where merged runs begin and end, so it must be the same on every node of a
+	// cluster, for good. Only tests set it, and SegmentBytes.
+	FanIn        int
+	SegmentBytes int64
+}
+
+// Node is a storage node in this process. It is safe for concurrent use.
+type Node struct {
+	cfg   Config
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	blobs   *blob.Exchange
+	peers   rpc.Client
+	archive *archive.Archive // nil if there is no Bucket
+	cache   *window.Cache
+	readers *turns.Scheduler[uint64]
+	changed bell
+
+	incarnation atomic.Uint64
+	// shown is the present incarnation and the lowest log index at which a ledger has shown it, or nil.
+	shown atomic.Pointer[shownAt]
+
+	mu       sync.RWMutex
+	sets     map[wire.SetID]*set
+	removing map[wire.SetID]bool
+	problem  string // why a set could not be opened or removed
+}
+
+type shownAt struct{ incarnation, index uint64 }
+
+var errClosed = unavailable(errors.New("it is shutting down"))
+
+func unavailable(cause error) error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node cannot read that history now: %v", cause)
+}
+
+// Open opens the sets in cfg.FS, and registers the node's services.
+func Open(cfg Config) (*Node, error) {
+	cfg.FanIn, cfg.ScrubPause = cmp.Or(cfg.FanIn, 16), cmp.Or(cfg.ScrubPause, 10*time.Minute)
+	n := &Node{cfg: cfg, blobs: cfg.Blobs, peers: rpc.Client{Net: cfg.Net, Clock: cfg.Clock, Service: transport.Storage}, cache: window.NewCache(),
+		readers: turns.New[uint64](cfg.Clock, max(runtime.GOMAXPROCS(0)/2, 1)), changed: newBell(),
+		sets: map[wire.SetID]*set{}, removing: map[wire.SetID]bool{}}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	if n.blobs == nil {
+		n.blobs = blob.New(cfg.Net, cfg.Clock)
+	}
+	if cfg.Bucket != nil {
+		n.archive = archive.New(cfg.Bucket, cfg.Clock)
+	}
+	n.drawIncarnation()
+	if err := n.openSets(); err != nil {
+		_ = n.Close()
+		return nil, fmt.Errorf("opening the stored history: %w", err)
+	}
+	n.blobs.Offer(kindBundle, n.openBundle)
+	n.blobs.Offer(kindRun, n.openRun)
+	cfg.Net.Handle(transport.Bundles, n.serveDoor)
+	cfg.Net.Handle(transport.Ledger, n.serveFeeder)
+	cfg.Net.Handle(transport.Storage, func(conn net.Conn, from uint64) {
+		rpc.Serve(n.ctx, cfg.Clock, conn, func(ctx context.Context, c *rpc.Conn, t wire.Type, request []byte) ([]byte, error) {
+			return n.serveCall(ctx, c, from, t, request)
+		})
+	})
+	return n, nil
+}
+
+func (n *Node) openSets() error {
+	var ids []wire.SetID
+	if hasFiles(n.cfg.FS) {
+		ids = append(ids, 0)
+	}
+	names, err := n.cfg.FS.List(setsDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		if id, err := strconv.ParseUint(name, 10, 32); err == nil && id > 0 && hasFiles(folderOf(n.cfg.FS, wire.SetID(id))) {
+			ids = append(ids, wire.SetID(id))
+		}
+	}
+	for _, id := range ids {
+		s, err := n.openSet(id)
+		if err != nil {
+			return err
+		}
+		n.sets[id] = s
+	}
+	return nil
+}
+
+// Close stops the node, and ends every call that waits.
+func (n *Node) Close() error {
+	n.mu.Lock()
+	n.stop()
+	sets := n.sets
+	n.sets = nil
+	n.mu.Unlock()
+	for _, s := range sets {
+		s.close()
+	}
+	n.tasks.Wait()
+	if n.peers.Close(); n.cfg.Blobs == nil {
+		n.blobs.Close()
+	}
+	return nil
+}
+
+// drawIncarnation makes the node's earlier receipts worthless, once the leader has committed the new one.
+func (n *Node) drawIncarnation() {
+	n.incarnation.Store(rand.Uint64() | 1) //nolint:gosec // it need only differ from the last
+	n.changed.ring()
+}
+
+// current reports whether a ledger that has reached an index is no older than anything on the node's disk.
+func (n *Node) current(index uint64) bool {
+	shown := n.shown.Load()
+	return shown != nil && shown.incarnation == n.incarnation.Load() && shown.index <= index
+}
+
+// Changed rings when the node's report has news that a set waits for. Only one goroutine may listen.
+func (n *Node) Changed() <-chan struct{} { return n.changed }
+
+func (n *Node) set(id wire.SetID) (*set, error) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if s := n.sets[id]; s != nil {
+		return s, nil
+	}
+	if n.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	return nil, unavailable(fmt.Errorf("node %d does not hold set %d", n.cfg.ID, id))
+}
+
+// Feed implements Host.
+func (n *Node) Feed(u *pb.LedgerUpdate) bool {
+	id, listed := wire.SetID(u.GetSet()), false
+	for _, m := range membersOf(u.GetState()) {
+		if m.GetId() == n.cfg.ID {
+			if listed = true; m.GetIncarnation() == n.incarnation.Load() && !n.current(u.GetThrough()) {
+				n.shown.Store(&shownAt{m.GetIncarnation(), u.GetThrough()})
+			}
+		}
+	}
+	s, _ := n.set(id)
+	if s == nil && listed {
+		s = n.host(id)
+	}
+	if s == nil {
+		return !listed
+	}
+	if !s.feed(u) {
+		return false
+	}
+	if s.dismissed() {
+		n.remove(s)
+	}
+	return true
+}
+
+func membersOf(state *pb.SetState) []*pb.SetMember {
+	return slices.Concat(state.GetMembers(), state.GetNext())
+}
+
+func asPeer(m *pb.SetMember) *pb.Member { return &pb.Member{Id: m.GetId(), PeerAddr: m.GetPeerAddr()} }
+
+// host opens a new set's empty folder. It returns nil if it cannot yet.
+func (n *Node) host(id wire.SetID) *set {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ctx.Err() != nil || n.removing[id] || n.sets[id] != nil {
+		return n.sets[id]
+	}
+	s, err := n.openSet(id)
+	if err != nil {
+		n.problem = fmt.Sprintf("cannot make the folder of set %d: %v", id, err)
+		return nil
+	}
+	n.sets[id], n.problem = s, ""
+	return s
+}
+
+// remove deletes a set that no longer lists this node.
+func (n *Node) remove(s *set) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.sets[s.id] != s {
+		return
+	}
+	delete(n.sets, s.id)
+	n.removing[s.id] = true
+	n.tasks.Go(func() {
+		s.close()
+		err := removeFiles(s.fs)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if delete(n.removing, s.id); err != nil {
+			n.problem = fmt.Sprintf("cannot remove the files of set %d: %v", s.id, err)
+		}
+		n.cfg.Logger.Info("this node has left a set, and has removed its files", "set", s.id, "error", err)
+	})
+}
+
+// Report implements Host.
+func (n *Node) Report(context.Context) (*pb.NodeReport, error) {
+	// The incarnation comes first, so that the rest is no older.
+	report := &pb.NodeReport{Node: n.cfg.ID, Incarnation: n.incarnation.Load()}
+	n.mu.RLock()
+	sets := slices.SortedFunc(maps.Values(n.sets), func(a, b *set) int { return cmp.Compare(a.id, b.id) })
+	report.Problem = n.problem
+	n.mu.RUnlock()
+	for _, s := range sets {
+		r := s.report()
+		report.Sets, report.Problem = append(report.Sets, r), cmp.Or(report.Problem, r.GetProblem())
+	}
+	report.FreeBytes, _ = n.cfg.FS.Free() // unknown counts as none
+	return report, nil
+}
+
+// Set implements Host.
+func (n *Node) Set(id wire.SetID) History { return local{n, id} }

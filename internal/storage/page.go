@@ -1,0 +1,205 @@
+package storage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A page ends once it holds pageBytes, where an event counts for its payload and eventCost, and each
+// change of stream for a name. It also ends after pageWork spans, appends and events have been looked at.
+const (
+	pageBytes = 1 << 20
+	eventCost = 32
+	nameCost  = 32
+	pageWork  = 1 << 16
+	// Unpacking counts for one piece of work for so many bytes.
+	bytesPerWork = 64
+	// A page takes a bundle in log order only whole. With this much on top of pageBytes, it still fits gRPC's 4 MiB.
+	wholeBundleBytes = 11 << 18
+)
+
+// pager fills one page of the feed.
+//
+// A consumer that keeps up gets the bundles as they were logged. One that is behind gets a
+// run at a time in the run's own order, so that it reads each block once.
+type pager struct {
+	*set
+	PageQuery
+	ctx context.Context
+	to  PageSink
+
+	at          *pb.FeedPlace // always exactly after what has been yielded
+	bytes, work int
+
+	// What is known of the stream looked at last.
+	shard          wire.ShardID
+	known, matches bool
+	named          bool // its name has been counted
+}
+
+func (s *set) page(ctx context.Context, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
+	p := pager{set: s, PageQuery: q, ctx: ctx, to: to, at: &pb.FeedPlace{After: max(q.From.GetAfter(), catalog.Origin),
+		Milli: q.From.GetMilli(), Through: q.From.GetThrough(), Shard: q.From.GetShard(), Seq: q.From.GetSeq()}}
+	// What came before a failure is delivered. The next page meets the failure again.
+	if err := s.serve(ctx, p.advance); err != nil && p.bytes == 0 {
+		return nil, err
+	}
+	return p.at, nil
+}
+
+func (p *pager) full() bool {
+	return p.bytes >= pageBytes || p.work >= pageWork || p.Full != nil && p.Full()
+}
+
+// look reports whether a stream matches.
+func (p *pager) look(shard wire.ShardID) bool {
+	p.work++
+	if !p.known || shard != p.shard {
+		p.shard, p.known, p.named = shard, true, false
+		if p.matches = p.Share.Has(shard); p.matches && p.Match != nil {
+			p.matches = p.Match(shard)
+		} else if p.matches && p.Ranges != nil {
+			i, isEdge := slices.BinarySearch(p.Ranges, shard)
+			p.matches = isEdge && (i%2 == 0 || i+1 < len(p.Ranges) && p.Ranges[i+1] == shard) || !isEdge && i%2 == 1
+		}
+	}
+	return p.matches
+}
+
+func (p *pager) deliver(shard wire.ShardID, e Event) bool {
+	if !p.named {
+		p.named, p.bytes = true, p.bytes+nameCost
+	}
+	p.bytes += len(e.Data) + eventCost
+	p.to.Event(shard, e)
+	return true
+}
+
+// pass moves to the end of a log entry.
+func (p *pager) pass(index uint64, serviceMilli int64) {
+	p.at.After, p.at.Milli, p.at.Through, p.at.Shard, p.at.Seq = index, max(p.at.Milli, serviceMilli), 0, 0, 0
+}
+
+// advance goes on until the page is full or has reached its goal.
+func (p *pager) advance(l *layout) (err error) {
+	for err == nil && (p.at.After < p.Goal || p.at.Through != 0) && !p.full() {
+		if p.at.Through != 0 {
+			err = p.inRunOrder(l)
+			continue
+		}
+		w, end := l.window(p.at.After)
+		r, inRun := l.runs.Next(p.at.After)
+		switch {
+		case w != nil && (!inRun || len(w.Unindexed()) == 0):
+			if err = p.inLogOrder(w, min(p.Goal, end)); err != nil && inRun {
+				p.at.Through, err = min(r.Through, p.Goal), nil
+			}
+		case inRun:
+			p.at.Through = min(r.Through, p.Goal)
+		default:
+			err = errMissing(p.at.After + 1)
+		}
+	}
+	return err
+}
+
+func (p *pager) inLogOrder(w *held, through uint64) error {
+	load := p.loader(p.ctx)
+	for _, v := range w.Verdicts(p.at.After, through) {
+		if p.full() {
+			return nil
+		}
+		if p.work++; window.HasBundle(v) {
+			b, err := p.node.cache.Hold(v, load)
+			if err != nil {
+				return err
+			}
+			bytes, appends, events := b.Size()
+			p.work += bytes / bytesPerWork
+			if weight := bytes + events*eventCost; weight > pageBytes || weight+appends*wire.MaxNameBytes > wholeBundleBytes {
+				// Only the order of runs has places inside an entry.
+				b.Release()
+				p.pass(v.GetIndex()-1, v.GetServiceMs())
+				p.at.Through = v.GetIndex()
+				return nil
+			}
+			err = b.Events(p.look, p.deliver)
+			if b.Release(); err != nil {
+				return err
+			}
+		}
+		p.pass(v.GetIndex(), v.GetServiceMs())
+	}
+	p.pass(through, 0)
+	return nil
+}
+
+// inRunOrder goes on through the place's stretch of the log. That is one run where it began, but
+// here and now it may be several, or part of one.
+func (p *pager) inRunOrder(l *layout) error {
+	ss, err := l.sources(p.at.After, p.at.Through)
+	if err != nil {
+		return err
+	}
+	defer ss.release()
+	// One bundle is quicker to sort than a whole run is to pass through.
+	if w, _ := l.window(p.at.After); w != nil && p.at.Through == p.at.After+1 && len(w.Unindexed()) == 0 {
+		ss.list[0] = source{window: w}
+	}
+	var parts []run.Cursor
+	var endMilli int64
+	for i := range ss.list {
+		c, err := p.open(p.ctx, ss, i, wire.ShardID(p.at.Shard), wire.Seq(p.at.Seq))
+		if err != nil {
+			run.Merge(parts...).Close()
+			return err
+		}
+		if parts = append(parts, c.Spans); i == 0 {
+			p.at.Milli = max(p.at.Milli, c.StartMilli)
+		}
+		if c.Through <= p.at.Through {
+			endMilli = c.EndMilli
+		}
+	}
+	spans := run.MergeSparse(parts...)
+	defer spans.Close()
+	for spans.Next() {
+		if err := p.takeSpan(spans); err != nil || p.full() {
+			return err
+		}
+	}
+	if spans.Err() == nil {
+		p.pass(p.at.Through, endMilli)
+	}
+	return spans.Err()
+}
+
+func (p *pager) takeSpan(spans run.Cursor) error {
+	span := spans.Span()
+	if span.Shard != wire.ShardID(p.at.Shard) {
+		p.at.Shard, p.at.Seq = uint32(span.Shard), uint64(span.First)
+	}
+	if p.work++; span.LastIndex > p.at.After && p.look(span.Shard) {
+		if span.Trimmed {
+			p.bytes += eventCost + wire.MaxNameBytes
+			p.to.Gone(span.Shard, span.End)
+		} else if events, err := spans.Events(); err != nil {
+			return err
+		} else {
+			p.work += len(events)
+			for _, e := range events {
+				if uint64(e.Seq) >= p.at.Seq && p.at.After < e.Index && e.Index <= p.at.Through {
+					p.deliver(span.Shard, e)
+				}
+			}
+		}
+	}
+	p.at.Seq = uint64(span.End)
+	return nil
+}

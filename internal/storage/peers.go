@@ -1,0 +1,218 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	kindBundle = "bundle"
+	kindRun    = "run"
+
+	// A node that is watched answers when it has news, or after this long. One that has not for upFor counts as down.
+	watchFor   = 500 * time.Millisecond
+	upFor      = 3 * watchFor
+	watchRetry = 100 * time.Millisecond
+)
+
+func bundleBlob(id wire.SetID, name wire.BundleName, sum uint64) string {
+	return fmt.Sprintf("%s/%d/%d-%x-%d-%x", kindBundle, id, name.Window, name.Door, name.Count, sum)
+}
+
+func (n *Node) openBundle(_ context.Context, path string) (*io.SectionReader, func(), error) {
+	var id wire.SetID
+	var name wire.BundleName
+	var sum uint64
+	if _, err := fmt.Sscanf(path, "%d/%d-%x-%d-%x", &id, &name.Window, &name.Door, &name.Count, &sum); err != nil {
+		return nil, nil, fmt.Errorf("%q names no bundle", path)
+	}
+	s, err := n.set(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	body, err := s.log.Get(name, sum, nil)
+	if errors.Is(err, bundlelog.ErrDamaged) {
+		s.damaged.Store(true)
+	}
+	return io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))), func() {}, err
+}
+
+func runBlob(id wire.SetID, r catalog.Run) string {
+	return fmt.Sprintf("%s/%d/%s", kindRun, id, r.File())
+}
+
+// openRun offers any run's file, since its name says all about it. Of an archived run that is only the index.
+func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(), error) {
+	var id wire.SetID
+	var file string
+	_, _ = fmt.Sscanf(path, "%d/%s", &id, &file) // or else the name does not parse
+	r, ok := catalog.ParseFile(file)
+	if !ok {
+		return nil, nil, fmt.Errorf("%q names no run", path)
+	}
+	s, err := n.set(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	h, err := s.catalog.Hold(r)
+	if failed, ok := errors.AsType[*run.Error](err); ok {
+		s.suspect(failed)
+		return nil, nil, err
+	}
+	return h.File, h.Release, nil
+}
+
+// list says what this node has and does in a stretch of the log. If that is as the asker knows, it waits a while for news.
+func (s *set) list(ctx context.Context, req *pb.ListRuns) *pb.RunList {
+	ctx, cancel := clock.WithTimeout(ctx, s.cfg.Clock, watchFor)
+	defer cancel()
+	for {
+		news := s.news.wait()
+		list := s.listNow(req)
+		if list.GetSum() != req.GetKnownSum() || ctx.Err() != nil {
+			return list
+		}
+		select {
+		case <-news:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *set) listNow(req *pb.ListRuns) *pb.RunList {
+	list := new(pb.RunList)
+	for _, r := range s.runs().Overlap(req.GetAfter(), req.GetThrough()) {
+		list.Files = append(list.Files, r.File())
+	}
+	s.mu.Lock()
+	list.Able, list.Merging = s.able(s.cfg.Clock.Now()), slices.Clone(s.merging)
+	for _, r := range s.busy {
+		if r.Kind == plan.Sort {
+			list.Sorting = append(list.Sorting, r.Run.Through)
+		}
+	}
+	s.mu.Unlock()
+	list.Sum = wire.BundleSum(wire.AppendMessage(nil, list)) | 1
+	return list
+}
+
+// ask gets a peer's list.
+func (s *set) ask(ctx context.Context, peer *pb.Member, req *pb.ListRuns) (view plan.Peer, list *pb.RunList, err error) {
+	req.Set, list = uint32(s.id), new(pb.RunList)
+	err = s.node.peers.Do(ctx, peer, rpc.Call{Type: typeList, Request: wire.AppendMessage(nil, req),
+		Result: func(body []byte) error { return wire.ParseMessage(body, list) }})
+	if err != nil {
+		return view, nil, fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
+	}
+	view = plan.Peer{ID: peer.GetId(), Able: list.GetAble(), After: req.GetAfter(), Sorting: list.GetSorting()}
+	for _, file := range list.GetFiles() {
+		r, ok := catalog.ParseFile(file)
+		if n := len(view.Runs); !ok || n > 0 && view.Runs[n-1].Through > r.After {
+			return view, nil, fmt.Errorf("%w: node %d lists %q", wire.ErrGarbled, peer.GetId(), strings.ToValidUTF8(file, "?"))
+		}
+		view.Runs = append(view.Runs, r)
+	}
+	return view, list, nil
+}
+
+// watch follows one peer's list. Its fields need the set's lock.
+type watch struct {
+	peer  *pb.Member
+	stop  context.CancelFunc
+	view  plan.Peer
+	heard clock.Instant
+	// state is unknown until the first answer or failure.
+	state watchState
+}
+
+type watchState uint8
+
+const (
+	unknown watchState = iota
+	up
+	down
+)
+
+// watchPeers watches the set's present nodes and no others. It needs s.mu.
+func (s *set) watchPeers() {
+	peers := s.peers()
+	for id, w := range s.watched {
+		if !slices.ContainsFunc(peers, func(p *pb.Member) bool { return p.GetId() == id && p.GetPeerAddr() == w.peer.GetPeerAddr() }) {
+			w.stop()
+			delete(s.watched, id)
+		}
+	}
+	for _, peer := range peers {
+		if s.watched[peer.GetId()] == nil {
+			ctx, stop := context.WithCancel(s.ctx)
+			w := &watch{peer: peer, stop: stop, heard: s.cfg.Clock.Now(), view: plan.Peer{ID: peer.GetId(), Able: true, After: math.MaxUint64}}
+			s.watched[peer.GetId()] = w
+			s.tasks.Go(func() { s.follow(ctx, w) })
+		}
+	}
+}
+
+func (s *set) follow(ctx context.Context, w *watch) {
+	var list *pb.RunList
+	for ctx.Err() == nil {
+		l := s.layout.Load()
+		after := min(l.runs.Reach(catalog.Origin), l.chain.Sealed)
+		view, next, err := s.ask(ctx, w.peer, &pb.ListRuns{After: after, Through: math.MaxUint64, KnownSum: list.GetSum()})
+		s.mu.Lock()
+		changed := next.GetSum() != list.GetSum() || view.After != w.view.After
+		if w.state, list = down, next; err == nil {
+			w.state, w.view, w.heard = up, view, s.cfg.Clock.Now()
+		}
+		s.mu.Unlock()
+		if changed {
+			s.toPlan.ring()
+		}
+		if err != nil {
+			_ = clock.Sleep(ctx, s.cfg.Clock, watchRetry)
+		}
+	}
+}
+
+// peerViews needs s.mu.
+func (s *set) peerViews(now clock.Instant) (views []plan.Peer) {
+	for _, w := range s.watched {
+		if w.state != down && now.Sub(w.heard) < upFor {
+			views = append(views, w.view)
+		}
+	}
+	slices.SortFunc(views, func(a, b plan.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	return views
+}
+
+// peersUpFirst returns the set's other nodes, those that have answered lately first.
+func (s *set) peersUpFirst() []*pb.Member {
+	s.mu.Lock()
+	views := s.peerViews(s.cfg.Clock.Now())
+	s.mu.Unlock()
+	var first, rest []*pb.Member
+	for _, peer := range s.peers() {
+		if slices.ContainsFunc(views, func(v plan.Peer) bool { return v.ID == peer.GetId() }) {
+			first = append(first, peer)
+		} else {
+			rest = append(rest, peer)
+		}
+	}
+	return append(first, rest...)
+}

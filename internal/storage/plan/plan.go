@@ -1,0 +1,368 @@
+// Package plan decides what a storage node does for one set. It is a pure function of what the node knows:
+// it reads no clock, touches no file and starts no goroutine.
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+)
+
+const (
+	// A node steps in after this long for each able node whose turn comes before its own.
+	stepIn = 2 * time.Second
+	// At most so many windows are sorted or checked at once, since sorting takes a window's worth of memory.
+	maxSealing = 2
+	maxCopying = 2
+	// A node that cannot copy the runs of sealed windows keeps only so many of them.
+	maxSealedWindows = 8
+)
+
+// View is all that a decision rests on.
+type View struct {
+	Chain
+	Self uint64
+	// Members are the set's present nodes, and Joining those that only a change lists.
+	Members, Joining []uint64
+	Spared           uint64
+	// SealedWindows is the number of the window that follows Sealed.
+	SealedWindows uint64
+	// Windows are those that the node holds and that have been cut, oldest first, with no gap.
+	Windows []Window
+	Runs    catalog.Runs
+	// Peers are the other nodes that have answered lately, in a fixed order.
+	Peers []Peer
+	// Busy is the work under way, and Resting the work that failed a moment ago.
+	Busy, Resting []Task
+	// Wrong are peers' runs that failed a check, and Checked own ones that have passed one.
+	Wrong, Checked []run.Info
+	// Short says that the disk is short of space.
+	Short bool
+}
+
+// Window is a window that has been cut.
+type Window struct {
+	run.Extent
+	// Indexed says that the node has had all of its bundles.
+	Indexed bool
+	// Waited is the time since the node learned of the cut.
+	Waited time.Duration
+}
+
+// Peer is what another node says of itself.
+type Peer struct {
+	ID uint64
+	// Able says that its disk and its ledger keep up.
+	Able bool
+	// Runs are those that it trusts, of the ones that end above After.
+	After uint64
+	Runs  catalog.Runs
+	// Sorting has the cuts of the windows that it is sorting.
+	Sorting []uint64
+}
+
+// Kind is a kind of work.
+type Kind uint8
+
+// The kinds of work.
+const (
+	// Sort makes a window's run.
+	Sort Kind = iota
+	// Check fetches a peer's run of a window, and keeps it if it holds exactly the window's events.
+	Check
+	// Recheck holds the node's own run of a window against it, and removes the run if it is wrong.
+	Recheck
+	// Copy fetches a sealed run.
+	Copy
+	// Abandon sets aside a run of a history that was given up.
+	Abandon
+)
+
+// Task is one piece of work.
+type Task struct {
+	Kind Kind
+	// Run has only its extent for Sort.
+	Run  catalog.Run
+	From uint64
+}
+
+// Plan is a decision.
+type Plan struct {
+	Start []Task
+	// Learned are cuts of this history, which the node adds to its Chain before it decides again.
+	Learned []run.Cut
+	// Sealable is the end of the runs that follow Sealed and that the node stands for, or zero.
+	Sealable run.Cut
+	// Forget is how many of the oldest windows the node lets go of.
+	Forget int
+	// DropBelow is the lowest window whose bundles may still be needed.
+	DropBelow uint64
+	// Lost is an index after which a run is missing that no peer offers, or zero.
+	Lost uint64
+}
+
+type planner struct {
+	*View
+	Plan
+	trusted catalog.Runs
+	offers  []Task // a Copy for each run of this history that a peer has
+}
+
+// Decide says what to do next. It may be called at any time.
+func Decide(v *View) Plan {
+	p := planner{View: v}
+	var refuted catalog.Runs
+	p.trusted, refuted = v.Judge(v.Runs)
+	for _, peer := range v.Peers {
+		theirs, _ := v.Judge(peer.Runs)
+		for _, r := range theirs {
+			p.offers = append(p.offers, Task{Copy, r, peer.ID})
+		}
+	}
+	refuted = append(refuted, p.learn()...)
+	if v.Current {
+		for _, r := range refuted {
+			p.start(Task{Kind: Abandon, Run: r})
+		}
+	}
+	p.seal()
+	p.fillHoles()
+	p.forget()
+	return p.Plan
+}
+
+// learn judges the node's runs that lie before a hole by the peers' runs, and returns those that they refute.
+func (p *planner) learn() (refuted catalog.Runs) {
+	for _, r := range p.Runs {
+		if _, known := p.Digest(r.Through); known || r.Through > p.Sealed || p.trusts(r) {
+			continue
+		}
+		for _, o := range p.offers {
+			theirs := o.Run
+			if theirs.After == r.Through {
+				p.Learned = append(p.Learned, run.Cut{Index: theirs.After, Digest: theirs.AfterDigest})
+			} else if theirs.Through == r.Through {
+				p.Learned = append(p.Learned, run.Cut{Index: theirs.Through, Digest: theirs.Digest})
+			} else if r.After < theirs.After && theirs.After < r.Through && r.Through < theirs.Through {
+				refuted = append(refuted, r) // the runs of one history are apart or nested
+			}
+		}
+	}
+	return refuted
+}
+
+func (p *planner) trusts(r catalog.Run) bool {
+	found, _ := p.trusted.Next(r.After)
+	return found == r
+}
+
+// start adds a task, unless other work touches its stretch of the log or too much of its kind is under way.
+func (p *planner) start(t Task) bool {
+	sealing, copying := 0, 0
+	for _, other := range slices.Concat(p.Busy, p.Start) {
+		if other.Run.After < t.Run.Through && t.Run.After < other.Run.Through {
+			return false
+		}
+		if other.Kind == Copy {
+			copying++
+		} else {
+			sealing++
+		}
+	}
+	if t.Kind == Copy && copying >= maxCopying || t.Kind != Copy && sealing >= maxSealing || slices.Contains(p.Resting, t) {
+		return false
+	}
+	p.Start = append(p.Start, t)
+	return true
+}
+
+// seal works toward a run for each unsealed window, and finds how far the node has them.
+func (p *planner) seal() {
+	number, sealable := p.SealedWindows, true
+	for _, w := range p.Windows {
+		if w.Through <= p.Sealed {
+			continue
+		}
+		own, ok := p.trusted.Next(w.After)
+		if ok {
+			ok = !p.disputed(w, own)
+		} else if w.Indexed && len(p.Runs.Overlap(w.After, w.Through)) == 0 {
+			p.obtain(w, number)
+		}
+		if sealable = sealable && ok; sealable {
+			p.Sealable = run.Cut{Index: w.Through, Digest: w.Digest}
+		}
+		number++
+	}
+}
+
+// disputed reports whether the node must not stand for its run yet. Sorting gives the same bytes on every node.
+// So if a peer has others, each checks its own, and one that has found the peer's wrong waits until that is gone.
+func (p *planner) disputed(w Window, own catalog.Run) (disputed bool) {
+	for _, o := range p.offers {
+		switch {
+		case o.Run.Extent != w.Extent || own.Extent != w.Extent || o.Run.Info == own.Info:
+		case slices.Contains(p.Wrong, o.Run.Info):
+			disputed = true
+		case w.Indexed && w.Digest != 0 && !slices.Contains(p.Checked, own.Info):
+			p.start(Task{Kind: Recheck, Run: own})
+			disputed = true
+		}
+	}
+	return disputed
+}
+
+// obtain sorts a window or checks a peer's run of it, if it is this node's turn or the others take too long.
+func (p *planner) obtain(w Window, number uint64) {
+	before := Before(p.Self, Turns(p.Members, p.Joining, p.Spared, number), p.Peers)
+	late := w.Waited >= time.Duration(before)*stepIn
+	// The cuts of a log of version 1 may differ between nodes, so each sorts those windows by itself.
+	alone, offered := w.Digest == 0, false
+	for _, o := range p.offers {
+		if o.Run.Extent != w.Extent || alone {
+			continue
+		}
+		if o.Kind = Check; slices.Contains(p.Wrong, o.Run.Info) || slices.Contains(p.Resting, o) {
+			continue
+		}
+		// A change needs a majority of the old nodes and one of the new. The rest copy the run once it is sealed.
+		if offered = true; (before <= len(p.Members)/2 || late || len(p.Joining) > 0) && p.start(o) {
+			return
+		}
+	}
+	taken := slices.ContainsFunc(p.Peers, func(peer Peer) bool { return peer.Able && slices.Contains(peer.Sorting, w.Through) })
+	if alone || !offered && !taken && late {
+		p.start(Task{Kind: Sort, Run: catalog.Run{Info: run.Info{Extent: w.Extent}}})
+	}
+}
+
+// Turns returns the order in which nodes take on a numbered piece of work.
+func Turns(members, joining []uint64, spared, number uint64) []uint64 {
+	order := slices.DeleteFunc(slices.Sorted(slices.Values(members)), func(id uint64) bool { return id == spared })
+	if len(order) > 0 {
+		first := number % uint64(len(order))
+		order = slices.Concat(order[first:], order[:first])
+	}
+	if len(order) < len(members) {
+		order = append(order, spared)
+	}
+	return append(order, joining...)
+}
+
+// Before counts the able peers whose turn comes before a node's.
+func Before(self uint64, turns []uint64, peers []Peer) (n int) {
+	for _, id := range turns {
+		if id == self {
+			break
+		}
+		if slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == id && p.Able }) {
+			n++
+		}
+	}
+	return n
+}
+
+// fillHoles copies the sealed runs that the node lacks, newest first.
+func (p *planner) fillHoles() {
+	for end := p.Sealed; end > catalog.Origin; {
+		if r, ok := p.trusted.Next(end - 1); ok {
+			end = r.After
+			continue
+		}
+		start := uint64(catalog.Origin)
+		if earlier := p.trusted.Overlap(catalog.Origin, end); len(earlier) > 0 {
+			start = earlier[len(earlier)-1].Through
+		}
+		p.fill(start, end)
+		end = start
+	}
+}
+
+func (p *planner) fill(after, through uint64) {
+	// Only the end of a hole is a known cut. What the node copies there makes the next one known.
+	var offers []Task
+	for _, o := range p.offers {
+		if o.Run.After < through && after < o.Run.Through && o.Run.Through <= p.Sealed {
+			offers = append(offers, o)
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b Task) int {
+		if a.Run.Through != b.Run.Through {
+			return int(int64(b.Run.Through - a.Run.Through))
+		}
+		return int(p.cost(a) - p.cost(b))
+	})
+	reached := false
+	for _, o := range offers {
+		reached = reached || o.Run.Through >= through
+		inTheWay := slices.ContainsFunc(p.Runs.Overlap(o.Run.After, o.Run.Through), func(r catalog.Run) bool {
+			return !o.Run.Covers(r.Extent) || r.Level >= o.Run.Level || !p.Current && !p.trusts(r)
+		})
+		if !inTheWay && p.start(o) {
+			p.Learned = append(p.Learned, run.Cut{Index: o.Run.Through, Digest: o.Run.Digest})
+		}
+	}
+	if reached {
+		return
+	}
+	for _, w := range p.Windows {
+		if w.Through == through && w.Indexed && w.Waited >= stepIn && len(p.Runs.Overlap(w.After, w.Through)) == 0 {
+			p.start(Task{Kind: Sort, Run: catalog.Run{Info: run.Info{Extent: w.Extent}}})
+			return
+		}
+	}
+	p.giveUp(after, through)
+}
+
+// cost spreads copies over the peers, and spares the leader.
+func (p *planner) cost(t Task) (n int64) {
+	if t.From == p.Spared {
+		n++
+	}
+	for _, other := range p.Busy {
+		if other.From == t.From {
+			n += 2
+		}
+	}
+	return n
+}
+
+// giveUp notes a hole whose end no peer offers. If a majority says so, the run before it is taken on trust,
+// or else one lost file would make all earlier history unreadable.
+func (p *planner) giveUp(after, through uint64) {
+	p.Lost = through - 1
+	asked := 1
+	for _, peer := range p.Peers {
+		if peer.After > after || slices.ContainsFunc(peer.Runs, func(r catalog.Run) bool { return r.After < through && through <= r.Through }) {
+			return // it has yet to list the hole, or this node's ledger has yet to reach the end of its run
+		}
+		asked++
+	}
+	if earlier := p.Runs.Overlap(after, through); p.Current && asked > len(p.Members)/2 && len(earlier) > 0 {
+		last := earlier[len(earlier)-1]
+		if _, known := p.Digest(last.Through); !known && last.Through < through {
+			p.Learned = append(p.Learned, run.Cut{Index: last.Through, Digest: last.Digest})
+		}
+	}
+}
+
+// forget lets go of the sealed windows that runs hold. The newest stays while there is room, for followers and
+// for comparing repeated appends. A bundle may count in the window that it names or the next, and in no other.
+func (p *planner) forget() {
+	sealed := 0
+	for sealed < len(p.Windows) && p.Windows[sealed].Through <= p.Sealed {
+		sealed++
+	}
+	for ; p.Forget < sealed; p.Forget++ {
+		w, left := p.Windows[p.Forget], sealed-p.Forget
+		inRun := p.trusted.Reach(w.After) >= w.Through
+		if w.Indexed && left <= maxSealedWindows && (!inRun || left == 1 && !p.Short) {
+			break
+		}
+	}
+	if kept := uint64(sealed - p.Forget); p.Current && p.SealedWindows > kept {
+		p.DropBelow = p.SealedWindows - kept - 1
+	}
+}

@@ -1,0 +1,46 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/store/catalog"
+)
+
+// Chain is what a node knows of the history that its ledger belongs to.
+//
+// After a vouch the log may go on from an earlier index with other entries, so a run's indexes do not show that
+// it is of this history. Its digests do: a run is trusted if it ends at a known cut with that cut's digest, and
+// its start is then a known cut too.
+type Chain struct {
+	// Cuts has digests by log index: those of the ledger's cuts from Sealed on, and maybe earlier ones.
+	Cuts map[uint64]uint64
+	// Known is how far the ledger goes, and Undigested how far its digest is known to be zero.
+	Sealed, Known, Undigested uint64
+	// Current says that the ledger shows this node's incarnation, and so is no older than anything on its disk.
+	Current bool
+}
+
+// Digest returns the digest at an index at which a run may end.
+func (c *Chain) Digest(index uint64) (digest uint64, known bool) {
+	digest, known = c.Cuts[index]
+	return digest, known || index <= max(c.Undigested, catalog.Origin)
+}
+
+// Judge sorts a node's runs into those of this history and those of another. The rest cannot be told yet.
+func (c *Chain) Judge(runs catalog.Runs) (trusted, refuted catalog.Runs) {
+	for _, r := range slices.Backward(runs) {
+		digest, known := c.Digest(r.Through)
+		if n := len(trusted) - 1; n >= 0 && trusted[n].After == r.Through {
+			digest, known = trusted[n].AfterDigest, true
+		}
+		switch {
+		case known && digest == r.Digest:
+			trusted = append(trusted, r)
+		case known, r.Through > c.Sealed && (r.Through <= c.Known || c.Current):
+			refuted = append(refuted, r)
+		}
+	}
+	slices.Reverse(trusted)
+	slices.Reverse(refuted)
+	return trusted, refuted
+}

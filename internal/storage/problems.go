@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// activity is a kind of background work. Those that matter more come first.
+type activity int
+
+const (
+	logging activity = iota
+	indexing
+	sealing
+	abandoning
+	copying
+	finding
+	refilling
+	repairing
+	scrubbing
+	archiving
+	droppingLog
+	merging
+	reclaiming
+	expiring
+	activities
+)
+
+var activityNames = [activities]string{
+	logging: "store bundles", indexing: "read new history", sealing: "seal new history", abandoning: "set aside a run that the log has lost",
+	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
+	scrubbing: "check its archived history", archiving: "archive old history", droppingLog: "free its bundle log", merging: "merge runs",
+	reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
+}
+
+// problems holds why each activity last failed, until it next succeeds.
+type problems struct {
+	logger *slog.Logger
+	mu     sync.Mutex
+	texts  [activities]string
+}
+
+// report notes how an activity went, and returns err.
+func (p *problems) report(j activity, err error) error {
+	// Shutting down or losing the leadership is nothing that is wrong with the store.
+	if errors.Is(err, context.Canceled) || pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch failing := p.texts[j] != ""; {
+	case err != nil:
+		if !failing {
+			p.logger.Warn("cannot "+activityNames[j]+"; trying again", "error", err)
+		}
+		p.texts[j] = strings.ToValidUTF8(fmt.Sprintf("cannot %s: %v", activityNames[j], err), "?")
+	case failing:
+		p.logger.Info("can " + activityNames[j] + " again")
+		p.texts[j] = ""
+	}
+	return err
+}
+
+func (p *problems) first() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return cmp.Or(p.texts[:]...)
+}
+
+func (p *problems) any(of ...activity) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(of, func(a activity) bool { return p.texts[a] != "" })
+}

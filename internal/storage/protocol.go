@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Calls of the Storage service. Those from typeRead on take a pb.HistoryCall. Numbers in results are uvarints.
+const (
+	typeReport  = rpc.TypeUser + iota // gives a pb.NodeReport
+	typeList                          // takes a pb.ListRuns, and gives a pb.RunList
+	typeFind                          // takes a set and a run's name, and looks for its object in the archive
+	typeRead                          // gives some events, or none if the set has no next one
+	typeEnded                         // gives shard, token, first, end
+	typeCursor                        // gives 1 and the cursor, or nothing
+	typePage                          // gives items, itemEnd, and a pb.FeedPlace
+	typeExpire                        // sends typeTrims
+	typeDigest                        // gives a Digest, field by field
+	typeExport                        // sends typeBytes, and typeRunEnd after each run
+	typeTidy                          // gives nothing
+	typeArchive                       // gives a pb.ArchiveChange, or nothing
+
+	typeRows   // the node sends a first id, and the caller answers with tableRows rows
+	typeTrims  // repeated: shard, before
+	typeBytes  // of a run
+	typeRunEnd // its name
+)
+
+// Frames of the Ledger service.
+const (
+	typeUpdate        = wire.TypePeer + iota // count u64, pb.LedgerUpdate
+	typeUpdatesTaken                         // count u64; sent now and then, to show that the node is there
+	typeUpdateRefused                        // set u64
+)
+
+// Items of a page.
+const (
+	itemEnd   = iota
+	itemEvent // shard, event
+	itemGone  // shard, before
+)
+
+func appendEvent(b []byte, e *Event) []byte {
+	b = varint.Append(b, uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), uint64(len(e.Data)))
+	return append(b, e.Data...)
+}
+
+func parseEvent(r *varint.Reader) Event {
+	return Event{Seq: wire.Seq(r.Next()), Token: wire.Token(r.Next()), UnixMilli: int64(r.Next()), Index: r.Next(),
+		ServiceMilli: int64(r.Next()), Data: r.Bytes(r.Next())}
+}
+
+// row is what a long call needs to know of one stream: its first kept number, and then what the call adds.
+type row [3]uint64
+
+// tableRows are sent at a time. A long call meets the streams in order, run after run, and asks for each row once.
+const tableRows = 4096
+
+func sendRows(c *rpc.Conn, request []byte, table func(wire.ShardID) row) error {
+	r := varint.Reader{Rest: request}
+	first := wire.ShardID(r.Next())
+	var rows []byte
+	for i := range wire.ShardID(tableRows) {
+		numbers := table(first + i)
+		rows = varint.Append(rows, numbers[:]...)
+	}
+	return c.Send(typeRows, rows)
+}
+
+// table is a node's copy of the caller's rows. If it cannot get one, it ends the call, and gives zeros, which drop nothing.
+type table struct {
+	conn   *rpc.Conn
+	cancel context.CancelCauseFunc
+	parts  map[wire.ShardID]*[tableRows]row
+}
+
+func (t *table) row(id wire.ShardID) row {
+	part := t.parts[id/tableRows]
+	if part == nil {
+		part = new([tableRows]row)
+		if err := t.fetch(id/tableRows*tableRows, part); err != nil {
+			t.cancel(err)
+			clear(part[:])
+		}
+		t.parts[id/tableRows] = part
+	}
+	return part[id%tableRows]
+}
+
+func (t *table) first(id wire.ShardID) wire.Seq { return wire.Seq(t.row(id)[0]) }
+
+func (t *table) fetch(first wire.ShardID, part *[tableRows]row) error {
+	if err := t.conn.Send(typeRows, varint.Append(nil, uint64(first))); err != nil {
+		return err
+	}
+	kind, body, err := t.conn.Next()
+	r := varint.Reader{Rest: body}
+	for i := range part {
+		part[i] = row{r.Next(), r.Next(), r.Next()}
+	}
+	if err == nil && (kind != typeRows || r.Bad) {
+		err = fmt.Errorf("%w: the rows of the streams from %d on", wire.ErrGarbled, first)
+	}
+	return err
+}

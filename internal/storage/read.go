@@ -1,0 +1,238 @@
+package storage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// streamRead is one read of a stream.
+type streamRead struct {
+	*set
+	ctx       context.Context
+	id        wire.ShardID
+	from, end wire.Seq // from is the next to yield, or end once there is no more to do
+	last      uint64   // a log index at or after the stream's last event
+	yield     func(Event) bool
+}
+
+// read prefers a run to its window, since a stream's events lie together there. It leaves out the runs after
+// the stream's last event, so a long silence costs a read nothing.
+func (r *streamRead) read(l *layout) error {
+	if err := r.fromWindows(l); err != nil || r.from >= r.end {
+		return err
+	}
+	runs := l.runs.Overlap(catalog.Origin, r.last)
+	for r.from < r.end {
+		before := r.from
+		i, found, err := r.locate(runs)
+		for ; found && err == nil && i < len(runs) && r.from < r.end; i++ {
+			found, err = r.fromRun(runs[i])
+		}
+		if err == nil {
+			err = r.fromWindows(l)
+		}
+		if err != nil {
+			return err
+		}
+		if r.from == before {
+			break
+		}
+	}
+	return r.noneMissing(l)
+}
+
+// noneMissing fails if the next event may be in a stretch of the log that this node lacks.
+func (r *streamRead) noneMissing(l *layout) error {
+	if r.from >= r.end {
+		return nil
+	}
+	_, err := l.sources(catalog.Origin, r.last)
+	return err
+}
+
+func (r *streamRead) give(e Event) bool {
+	if r.from++; !r.yield(e) {
+		r.from = r.end
+	}
+	return r.from < r.end
+}
+
+func (r *streamRead) fromWindows(l *layout) error {
+	for _, w := range l.windows {
+		if r.from >= r.end || w.passed.Load() || l.inRuns(w) {
+			continue
+		}
+		verdicts, first := w.Find(r.id, r.from, r.end)
+		if first > r.from {
+			return nil
+		}
+		for _, v := range verdicts {
+			before := r.from
+			if err := r.fromBundle(v); err != nil || r.from == before || r.from >= r.end {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *streamRead) fromBundle(v *pb.Verdict) error {
+	b, err := r.node.cache.Hold(v, r.loader(r.ctx))
+	if err != nil {
+		return err
+	}
+	defer b.Release()
+	return b.Events(func(id wire.ShardID) bool { return id == r.id }, func(_ wire.ShardID, e Event) bool {
+		return e.Seq < r.from || e.Seq == r.from && r.give(e)
+	})
+}
+
+// seekStream opens a cursor at the next event, unless the run is known to lack the stream.
+func (r *streamRead) seekStream(in catalog.Run) (c runCursor, may bool, _ error) {
+	h, err := r.catalog.Hold(in)
+	if err != nil {
+		return c, false, err
+	}
+	if !h.MayHold(r.id) {
+		h.Release()
+		return c, false, nil
+	}
+	return runCursor{h.Seek(r.blocks(r.ctx, in, h, oneStream), r.id, r.from), h}, true, nil
+}
+
+// fromRun reports whether later runs may go on where it left off.
+func (r *streamRead) fromRun(in catalog.Run) (more bool, _ error) {
+	c, may, err := r.seekStream(in)
+	if !may {
+		return true, err
+	}
+	defer c.Close()
+	for r.from < r.end && c.Next() && c.Span().Shard == r.id {
+		span := c.Span()
+		if span.First > r.from {
+			return false, nil
+		}
+		if span.Trimmed {
+			trimmed := pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", r.from)
+			trimmed.First = uint64(span.End)
+			return false, trimmed
+		}
+		events, err := c.Events()
+		if err != nil {
+			return false, err
+		}
+		for i := r.from - span.First; int(i) < len(events) && r.give(events[i]); i++ {
+			continue
+		}
+	}
+	return true, c.Err()
+}
+
+// side is how a run's events of a stream lie to the one sought.
+type side int
+
+const (
+	none side = iota
+	earlier
+	holds
+	later
+)
+
+// locate finds the run that holds the next event. Most reads are of recent events, so it goes back
+// from the newest run in growing steps, and then bisects. A run that lacks the stream tells nothing,
+// and the next newer one is asked instead.
+func (r *streamRead) locate(runs catalog.Runs) (_ int, found bool, _ error) {
+	var failure error // a run that cannot be read need not be the one that is needed
+	for lo, hi, step := 0, len(runs), 1; lo < hi; step = min(2*step, len(runs)) {
+		probe, lies := max(hi-step, (lo+hi)/2), none
+		i := probe
+		for ; i < hi && lies == none; i++ {
+			var err error
+			if lies, err = r.look(runs[i]); err != nil {
+				failure = err
+			}
+		}
+		switch lies {
+		case holds:
+			return i - 1, true, nil
+		case earlier:
+			lo = i
+		case none, later:
+			hi = probe
+		}
+	}
+	return 0, false, failure
+}
+
+// look reads at most one page of a run's index.
+func (r *streamRead) look(in catalog.Run) (side, error) {
+	c, may, err := r.seekStream(in)
+	if !may {
+		return none, err
+	}
+	defer c.Close()
+	switch more := c.Next() && c.Span().Shard == r.id; {
+	case more && c.Span().First <= r.from:
+		return holds, nil
+	case more:
+		return later, nil
+	case c.Err() != nil:
+		return none, c.Err()
+	case c.PassedEarlier():
+		return earlier, nil
+	}
+	return none, nil
+}
+
+// lastEnded looks back from a log index. That there is no range needs every run.
+func (s *set) lastEnded(l *layout, through uint64, id wire.ShardID, token wire.Token) (wire.Range, error) {
+	for through > catalog.Origin {
+		var last wire.Range
+		if w, _ := l.window(through - 1); w != nil {
+			last, through = w.LastEnded(id, token), w.After
+		} else if r, ok := l.runs.Next(through - 1); !ok {
+			return last, errMissing(through)
+		} else if h, err := s.catalog.Hold(r); err != nil {
+			return last, err
+		} else {
+			last, err = h.LastEnded(id, token)
+			if h.Release(); err != nil {
+				return last, err
+			}
+			through = r.After
+		}
+		if last.Token != 0 {
+			last.Index = 0
+			return last, nil
+		}
+	}
+	return wire.Range{}, nil
+}
+
+// cursor returns the cursor of the append that ended before a number, if its bundle is still here.
+func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, end wire.Seq) (cursor []byte, found bool, _ error) {
+	l := s.layout.Load()
+	v, w := l.verdict(index)
+	if v == nil || !window.HasBundle(v) {
+		return nil, false, nil
+	}
+	b, err := s.node.cache.Hold(v, s.loader(ctx))
+	if err != nil {
+		if l.inRuns(w) && ctx.Err() == nil {
+			return nil, false, nil
+		}
+		return nil, false, unavailable(err)
+	}
+	defer b.Release()
+	for a := range b.Appends {
+		if a.Shard == id && a.Seq+wire.Seq(a.Count) == end {
+			return slices.Clone(a.Cursor), true, nil
+		}
+	}
+	return nil, false, nil
+}

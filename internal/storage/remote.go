@@ -1,0 +1,290 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/turns"
+	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// feedBacklog bytes of updates may wait for one node. It is far more than a whole ledger.
+const feedBacklog = 256 << 20
+
+// Remote is a storage node in another process.
+type Remote struct {
+	to     *pb.Member
+	client rpc.Client
+	ctx    context.Context
+	stop   context.CancelFunc
+
+	// The connection for updates is made at the first one, since only the leader needs it.
+	feeding        sync.Once
+	done           sync.WaitGroup
+	sent, answered atomic.Uint64
+	mu             sync.Mutex
+	out            *wire.Outbox    // nil while there is no connection
+	started        map[uint32]bool // the sets that have had a first update on it, and taken it
+}
+
+// Dial returns a node, which it connects to as needed.
+func Dial(network *transport.Network, clk clock.Clock, to *pb.SetMember) *Remote {
+	r := &Remote{to: asPeer(to), client: rpc.Client{Net: network, Clock: clk, Service: transport.Storage}}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	return r
+}
+
+// Close ends the connections.
+func (r *Remote) Close() {
+	r.stop()
+	r.feeding.Do(func() {})
+	r.done.Wait()
+	r.client.Close()
+}
+
+// Feed implements Host. Updates are dropped while the node cannot be reached, and the first one after that is refused.
+func (r *Remote) Feed(u *pb.LedgerUpdate) bool {
+	r.feeding.Do(func() {
+		r.done.Go(func() { redial(r.ctx, r.client.Net, r.client.Clock, r.to, transport.Ledger, r.feedOver) })
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.out == nil {
+		return true
+	}
+	if !r.started[u.GetSet()] && (u.GetState() == nil || u.GetAfter() != u.GetState().GetSealed()) {
+		return false
+	}
+	r.started[u.GetSet()] = true
+	r.sent.Add(1)
+	r.out.SendCall(typeUpdate, r.sent.Load(), u)
+	return true
+}
+
+func (r *Remote) feedOver(conn net.Conn) {
+	r.mu.Lock()
+	r.sent.Store(0)
+	r.answered.Store(0)
+	r.out, r.started = wire.NewOutbox(conn, feedBacklog), map[uint32]bool{}
+	r.mu.Unlock()
+	defer closeIfSilent(conn, r.client.Clock, &r.sent, &r.answered)()
+	for frames := wire.NewReader(conn); ; {
+		t, body, err := frames.Next()
+		n, _, garbled := wire.SplitID(body)
+		r.mu.Lock()
+		if err != nil || garbled != nil {
+			r.out = nil
+			r.mu.Unlock()
+			return
+		}
+		if t == typeUpdateRefused {
+			delete(r.started, uint32(n))
+		} else {
+			r.answered.Store(n)
+		}
+		r.mu.Unlock()
+	}
+}
+
+// do makes a call without holding a reader's turn.
+func (r *Remote) do(ctx context.Context, call rpc.Call) error {
+	err := turns.Aside(ctx, func() error { return r.client.Do(ctx, r.to, call) })
+	if errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, turns.ErrTooManyAside) {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a storage node cannot be asked now: %v", err)
+	}
+	return err
+}
+
+// Report implements Host.
+func (r *Remote) Report(ctx context.Context) (*pb.NodeReport, error) {
+	report := new(pb.NodeReport)
+	if err := r.do(ctx, rpc.Call{Type: typeReport, Result: func(b []byte) error { return wire.ParseMessage(b, report) }}); err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// Set implements Host.
+func (r *Remote) Set(id wire.SetID) History { return remote{r, id} }
+
+// remote is a set's History on a Remote.
+type remote struct {
+	*Remote
+	id wire.SetID
+}
+
+// call returns the result. A node may ask for rows of the stream table meanwhile, and other frames go to frame.
+func (h remote) call(ctx context.Context, t wire.Type, at At, args *pb.HistoryCall, table func(wire.ShardID) row,
+	frame func(wire.Type, []byte) error) (result *varint.Reader, _ error) {
+	args.Set, args.AtIndex, args.AtDigest, result = uint32(h.id), at.Index, at.Digest, new(varint.Reader)
+	return result, h.do(ctx, rpc.Call{Type: t, Request: wire.AppendMessage(nil, args),
+		Frame: func(c *rpc.Conn, t wire.Type, body []byte) error {
+			if t == typeRows && table != nil {
+				return sendRows(c, body, table)
+			}
+			if frame == nil {
+				return fmt.Errorf("%w: a storage node sent a frame of type %d", wire.ErrGarbled, t)
+			}
+			return frame(t, body)
+		},
+		Result: func(body []byte) error {
+			result.Rest = slices.Clone(body)
+			return nil
+		}})
+}
+
+func garbledUnless(ok bool) error {
+	if ok {
+		return nil
+	}
+	return fmt.Errorf("%w: a storage node's answer is cut short", wire.ErrGarbled)
+}
+
+func (remote) Await(context.Context, At) error { return nil }
+
+func (h remote) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
+	for from < end {
+		r, err := h.call(ctx, typeRead, at, &pb.HistoryCall{Shard: uint32(id), From: uint64(from), End: uint64(end), Index: lastAppend}, nil, nil)
+		if err != nil || len(r.Rest) == 0 {
+			return err
+		}
+		for len(r.Rest) > 0 {
+			e := parseEvent(r)
+			if r.Bad || e.Seq != from {
+				return garbledUnless(false)
+			}
+			if from++; !yield(e) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func (h remote) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (wire.Range, error) {
+	r, err := h.call(ctx, typeEnded, at, &pb.HistoryCall{Shard: uint32(id), Token: uint64(token)}, nil, nil)
+	if err != nil {
+		return wire.Range{}, err
+	}
+	last := wire.Range{Shard: wire.ShardID(r.Next()), Token: wire.Token(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next())}
+	return last, garbledUnless(!r.Bad)
+}
+
+func (h remote) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, end wire.Seq) ([]byte, bool, error) {
+	r, err := h.call(ctx, typeCursor, at, &pb.HistoryCall{Shard: uint32(id), End: uint64(end), Index: index}, nil, nil)
+	found := r.Next() == 1
+	return r.Rest, found, err
+}
+
+func (h remote) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
+	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
+		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes)}
+	for _, id := range q.Ranges {
+		args.Ranges = append(args.Ranges, uint32(id))
+	}
+	r, err := h.call(ctx, typePage, at, args, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	for kind := r.Next(); kind != itemEnd && !r.Bad; kind = r.Next() {
+		id := wire.ShardID(r.Next())
+		if matches := !r.Bad && (q.Match == nil || q.Match(id)); kind == itemGone {
+			if before := wire.Seq(r.Next()); matches {
+				to.Gone(id, before)
+			}
+		} else if e := parseEvent(r); matches && !r.Bad {
+			to.Event(id, e)
+		}
+	}
+	place := new(pb.FeedPlace)
+	return place, errors.Join(garbledUnless(!r.Bad), wire.ParseMessage(r.Rest, place))
+}
+
+func (h remote) Expire(ctx context.Context, at At, rules Retention) error {
+	_, err := h.call(ctx, typeExpire, at, &pb.HistoryCall{Now: int64(rules.Now), MinAge: int64(rules.MinAge), BySize: rules.BySize},
+		func(id wire.ShardID) row {
+			limit := rules.Limit(id)
+			return row{uint64(rules.First(id)), uint64(limit.Age), limit.Bytes}
+		},
+		func(_ wire.Type, body []byte) (err error) {
+			for r := (varint.Reader{Rest: body}); len(r.Rest) > 0 && err == nil; {
+				if id, before := wire.ShardID(r.Next()), wire.Seq(r.Next()); !r.Bad {
+					err = rules.Trim(id, before)
+				}
+			}
+			return err
+		})
+	return err
+}
+
+func (h remote) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ error) {
+	r, err := h.call(ctx, typeDigest, at, &pb.HistoryCall{Index: of.Index, Archived: of.Archived}, func(id wire.ShardID) row {
+		token, first := of.Stream(id)
+		return row{uint64(first), uint64(token)}
+	}, nil)
+	if err == nil {
+		_, err = binary.Decode(r.Rest, binary.LittleEndian, &d)
+	}
+	return d, err
+}
+
+func firstRows(first firstKept) func(wire.ShardID) row {
+	return func(id wire.ShardID) row { return row{uint64(first(id))} }
+}
+
+// Export turns the node's frames back into calls of add, which pulls.
+func (h remote) Export(ctx context.Context, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
+	var failure error
+	next, stop := iter.Pull2(func(yield func(wire.Type, []byte) bool) {
+		_, failure = h.call(ctx, typeExport, at, new(pb.HistoryCall), firstRows(first), func(t wire.Type, body []byte) error {
+			if !yield(t, body) {
+				return context.Canceled
+			}
+			return nil
+		})
+	})
+	defer stop()
+	for t, body, more := next(); more; t, body, more = next() {
+		if err := add(func(dst io.Writer) (run.Info, error) {
+			for ; more && t == typeBytes; t, body, more = next() {
+				if _, err := dst.Write(body); err != nil {
+					return run.Info{}, err
+				}
+			}
+			info, ok := run.ParseName(string(body))
+			return info, cmp.Or(failure, garbledUnless(ok))
+		}); err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+func (h remote) Tidy(ctx context.Context, trims Trims) error {
+	_, err := h.call(ctx, typeTidy, At{}, &pb.HistoryCall{Index: trims.Last, Lead: trims.Lead}, firstRows(trims.First), nil)
+	return err
+}
+
+func (h remote) Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error) {
+	r, err := h.call(ctx, typeArchive, At{}, &pb.HistoryCall{Lead: lead}, nil, nil)
+	if err != nil || len(r.Rest) == 0 {
+		return nil, err
+	}
+	change := new(pb.ArchiveChange)
+	return change, wire.ParseMessage(r.Rest, change)
+}

@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// ageSlack: a run that spans less than this part of a stream's age limit expires whole, when its
+// last event does. That spares reading its blocks.
+const ageSlack = 16
+
+// expire works out what is past its limits. It changes nothing, and remembers nothing between calls.
+// It reads the runs' indexes from the newest back, and blocks only where a limit falls inside one.
+func (s *set) expire(ctx context.Context, through uint64, rules Retention) error {
+	if rules.MinAge == 0 && !rules.BySize {
+		return s.problems.report(expiring, nil)
+	}
+	return s.problems.report(expiring, s.attempt(ctx, func(l *layout) error {
+		e := expiry{set: s, Retention: rules, ctx: ctx}
+		ss, err := l.sources(catalog.Origin, through)
+		if err != nil {
+			return err
+		}
+		defer ss.release()
+		e.nowMilli = rules.Now.Milliseconds()
+		if !rules.BySize {
+			if err := e.dropYoung(ss); err != nil {
+				return err
+			}
+		}
+		for ; len(ss.list) > 0; ss.releaseLast() {
+			if last := ss.list[len(ss.list)-1]; last.window != nil || last.run.Events > 0 {
+				if err := e.walk(ss); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}))
+}
+
+type expiry struct {
+	*set
+	Retention
+	ctx      context.Context
+	nowMilli int64
+	newer    []uint64 // by stream: its bytes in the sources walked so far
+}
+
+// dropYoung drops the sources that are too new for any age limit.
+func (e *expiry) dropYoung(ss *sources) (err error) {
+	old, _ := slices.BinarySearchFunc(ss.list, e.nowMilli-e.MinAge.Milliseconds(), func(s source, cutoff int64) int {
+		var h run.Header
+		if s.window != nil {
+			if h = s.window.Header(); h.Through == h.After {
+				return 1
+			}
+		} else if err == nil {
+			h, err = e.header(s.run)
+		}
+		if h.StartMilli <= cutoff {
+			return -1
+		}
+		return 1
+	})
+	for len(ss.list) > old {
+		ss.releaseLast()
+	}
+	return err
+}
+
+// walk goes through the newest source. One cursor adds up each stream, and a second one follows it
+// to find the event at which a limit falls.
+func (e *expiry) walk(ss *sources) error {
+	source, err := e.open(e.ctx, ss, len(ss.list)-1, 0, 0)
+	if err != nil {
+		return err
+	}
+	ahead := source.Spans
+	defer ahead.Close()
+	behind, err := e.open(e.ctx, ss, len(ss.list)-1, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer behind.Spans.Close()
+	for more := ahead.Next(); more && e.ctx.Err() == nil; {
+		stream := ahead.Span()
+		for more = ahead.Next(); more && ahead.Span().Shard == stream.Shard; more = ahead.Next() {
+			stream.End, stream.Bytes = ahead.Span().End, stream.Bytes+ahead.Span().Bytes
+		}
+		if err := e.judge(source.Header, stream, behind.Spans); err != nil {
+			return err
+		}
+	}
+	if ahead.Err() != nil {
+		return ahead.Err()
+	}
+	return e.ctx.Err()
+}
+
+// judge trims what a source holds of one stream, as far as its limits ask.
+func (e *expiry) judge(h run.Header, stream run.Span, spans run.Cursor) (err error) {
+	limit := e.Limit(stream.Shard)
+	if limit == (Limit{}) {
+		return nil
+	}
+	first := e.First(stream.Shard)
+	if stream.End <= first {
+		return nil
+	}
+	var excess uint64
+	if limit.Bytes > 0 {
+		if need := int(stream.Shard) + 1; need > len(e.newer) {
+			e.newer = slices.Grow(e.newer, need-len(e.newer))[:need]
+		}
+		e.newer[stream.Shard] += stream.Bytes
+		excess = max(e.newer[stream.Shard], limit.Bytes) - limit.Bytes
+	}
+	cutoff := int64(math.MinInt64)
+	if age := limit.Age.Milliseconds(); age > 0 && (h.EndMilli <= e.nowMilli-age || h.EndMilli-h.StartMilli > age/ageSlack) {
+		cutoff = e.nowMilli - age
+	}
+	before := first
+	switch {
+	case excess > stream.Bytes || h.EndMilli <= cutoff:
+		before = stream.End
+	case excess > 0 || h.StartMilli <= cutoff:
+		if before, err = firstWithin(spans, stream, first, excess, cutoff); err != nil {
+			return err
+		}
+	}
+	if before <= first {
+		return nil
+	}
+	return e.Trim(stream.Shard, before)
+}
+
+// firstWithin returns the stream's first event that is newer than cutoff and has excess bytes before it.
+func firstWithin(spans run.Cursor, stream run.Span, first wire.Seq, excess uint64, cutoff int64) (wire.Seq, error) {
+	for at := stream.First; at < stream.End && spans.Next(); {
+		span := spans.Span()
+		if span.Shard != stream.Shard {
+			continue
+		}
+		if at = span.End; span.Trimmed || span.End <= first || excess > span.Bytes {
+			excess -= min(excess, span.Bytes)
+			continue
+		}
+		events, err := spans.Events()
+		if err != nil {
+			return 0, err
+		}
+		for _, event := range events {
+			if excess == 0 && event.ServiceMilli > cutoff {
+				return event.Seq, nil
+			}
+			excess -= min(excess, uint64(len(event.Data)))
+		}
+	}
+	return stream.End, spans.Err()
+}

@@ -1,0 +1,253 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// errWrong is wrapped when a run has sound checksums and still does not hold its window's events.
+var errWrong = errors.New("it differs from its window")
+
+// job carries out one of the planner's tasks.
+type job struct {
+	*set
+	ctx        context.Context
+	window     *held      // the one that starts where the task's run does, or nil
+	from       *pb.Member // or nil
+	progressed func()
+}
+
+func (j job) do(t plan.Task) (activity, error) {
+	switch t.Kind {
+	case plan.Sort:
+		return sealing, j.sort()
+	case plan.Check:
+		return sealing, j.fetch(t.Run, j.check)
+	case plan.Recheck:
+		return sealing, j.recheck(t.Run)
+	case plan.Copy:
+		return copying, j.fetch(t.Run, func(d *catalog.Draft) error { return d.Verify(j.ctx) })
+	}
+	return abandoning, j.abandon(t.Run)
+}
+
+// isLocal reports whether an error came from this node's disk.
+func isLocal(err error) bool {
+	_, isPath := errors.AsType[*fs.PathError](err)
+	return isPath || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
+}
+
+func (j job) load() window.Loader {
+	load := j.loader(j.ctx)
+	return func(v *pb.Verdict, buf *[]byte) ([]byte, error) {
+		j.progressed()
+		return load(v, buf)
+	}
+}
+
+// progressing is a writer that shows its job to be alive.
+type progressing struct {
+	dst        io.Writer
+	progressed func()
+}
+
+func (p progressing) Write(b []byte) (int, error) {
+	p.progressed()
+	return p.dst.Write(b)
+}
+
+// keepsUp reports whether few windows wait to be sealed, so that other threads may have the core first.
+func (s *set) keepsUp() bool { return len(s.layout.Load().windows) <= 4 }
+
+// sort makes a window's run.
+func (j job) sort() error {
+	h := j.window.Header()
+	if len(j.window.Unindexed()) > 0 {
+		return fmt.Errorf("the window that ends at log entry %d lacks bundles", h.Through)
+	}
+	sorted, err := j.window.Sort(j.ctx, h.After, h.Through, j.load())
+	if err != nil {
+		return err
+	}
+	defer sorted.Close()
+	draft, err := j.write(j.ctx, run.Contents{Header: h, Spans: sorted.Seek(0, 0), Ended: sorted.Ended, CanWait: j.keepsUp}, j.progressed)
+	if err != nil {
+		return err
+	}
+	return j.install(draft)
+}
+
+// download copies a peer's run, and keeps it if vet passes it.
+func (j job) download(r catalog.Run, vet func(*catalog.Draft) error) (*catalog.Draft, error) {
+	draft, err := j.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+		return r, j.node.blobs.Fetch(j.ctx, j.from, runBlob(j.id, r), r.Bytes, progressing{dst, j.progressed})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := vet(draft); err != nil {
+		draft.Discard()
+		return nil, err
+	}
+	return draft, nil
+}
+
+func (j job) fetch(r catalog.Run, vet func(*catalog.Draft) error) error {
+	draft, err := j.download(r, vet)
+	if err != nil {
+		return err
+	}
+	return j.install(draft)
+}
+
+func (j job) check(d *catalog.Draft) error {
+	h, err := d.Hold()
+	if err != nil {
+		return err
+	}
+	defer h.Release()
+	return j.compare(h)
+}
+
+func (j job) recheck(r catalog.Run) error {
+	h, err := j.catalog.Hold(r)
+	if err == nil {
+		err = j.compare(h)
+		h.Release()
+	}
+	if errors.Is(err, errWrong) || errors.Is(err, run.ErrDamaged) {
+		return errors.Join(err, j.catalog.Remove(r))
+	}
+	return err
+}
+
+// compare reads all of a run, and holds it against the bundles and the verdicts. It shares no code with sorting:
+// it adds up a hash of each event, which gives the same in any order.
+func (j job) compare(h *catalog.Handle) error {
+	header := j.window.Header()
+	var want, got tally
+	var u window.Unpacked
+	load := j.load()
+	for _, v := range j.window.Verdicts(header.After, header.Through) {
+		for r := range window.Ranges(v) {
+			want.addRange(r, header.Digest != 0)
+		}
+		if !window.HasBundle(v) {
+			continue
+		}
+		err := errors.Join(u.Unpack(v, load), j.ctx.Err())
+		if err == nil {
+			err = u.Events(func(wire.ShardID) bool { return true }, func(id wire.ShardID, e Event) bool {
+				want.addEvent(id, &e)
+				return true
+			})
+		}
+		if err != nil {
+			return err
+		}
+		want.giveWay()
+	}
+	spans := h.Seek(h.File, 0, 0)
+	defer spans.Close()
+	for n := 0; spans.Next(); n++ {
+		span := spans.Span()
+		if span.Trimmed {
+			return fmt.Errorf("%w: it lacks event %d of stream %d", errWrong, span.First, span.Shard)
+		}
+		events, err := spans.Events()
+		if err != nil {
+			return err
+		}
+		if run.SpanOf(span.Shard, events) != span || !h.MayHold(span.Shard) {
+			return fmt.Errorf("%w: its index is wrong about event %d of stream %d", errWrong, span.First, span.Shard)
+		}
+		for i := range events {
+			got.addEvent(span.Shard, &events[i])
+		}
+		if got.giveWay() {
+			if j.progressed(); j.ctx.Err() != nil {
+				return j.ctx.Err()
+			}
+		}
+	}
+	for r, err := range h.Ended() {
+		if err != nil {
+			return err
+		}
+		got.addRange(r, true)
+	}
+	if err := spans.Err(); err != nil {
+		return err
+	}
+	if h.Header() != header || got.sums != want.sums {
+		return fmt.Errorf("%w: it has %d events where the window has %d, or other ones", errWrong, got.events, want.events)
+	}
+	return nil
+}
+
+// abandon sets aside a run that reaches into a history that was given up. A merged one may hold the only copy
+// of what both histories share, so those of its parts are written again.
+func (j job) abandon(r catalog.Run) error {
+	var parts []*catalog.Draft
+	h, err := j.catalog.Hold(r)
+	if err == nil {
+		defer h.Release()
+		if parts, err = j.sharedParts(r, h); err != nil {
+			return err
+		}
+	} else if !errors.Is(err, run.ErrDamaged) {
+		return err
+	}
+	if err := j.catalog.Abandon(r, parts...); err != nil {
+		return err
+	}
+	j.problems.logger.Warn("a run holds entries that the log has lost, and was set aside", "run", r.Name(), "folder", catalog.AbandonedDir)
+	return nil
+}
+
+func (j job) sharedParts(r catalog.Run, h *catalog.Handle) (drafts []*catalog.Draft, _ error) {
+	var shared uint64
+	j.mu.Lock()
+	for _, c := range slices.Backward(h.Cuts()) {
+		if digest, known := j.chain.Digest(c.Index); known && digest == c.Digest && shared == 0 {
+			shared = c.Index
+		}
+	}
+	j.mu.Unlock()
+	for _, part := range h.Parts(r.After, shared) {
+		contents := h.Part(j.blocks(j.ctx, r, h, scan), part)
+		contents.Scratch = j.catalog.Scratch
+		draft, err := j.write(j.ctx, contents, j.progressed)
+		if contents.Spans.Close(); err != nil {
+			discard(drafts)
+			return nil, err
+		}
+		drafts = append(drafts, draft)
+	}
+	return drafts, nil
+}
+
+func (s *set) write(ctx context.Context, c run.Contents, progressed func()) (*catalog.Draft, error) {
+	return s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+		info, err := run.Write(ctx, progressing{dst, progressed}, c)
+		return catalog.Run{Info: info}, err
+	})
+}
+
+func discard(drafts []*catalog.Draft) {
+	for _, d := range drafts {
+		d.Discard()
+	}
+}

@@ -1,0 +1,208 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// frameBytes is about the most that one answer to a read, or one frame of a long call, holds.
+const frameBytes = 512 << 10
+
+// serveFeeder takes a leader's updates.
+func (n *Node) serveFeeder(conn net.Conn, _ uint64) {
+	defer conn.Close()
+	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
+	out, frames := wire.NewOutbox(conn, linkBacklog), wire.NewReader(conn)
+	frames.Limit = feedBacklog
+	var taken atomic.Uint64
+	ctx, stop := context.WithCancel(n.ctx)
+	defer stop()
+	go clock.Every(ctx, n.cfg.Clock, linkPatience/4, func() { out.SendBytes(typeUpdatesTaken, taken.Load(), nil) })
+	for {
+		t, body, err := frames.Next()
+		count, body, garbled := wire.SplitID(body)
+		u := new(pb.LedgerUpdate)
+		if err != nil || garbled != nil || t != typeUpdate || wire.ParseMessage(body, u) != nil {
+			return
+		}
+		if taken.Store(count); !n.Feed(u) {
+			out.SendBytes(typeUpdateRefused, uint64(u.GetSet()), nil)
+		}
+	}
+}
+
+func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.Type, request []byte) ([]byte, error) {
+	if t == typeReport {
+		report, err := n.Report(ctx)
+		return wire.AppendMessage(nil, report), err
+	}
+	if t == typeList || t == typeFind {
+		return n.servePeer(ctx, t, request)
+	}
+	args := new(pb.HistoryCall)
+	if err := wire.ParseMessage(request, args); err != nil {
+		return nil, err
+	}
+	call := historyCall{History: n.Set(wire.SetID(args.GetSet())), args: args, at: At{args.GetAtIndex(), args.GetAtDigest()}, conn: c}
+	if t > typePage {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		call.table = table{c, cancel, map[wire.ShardID]*[tableRows]row{}}
+		err := call.long(ctx, t)
+		return call.result, cmp.Or(context.Cause(ctx), err)
+	}
+	if err := call.Await(ctx, call.at); err != nil {
+		return nil, err
+	}
+	err := n.readers.Do(ctx, from, func(ctx context.Context) error { return call.short(ctx, t) })
+	return call.result, err
+}
+
+func (n *Node) servePeer(ctx context.Context, t wire.Type, request []byte) ([]byte, error) {
+	if t == typeFind {
+		r := varint.Reader{Rest: request}
+		s, err := n.set(wire.SetID(r.Next()))
+		if info, ok := run.ParseName(string(r.Rest)); err == nil && ok {
+			return nil, s.find(ctx, info)
+		}
+		return nil, cmp.Or(err, fmt.Errorf("%q names no run", r.Rest))
+	}
+	req := new(pb.ListRuns)
+	if err := wire.ParseMessage(request, req); err != nil {
+		return nil, err
+	}
+	s, err := n.set(wire.SetID(req.GetSet()))
+	if err != nil {
+		return nil, err
+	}
+	return wire.AppendMessage(nil, s.list(ctx, req)), nil
+}
+
+// historyCall is a server's call, on the node that answers it.
+type historyCall struct {
+	History
+	args   *pb.HistoryCall
+	at     At
+	conn   *rpc.Conn
+	table  table
+	result []byte
+
+	// Of a page: the stream of its last event, and its size with the longest names.
+	shard wire.ShardID
+	bytes int
+}
+
+func (c *historyCall) short(ctx context.Context, t wire.Type) error {
+	a, id := c.args, wire.ShardID(c.args.GetShard())
+	switch t {
+	case typeRead:
+		err := c.Read(ctx, c.at, id, wire.Seq(a.GetFrom()), wire.Seq(a.GetEnd()), a.GetIndex(), func(e Event) bool {
+			c.result = appendEvent(c.result, &e)
+			return len(c.result) < frameBytes
+		})
+		if len(c.result) > 0 {
+			return nil // the next call meets the failure again
+		}
+		return err
+	case typeEnded:
+		r, err := c.Ended(ctx, c.at, id, wire.Token(a.GetToken()))
+		c.result = varint.Append(nil, uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End))
+		return err
+	case typeCursor:
+		cursor, found, err := c.Cursor(ctx, c.at, a.GetIndex(), id, wire.Seq(a.GetEnd()))
+		if found {
+			c.result = append([]byte{1}, cursor...)
+		}
+		return err
+	}
+	q := PageQuery{From: a.GetPlace(), Goal: a.GetIndex(), Share: Share{a.GetShare(), a.GetShares(), a.GetInBlocks()},
+		Full: func() bool { return c.bytes >= cmp.Or(int(a.GetBytes()), pageBytes) }}
+	if a.GetRanged() {
+		q.Ranges = make([]wire.ShardID, len(a.GetRanges()))
+		for i, id := range a.GetRanges() {
+			q.Ranges[i] = wire.ShardID(id)
+		}
+	}
+	place, err := c.Page(ctx, c.at, q, c)
+	c.result = wire.AppendMessage(append(c.result, itemEnd), place)
+	return err
+}
+
+// Event implements PageSink.
+func (c *historyCall) Event(id wire.ShardID, e Event) {
+	if c.bytes == 0 || id != c.shard {
+		c.shard, c.bytes = id, c.bytes+wire.MaxNameBytes
+	}
+	c.result, c.bytes = appendEvent(varint.Append(c.result, itemEvent, uint64(id)), &e), c.bytes+len(e.Data)+eventCost
+}
+
+// Gone implements PageSink.
+func (c *historyCall) Gone(id wire.ShardID, before wire.Seq) {
+	c.result, c.bytes = varint.Append(c.result, itemGone, uint64(id), uint64(before)), c.bytes+wire.MaxNameBytes+eventCost
+}
+
+func (c *historyCall) long(ctx context.Context, t wire.Type) error {
+	switch t {
+	case typeExpire:
+		return c.expire(ctx)
+	case typeDigest:
+		d, err := c.Digest(ctx, c.at, Checkpoint{Index: c.args.GetIndex(), Archived: c.args.GetArchived(),
+			Stream: func(id wire.ShardID) (wire.Token, wire.Seq) { return wire.Token(c.table.row(id)[1]), c.table.first(id) }})
+		c.result, _ = binary.Append(nil, binary.LittleEndian, &d) // a fixed-size struct cannot fail
+		return err
+	case typeExport:
+		return c.Export(ctx, c.at, c.table.first, func(write func(io.Writer) (run.Info, error)) error {
+			info, err := write(c)
+			if err != nil {
+				return err
+			}
+			return c.conn.Send(typeRunEnd, []byte(info.Name()))
+		})
+	case typeTidy:
+		return c.Tidy(ctx, Trims{First: c.table.first, Last: c.args.GetIndex(), Lead: c.args.GetLead()})
+	case typeArchive:
+		change, err := c.Archive(ctx, c.args.GetLead())
+		c.result = wire.AppendMessage(nil, change)
+		return err
+	}
+	return fmt.Errorf("%w: a call of type %d", wire.ErrGarbled, t)
+}
+
+// Write sends bytes of a run that is being exported.
+func (c *historyCall) Write(b []byte) (int, error) {
+	for piece := range slices.Chunk(b, frameBytes) {
+		if err := c.conn.Send(typeBytes, piece); err != nil {
+			return 0, err
+		}
+	}
+	return len(b), nil
+}
+
+func (c *historyCall) expire(ctx context.Context) error {
+	const batch = 16 << 10
+	var trims []byte
+	err := c.Expire(ctx, c.at, Retention{Now: time.Duration(c.args.GetNow()), MinAge: time.Duration(c.args.GetMinAge()), BySize: c.args.GetBySize(),
+		First: c.table.first,
+		Limit: func(id wire.ShardID) Limit { return Limit{time.Duration(c.table.row(id)[1]), c.table.row(id)[2]} },
+		Trim: func(id wire.ShardID, before wire.Seq) (err error) {
+			if trims = varint.Append(trims, uint64(id), uint64(before)); len(trims) >= batch {
+				trims, err = trims[:0], c.conn.Send(typeTrims, trims)
+			}
+			return err
+		}})
+	return cmp.Or(c.conn.Send(typeTrims, trims), err)
+}

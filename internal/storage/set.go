@@ -1,0 +1,184 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// set is one set on one node.
+type set struct {
+	node  *Node
+	cfg   *Config
+	id    wire.SetID
+	fs    disk.FS
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+	// calls is held for reading by each long call.
+	calls sync.RWMutex
+
+	log     *bundlelog.Log
+	catalog *catalog.Catalog
+
+	mu sync.Mutex
+	ledger
+	work
+
+	// layout is what reads see. It is replaced under mu.
+	layout atomic.Pointer[layout]
+	// Every verdict through visible has been indexed, or is left to a run. The watermark changes under mu.
+	visible watermark
+	// news fires when the layout or the work under way changes.
+	news signal
+	// toIndex wakes the indexer, and toPlan the planner.
+	toIndex, toPlan bell
+	// damaged says that a bundle has been found missing since the planner last looked.
+	damaged atomic.Bool
+
+	problems  problems
+	repairs   repairs
+	merges    merges              // belongs to the caller of Tidy
+	surveys   map[run.Info]survey // likewise
+	collector collector           // belongs to the caller of Archive
+	// tidying and archiving keep a former leader's call from overlapping the present one's.
+	tidying, archiving sync.Mutex
+}
+
+// layout says where the events are. It never changes.
+type layout struct {
+	// runs are those of this history.
+	runs catalog.Runs
+	// windows follow each other with no gap, and the last is open. There are none until the set is fed.
+	windows []*held
+	state   *pb.SetState
+	// chain must be used under the set's lock, but its numbers may be read.
+	chain plan.Chain
+}
+
+func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
+	logger := n.cfg.Logger.With("set", id)
+	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: newBell(), toPlan: newBell(),
+		problems: problems{logger: logger}, repairs: repairs{wake: newBell()}}
+	s.resting, s.watched = map[plan.Task]clock.Instant{}, map[uint64]*watch{}
+	s.layout.Store(new(layout))
+	if s.catalog, err = catalog.Open(s.fs); err != nil {
+		return nil, fmt.Errorf("set %d: %w", id, err)
+	}
+	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.fs, SegmentBytes: n.cfg.SegmentBytes, Written: s.bundlesWritten,
+		Synced: func(err error) { _ = s.problems.report(logging, err) }, SyncFailed: n.drawIncarnation})
+	if err != nil {
+		return nil, fmt.Errorf("set %d: %w", id, err)
+	}
+	s.ctx, s.stop = context.WithCancel(n.ctx)
+	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repair, s.scrub} {
+		s.tasks.Go(task)
+	}
+	return s, nil
+}
+
+func (s *set) close() {
+	s.stop()
+	s.tasks.Wait()
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	s.log.Close()
+	s.catalog.Close()
+}
+
+// publish shows reads the present runs and windows. It needs s.mu.
+func (s *set) publish() {
+	l := &layout{windows: slices.Clone(s.windows), state: s.state, chain: s.chain}
+	if s.state != nil {
+		l.runs, _ = s.chain.Judge(s.catalog.Runs())
+	}
+	s.layout.Store(l)
+	s.news.fire()
+	s.toPlan.ring()
+	s.toIndex.ring()
+}
+
+func (s *set) runsChanged() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.publish()
+}
+
+// install makes drafts current.
+func (s *set) install(drafts ...*catalog.Draft) error {
+	defer s.runsChanged()
+	return s.catalog.Install(drafts...)
+}
+
+// runs returns the runs of this history.
+func (s *set) runs() catalog.Runs { return s.layout.Load().runs }
+
+// settled returns the runs that may be rewritten: the sealed ones, once the ledger is current.
+func (s *set) settled() catalog.Runs {
+	l := s.layout.Load()
+	if !l.chain.Current {
+		return nil
+	}
+	runs := l.runs.Overlap(catalog.Origin, l.chain.Sealed)
+	return runs[:len(runs)-len(runs.From(l.chain.Sealed))]
+}
+
+// peers returns the set's other nodes, the leader last.
+func (s *set) peers() (peers []*pb.Member) {
+	state := s.layout.Load().state
+	var spared []*pb.Member
+	for _, m := range membersOf(state) {
+		listed := func(p *pb.Member) bool { return p.GetId() == m.GetId() }
+		switch {
+		case m.GetId() == s.cfg.ID || slices.ContainsFunc(peers, listed) || slices.ContainsFunc(spared, listed):
+		case m.GetId() == state.GetSpared():
+			spared = append(spared, asPeer(m))
+		default:
+			peers = append(peers, asPeer(m))
+		}
+	}
+	return append(peers, spared...)
+}
+
+func (s *set) report() *pb.SetReport {
+	complete := s.completeThrough()
+	s.mu.Lock()
+	r := &pb.SetReport{Set: uint32(s.id), Known: s.chain.Known, Complete: complete}
+	if s.sealable.Index > s.chain.Sealed {
+		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
+	}
+	s.mu.Unlock()
+	l := s.layout.Load()
+	r.Runs, r.LogBytes, r.Problem = uint64(len(l.runs)), uint64(s.log.Bytes()), s.problems.first()
+	for _, in := range l.runs {
+		r.RunBytes, r.RunEvents = r.RunBytes+uint64(in.Bytes), r.RunEvents+in.Events
+		if in.Archived {
+			r.ArchivedBytes += uint64(in.Bytes)
+		}
+	}
+	for i, w := range l.windows {
+		if !l.inRuns(w) {
+			if r.UnsortedBytes += uint64(w.PackedBytes()); i < len(l.windows)-1 {
+				r.UnsortedWindows++
+			}
+		}
+	}
+	return r
+}
+
+// inRuns reports whether runs hold all of a window, so far.
+func (l *layout) inRuns(w *held) bool {
+	reach := l.runs.Reach(w.After)
+	return reach > w.After && reach >= w.Header().Through
+}

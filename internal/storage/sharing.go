@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// checkShared fails unless enough peers to make a majority with this node find a run's object.
+// The mount point of a share that is not mounted takes uploads too, and reads them back whole.
+func (s *set) checkShared(ctx context.Context, info run.Info) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	peers := s.peers()
+	answers := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() { answers <- s.askToFind(ctx, peer, info) }()
+	}
+	var reasons []string
+	for needed := (len(peers) + 1) / 2; needed > 0; {
+		if err := <-answers; err == nil {
+			needed--
+		} else if reasons = append(reasons, err.Error()); len(reasons) > len(peers)/2 {
+			return fmt.Errorf("too few other nodes find the archived run, so check that all have the same archive, and have it mounted (%s)",
+				strings.Join(reasons, "; "))
+		}
+	}
+	return nil
+}
+
+func (s *set) askToFind(ctx context.Context, peer *pb.Member, info run.Info) error {
+	err := s.node.peers.Do(ctx, peer, rpc.Call{Type: typeFind, Request: append(varint.Append(nil, uint64(s.id)), info.Name()...)})
+	if err != nil {
+		return fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
+	}
+	return nil
+}
+
+// find checks that this node can open a run's object.
+func (s *set) find(ctx context.Context, info run.Info) error {
+	_, err := run.Open(info, s.object(ctx, info, oneStream))
+	return err
+}
+
+// checkSameArchive fails if the archive holds none of the committed runs. That guards a node with no peers to ask.
+func (s *set) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
+	if len(archived) == 0 || s.find(ctx, archived[len(archived)-1].Info) == nil {
+		return nil
+	}
+	names, err := s.node.archive.List(ctx)
+	if err == nil && !slices.ContainsFunc(archived, func(a catalog.Run) bool { return slices.Contains(names, s.objectName(a.Info)) }) {
+		err = errors.New("the archive holds none of the runs that were moved there: check that it is the right one, and is mounted")
+	}
+	return err
+}

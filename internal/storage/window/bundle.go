@@ -1,0 +1,172 @@
+package window
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Loader returns the body of a verdict's bundle. It may use *buf, and grow it, but the body may also lie elsewhere.
+type Loader func(v *pb.Verdict, buf *[]byte) ([]byte, error)
+
+// Unpacked is a bundle whose events can be read. Reusing one for the next saves its allocations.
+type Unpacked struct {
+	verdict *pb.Verdict
+	bundle  wire.Bundle
+	buf     []byte
+	events  []byte
+}
+
+// Unpack loads a verdict's bundle.
+func (u *Unpacked) Unpack(v *pb.Verdict, load Loader) (err error) {
+	u.events, err = u.unpackTo(u.events[:0], v, load)
+	return err
+}
+
+// unpackTo appends the coded events to dst.
+func (u *Unpacked) unpackTo(dst []byte, v *pb.Verdict, load Loader) ([]byte, error) {
+	u.verdict = v
+	body, err := load(v, &u.buf)
+	if err == nil {
+		err = u.bundle.Parse(body)
+	}
+	if err == nil {
+		dst, err = u.bundle.Events(dst)
+	}
+	if err != nil {
+		return dst, fmt.Errorf("the bundle of log entry %d: %w", v.GetIndex(), err)
+	}
+	return dst, nil
+}
+
+// Appends yields the appends that counted, in order, each with where its coded events start.
+func (u *Unpacked) Appends(yield func(*wire.Append, int) bool) {
+	offset, skipped := 0, skips(u.verdict.GetSkipped())
+	for i := range u.bundle.Appends {
+		a := &u.bundle.Appends[i]
+		if !skipped.has(i) && !yield(a, offset) {
+			return
+		}
+		offset += int(a.Size)
+	}
+}
+
+// Events yields the events of the streams that want accepts, in the order in which they were stored, until yield returns false.
+func (u *Unpacked) Events(want func(wire.ShardID) bool, yield func(wire.ShardID, run.Event) bool) error {
+	v := u.verdict
+	for a, offset := range u.Appends {
+		if !want(a.Shard) {
+			continue
+		}
+		e := run.Event{Seq: a.Seq, Token: a.Token, UnixMilli: v.GetUnixMs(), Index: v.GetIndex(), ServiceMilli: v.GetServiceMs()}
+		coded, ok := u.events[offset:offset+int(a.Size)], false
+		for ; e.Seq < a.Seq+wire.Seq(a.Count); e.Seq++ {
+			if e.Data, coded, ok = wire.NextEvent(coded); !ok {
+				return errShort(a.Shard, e.Index)
+			}
+			if !yield(a.Shard, e) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func errShort(shard wire.ShardID, index uint64) error {
+	return fmt.Errorf("an append to stream %d in log entry %d holds fewer events than it claims", shard, index)
+}
+
+// Size returns the size of the coded events, and how many appends and events counted.
+func (u *Unpacked) Size() (bytes, appends, events int) {
+	for a := range u.Appends {
+		appends, events = appends+1, events+int(a.Count)
+	}
+	return len(u.events), appends, events
+}
+
+// cacheBytes bounds a Cache.
+const cacheBytes = 32 << 20
+
+// Cache shares unpacked bundles among readers, since followers and feeds all want the newest. It is safe for concurrent use.
+type Cache struct {
+	mu    sync.Mutex
+	lru   *simplelru.LRU[*pb.Verdict, *Cached]
+	bytes int
+}
+
+// Cached is a bundle that is held. It must only be read.
+type Cached struct {
+	Unpacked
+	cache *Cache
+	once  sync.Once
+	err   error
+	// These need the cache's lock. The cache has a hold of its own.
+	holds, bytes int
+}
+
+// recycled spares the garbage collector every byte that a follower passes over.
+var recycled = sync.Pool{New: func() any { return new(Cached) }}
+
+// NewCache returns an empty cache.
+func NewCache() *Cache {
+	c := new(Cache)
+	c.lru, _ = simplelru.NewLRU(math.MaxInt, func(_ *pb.Verdict, b *Cached) { // fails only for a size below 1
+		c.bytes -= b.bytes
+		b.release()
+	})
+	return c
+}
+
+// Hold returns a verdict's bundle. The caller releases it.
+func (c *Cache) Hold(v *pb.Verdict, load Loader) (*Cached, error) {
+	c.mu.Lock()
+	b, ok := c.lru.Get(v)
+	if !ok {
+		b = recycled.Get().(*Cached)
+		*b = Cached{Unpacked: b.Unpacked, cache: c, holds: 1}
+		c.lru.Add(v, b)
+	}
+	b.holds++
+	c.mu.Unlock()
+	b.once.Do(func() {
+		b.err = b.Unpack(v, load)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if current, _ := c.lru.Peek(v); current != b {
+			return
+		}
+		const appendSize, overhead = 64, 512
+		b.bytes = cap(b.buf) + cap(b.events) + cap(b.bundle.Appends)*appendSize + len(v.GetBody()) + overhead
+		if c.bytes += b.bytes; b.err != nil {
+			c.lru.Remove(v)
+		}
+		for c.bytes > cacheBytes {
+			c.lru.RemoveOldest()
+		}
+	})
+	if err := b.err; err != nil {
+		b.Release()
+		return nil, err
+	}
+	return b, nil
+}
+
+// Release gives up a hold.
+func (b *Cached) Release() {
+	c := b.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b.release()
+}
+
+func (b *Cached) release() {
+	if b.holds--; b.holds == 0 {
+		recycled.Put(b)
+	}
+}

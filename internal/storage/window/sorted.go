@@ -1,0 +1,208 @@
+package window
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sort"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// gatherEvents is how many events a cursor looks up at once. Their cache misses overlap.
+	gatherEvents = 128
+	// A span ends at about the size of a run's block, since a page of the feed takes spans whole.
+	spanBytes = 32 << 10
+)
+
+// Sorted is a stretch of a window, unpacked and sorted by (stream, number). It takes as much memory as the
+// events, and 48 bytes for each append, until it is closed.
+type Sorted struct {
+	verdicts []*pb.Verdict
+	labels   []label
+	data     []byte
+	appends  []counted
+	// keys holds stream<<32 | the number of the append.
+	keys []uint64
+}
+
+// label is what a verdict gives to each of its events. They lie closer together here.
+type label struct {
+	index                   uint64
+	unixMilli, serviceMilli int64
+}
+
+type counted struct {
+	seq                          wire.Seq
+	token                        wire.Token
+	offset, size, count, verdict uint32
+}
+
+// Sort sorts the indexed verdicts above after, through through. The caller closes the result.
+func (w *Window) Sort(ctx context.Context, after, through uint64, load Loader) (_ *Sorted, err error) {
+	w.mu.RLock()
+	end := min(w.above(through), w.indexed)
+	from, size := min(w.above(after), end), 0
+	if end > from {
+		if size = w.eventBytes[end-1]; from > 0 {
+			size -= w.eventBytes[from-1]
+		}
+	}
+	s := &Sorted{verdicts: w.verdicts[from:end]}
+	w.mu.RUnlock()
+	if size >= 1<<32 {
+		return nil, errors.New("a window is too large to sort")
+	}
+	// Each append takes at least a byte, and pages that are not touched cost nothing.
+	s.data, s.appends, s.keys = reserve[byte](size + 1)[:0], reserve[counted](size + 1)[:0], reserve[uint64](size + 1)[:0]
+	var u Unpacked
+	var bits wire.ShardID
+	for _, v := range s.verdicts {
+		if !HasBundle(v) {
+			continue
+		}
+		coded, err := u.unpackTo(s.data[len(s.data):], v, load)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			s.Close()
+			return nil, err
+		}
+		for a, offset := range u.Appends {
+			s.keys, bits = append(s.keys, uint64(a.Shard)<<32|uint64(len(s.appends))), bits|a.Shard
+			s.appends = append(s.appends, counted{a.Seq, a.Token, uint32(len(s.data) + offset), a.Size, a.Count, uint32(len(s.labels))})
+		}
+		s.data, s.labels = s.data[:len(s.data)+len(coded)], append(s.labels, label{v.GetIndex(), v.GetUnixMs(), v.GetServiceMs()})
+		// Go's scheduler would let this goroutine keep its core for 10 ms, while appends wait for one.
+		if len(s.labels)%8 == 0 {
+			runtime.Gosched()
+		}
+	}
+	s.sort(bits)
+	return s, nil
+}
+
+// sort is a radix sort by stream. It is stable, and log order is each stream's order.
+func (s *Sorted) sort(bits wire.ShardID) {
+	const digit = 11
+	spare := reserve[uint64](len(s.keys) + 1)[:len(s.keys)]
+	for shift := 32; bits != 0; shift, bits = shift+digit, bits>>digit {
+		var starts [1 << digit]uint32
+		for _, k := range s.keys {
+			starts[k>>shift%(1<<digit)]++
+		}
+		sum := uint32(0)
+		for i, n := range starts {
+			starts[i], sum = sum, sum+n
+		}
+		for _, k := range s.keys {
+			at := &starts[k>>shift%(1<<digit)]
+			spare[*at] = k
+			*at++
+		}
+		s.keys, spare = spare, s.keys
+		runtime.Gosched()
+	}
+	unreserve(spare[:cap(spare)])
+}
+
+// Close frees the memory. No cursor or event of it may be used afterward.
+func (s *Sorted) Close() {
+	unreserve(s.data[:cap(s.data)])
+	unreserve(s.appends[:cap(s.appends)])
+	unreserve(s.keys[:cap(s.keys)])
+	*s = Sorted{}
+}
+
+// Ended yields the ended ranges, sorted by (stream, token).
+func (s *Sorted) Ended(yield func(wire.Range, error) bool) {
+	for _, r := range sortedRanges(s.verdicts) {
+		if !yield(r, nil) {
+			return
+		}
+	}
+}
+
+// Seek returns a cursor that starts with the append that holds the given event, or is the first one after it.
+func (s *Sorted) Seek(shard wire.ShardID, seq wire.Seq) run.Cursor {
+	from := sort.Search(len(s.keys), func(i int) bool {
+		id, a := wire.ShardID(s.keys[i]>>32), &s.appends[uint32(s.keys[i])]
+		return id > shard || id == shard && a.seq+wire.Seq(a.count) > seq
+	})
+	return &cursor{Sorted: s, left: s.keys[from:], shard: shard, seq: seq}
+}
+
+type cursor struct {
+	*Sorted
+	left []uint64 // the keys not yet gathered
+	// Events before event seq of stream shard are passed over.
+	shard wire.ShardID
+	seq   wire.Seq
+
+	picked [gatherEvents]counted
+	shards []wire.ShardID
+	events []run.Event
+	// The current span is events[from:end].
+	from, end int
+	span      run.Span
+	err       error
+	touched   byte // keeps the compiler from dropping the reads
+}
+
+func (c *cursor) Next() bool {
+	for c.end == len(c.events) {
+		if len(c.left) == 0 || c.err != nil {
+			return false
+		}
+		c.gather()
+	}
+	c.from = c.end
+	first := c.events[c.from].Seq
+	s := run.Span{Shard: c.shards[c.from], First: first, End: first}
+	// A break in the numbers ends the span, so that whoever checks the spans' order sees it.
+	for ; c.end < len(c.events) && s.Bytes < spanBytes && c.shards[c.end] == s.Shard && c.events[c.end].Seq == s.End; c.end++ {
+		e := &c.events[c.end]
+		s.End, s.Bytes, s.LastIndex = s.End+1, s.Bytes+uint64(len(e.Data)), e.Index
+	}
+	c.span = s
+	return true
+}
+
+// gather looks up the next appends in three passes, so that the cache misses of each pass overlap.
+func (c *cursor) gather() {
+	const line, most = 64, 256
+	picked := c.picked[:min(len(c.left), gatherEvents)]
+	for i := range picked {
+		picked[i] = c.appends[uint32(c.left[i])]
+	}
+	var sum byte
+	for i := range picked {
+		for at, end := picked[i].offset, picked[i].offset+min(picked[i].size, most); at < end; at += line {
+			sum += c.data[at]
+		}
+	}
+	c.touched, c.end, c.shards, c.events = sum, 0, c.shards[:0], c.events[:0]
+	for i := 0; i < len(picked) && len(c.events) < 32*gatherEvents; i++ {
+		a, shard := &picked[i], wire.ShardID(c.left[0]>>32)
+		l, coded := &c.labels[a.verdict], c.data[a.offset:a.offset+a.size]
+		c.left, c.shards, c.events = c.left[1:], slices.Grow(c.shards, int(a.count)), slices.Grow(c.events, int(a.count))
+		for seq := a.seq; seq < a.seq+wire.Seq(a.count); seq++ {
+			data, rest, ok := wire.NextEvent(coded)
+			if !ok {
+				c.err = errShort(shard, l.index)
+				return
+			}
+			if coded = rest; shard != c.shard || seq >= c.seq {
+				c.shards = append(c.shards, shard)
+				c.events = append(c.events, run.Event{Seq: seq, Token: a.token, UnixMilli: l.unixMilli, Index: l.index, ServiceMilli: l.serviceMilli, Data: data})
+			}
+		}
+	}
+}
+
+func (c *cursor) Span() run.Span               { return c.span }
+func (c *cursor) Events() ([]run.Event, error) { return c.events[c.from:c.end], nil }
+func (c *cursor) Err() error                   { return c.err }
+func (c *cursor) Close()                       {}

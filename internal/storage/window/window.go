@@ -1,0 +1,224 @@
+// Package window makes the events of a set's unsealed verdicts readable. It indexes their heads, and unpacks
+// bundles only for a read or for sorting.
+package window
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Window is the verdicts that follow one cut, through the next. One goroutine calls Add, and one Index.
+type Window struct {
+	// After is the cut that precedes the window, and AfterDigest the digest there.
+	After, AfterDigest uint64
+
+	mu       sync.RWMutex
+	verdicts []*pb.Verdict
+	indexed  int // how many of them
+	packed   int64
+	// eventBytes has, for each indexed verdict, the size of the coded events through its bundle.
+	eventBytes []int
+	records    []record
+	// latest is a hash table of each stream's last record, with linear probing. It is at most half full.
+	latest  []slot
+	streams int
+	// ended has each stream's ended ranges in the indexed verdicts, in order.
+	ended map[wire.ShardID][]wire.Range
+}
+
+// record stands for a stream's consecutive events in one bundle.
+type record struct {
+	first          wire.Seq
+	count, verdict uint32
+	previous       uint32 // the number of the stream's record before it, from 1, or 0
+}
+
+type slot struct {
+	shard  wire.ShardID
+	record uint32 // from 1
+}
+
+// Add takes the next verdict.
+func (w *Window) Add(v *pb.Verdict) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.verdicts = append(w.verdicts, v)
+}
+
+// Verdicts returns those with indexes above after, through through.
+func (w *Window) Verdicts(after, through uint64) []*pb.Verdict {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	from := w.above(after)
+	return w.verdicts[from:max(from, w.above(through))]
+}
+
+func (w *Window) above(index uint64) int {
+	return sort.Search(len(w.verdicts), func(i int) bool { return w.verdicts[i].GetIndex() > index })
+}
+
+// Header describes the verdicts so far, and so, after the cut, the run that the window becomes.
+func (w *Window) Header() run.Header {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	h := run.Header{Extent: run.Extent{After: w.After, Through: w.After, AfterDigest: w.AfterDigest, Digest: w.AfterDigest}}
+	if n := len(w.verdicts); n > 0 {
+		last := w.verdicts[n-1]
+		h.Through, h.Digest, h.StartMilli, h.EndMilli = last.GetIndex(), last.GetDigest(), w.verdicts[0].GetServiceMs(), last.GetServiceMs()
+	}
+	return h
+}
+
+// Unindexed returns the verdicts that Index has yet to get.
+func (w *Window) Unindexed() []*pb.Verdict {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.verdicts[w.indexed:]
+}
+
+// PackedBytes returns the size of the bundles that have been indexed.
+func (w *Window) PackedBytes() int64 {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.packed
+}
+
+// HasBundle reports whether a verdict stored events.
+func HasBundle(v *pb.Verdict) bool { return len(v.GetName()) > 0 || len(v.GetBody()) > 0 }
+
+// skips tells, for ascending places in a bundle, which appends did not count.
+type skips []uint32
+
+func (s *skips) has(place int) bool {
+	for len(*s) > 0 && int((*s)[0]) < place {
+		*s = (*s)[1:]
+	}
+	return len(*s) > 0 && int((*s)[0]) == place
+}
+
+// Index takes the heads of the first unindexed verdict's bundle, and the size of its body. b is nil if it has none.
+func (w *Window) Index(b *wire.Bundle, size int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	number, total := w.indexed, 0
+	if w.indexed++; number > 0 {
+		total = w.eventBytes[number-1]
+	}
+	for r := range Ranges(w.verdicts[number]) {
+		if w.ended == nil {
+			w.ended = map[wire.ShardID][]wire.Range{}
+		}
+		w.ended[r.Shard] = append(w.ended[r.Shard], r)
+	}
+	if b == nil {
+		w.eventBytes = append(w.eventBytes, total)
+		return
+	}
+	w.eventBytes, w.packed = append(w.eventBytes, total+b.EventBytes()), w.packed+int64(size)
+	w.makeRoom(len(b.Appends))
+	start, skipped := uint32(len(w.records)), skips(w.verdicts[number].GetSkipped())
+	for i := range b.Appends {
+		a := &b.Appends[i]
+		if skipped.has(i) {
+			continue
+		}
+		s := w.slot(a.Shard)
+		if s.record == 0 {
+			s.shard = a.Shard
+			w.streams++
+		} else if s.record > start {
+			w.records[s.record-1].count += a.Count // what one entry counts of a stream is consecutive
+			continue
+		}
+		w.records = append(w.records, record{a.Seq, a.Count, uint32(number), s.record})
+		s.record = uint32(len(w.records))
+	}
+}
+
+func (w *Window) slot(shard wire.ShardID) *slot {
+	for at := int(uint64(shard) * 0x9e3779b97f4a7c15 >> 33); ; at++ {
+		if s := &w.latest[at&(len(w.latest)-1)]; s.record == 0 || s.shard == shard {
+			return s
+		}
+	}
+}
+
+// makeRoom grows in large steps, since a window soon has a million records or stays small.
+func (w *Window) makeRoom(appends int) {
+	if len(w.records)+appends > cap(w.records) {
+		w.records = slices.Grow(w.records, appends+len(w.records))
+	}
+	size := max(len(w.latest), 1<<8)
+	for size < 2*(w.streams+appends) {
+		size *= 4
+	}
+	if old := w.latest; size > len(old) {
+		w.latest = make([]slot, size)
+		for _, s := range old {
+			if s.record != 0 {
+				*w.slot(s.shard) = s
+			}
+		}
+	}
+}
+
+// Find returns the indexed verdicts that hold a stream's events from `from` up to end, in order, and the first
+// number that the earliest of them holds.
+func (w *Window) Find(shard wire.ShardID, from, end wire.Seq) (found []*pb.Verdict, first wire.Seq) {
+	w.mu.RLock()
+	if w.streams == 0 {
+		w.mu.RUnlock()
+		return nil, 0
+	}
+	n, records, verdicts := w.slot(shard).record, w.records, w.verdicts
+	w.mu.RUnlock()
+	for n != 0 {
+		r := &records[n-1]
+		if r.first+wire.Seq(r.count) <= from {
+			break
+		}
+		if n = r.previous; r.first < end {
+			found, first = append(found, verdicts[r.verdict]), r.first
+		}
+	}
+	slices.Reverse(found)
+	return found, first
+}
+
+// LastEnded returns the stream's indexed range with the highest token up to the given one, or the zero Range.
+func (w *Window) LastEnded(shard wire.ShardID, token wire.Token) wire.Range {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	for _, r := range slices.Backward(w.ended[shard]) {
+		if r.Token <= token {
+			return r
+		}
+	}
+	return wire.Range{}
+}
+
+// Ranges yields the token ranges that a verdict ended.
+func Ranges(v *pb.Verdict) func(yield func(wire.Range) bool) {
+	return func(yield func(wire.Range) bool) {
+		for e := v.GetEnded(); len(e) >= 4; e = e[4:] {
+			if !yield(wire.Range{Shard: wire.ShardID(e[0]), Token: wire.Token(e[1]), First: wire.Seq(e[2]), End: wire.Seq(e[3]), Index: v.GetIndex()}) {
+				return
+			}
+		}
+	}
+}
+
+// sortedRanges returns the ranges that the verdicts ended, sorted by (stream, token).
+func sortedRanges(verdicts []*pb.Verdict) (ranges []wire.Range) {
+	for _, v := range verdicts {
+		ranges = slices.AppendSeq(ranges, Ranges(v))
+	}
+	slices.SortFunc(ranges, func(a, b wire.Range) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Token, b.Token)) })
+	return ranges
+}

@@ -1,0 +1,198 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/store/run"
+)
+
+const (
+	// The planner also looks this often, for what only time changes.
+	planEvery = 200 * time.Millisecond
+	// Failed work rests this long.
+	taskRetry = 500 * time.Millisecond
+	// Work that has made no progress for this long tells the peers not to wait for this node.
+	stalledAfter = 1500 * time.Millisecond
+	// A run that no peer offers is a problem only after this long, since a peer may be about to list it.
+	lostAfter = 2 * time.Second
+	// With less room than this, nothing is kept that can go.
+	shortOfSpace = 4 << 30
+)
+
+// work is what a set is doing toward its runs. It needs the set's lock, but for its atomic fields.
+type work struct {
+	busy           []*running
+	resting        map[plan.Task]clock.Instant
+	wrong, checked []run.Info
+	watched        map[uint64]*watch
+	lostSince      clock.Instant
+	// merging has the ends of the runs that are being made by merging.
+	merging []uint64
+
+	// behindSince is when the indexer took up its present verdict, or zero.
+	behindSince  atomic.Int64
+	awaitsBundle atomic.Bool
+}
+
+type running struct {
+	plan.Task
+	// progress is when it last read a bundle or wrote some bytes.
+	progress atomic.Int64
+}
+
+func (s *set) planAll() {
+	tick := s.cfg.Clock.AfterFunc(planEvery, s.toPlan.ring)
+	defer tick.Stop()
+	dropping := newBell()
+	var below atomic.Uint64
+	var short atomic.Bool
+	s.tasks.Go(func() { // a stalled disk must not hold up decisions
+		for dropping.wait(s.ctx) {
+			short.Store(!s.hasRoom(shortOfSpace))
+			_ = s.problems.report(droppingLog, s.log.Drop(below.Load(), !short.Load()))
+		}
+	})
+	for s.toPlan.wait(s.ctx) {
+		below.Store(s.planOnce(short.Load()))
+		dropping.ring()
+		tick.Reset(planEvery)
+	}
+}
+
+func (s *set) hasRoom(bytes int64) bool {
+	free, err := s.fs.Free()
+	return err == nil && free >= uint64(bytes)
+}
+
+// planOnce carries out one decision, and returns the lowest window whose bundles may still be needed.
+func (s *set) planOnce(short bool) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.state == nil {
+		return 0
+	}
+	s.watchPeers()
+	now := s.cfg.Clock.Now()
+	p := plan.Decide(s.view(now, short))
+	if p.Sealable != s.sealable {
+		s.sealable = p.Sealable
+		s.node.changed.ring()
+	}
+	changed := p.Forget > 0
+	for _, c := range p.Learned {
+		if _, known := s.chain.Cuts[c.Index]; !known {
+			s.chain.Cuts[c.Index], changed = c.Digest, true
+		}
+	}
+	for _, t := range p.Start {
+		s.begin(t, now)
+	}
+	s.windows = slices.Clone(s.windows[p.Forget:])
+	// Once the runs join up, they say all that the earlier cuts did.
+	if s.runs().Reach(catalog.Origin) >= s.chain.Sealed {
+		maps.DeleteFunc(s.chain.Cuts, func(index, _ uint64) bool { return index < s.windows[0].After && len(s.busy) == 0 })
+	}
+	sealed := func(i run.Info) bool { return i.Through <= s.windows[0].After }
+	s.wrong, s.checked = slices.DeleteFunc(s.wrong, sealed), slices.DeleteFunc(s.checked, sealed)
+	s.noteLost(p.Lost, now)
+	if changed {
+		s.publish()
+	} else if len(p.Start) > 0 {
+		s.news.fire()
+	}
+	return p.DropBelow
+}
+
+func (s *set) noteLost(after uint64, now clock.Instant) {
+	if after == 0 {
+		s.lostSince = 0
+		_ = s.problems.report(finding, nil)
+	} else if s.lostSince == 0 {
+		s.lostSince = now
+	} else if now.Sub(s.lostSince) >= lostAfter {
+		_ = s.problems.report(finding, fmt.Errorf("%w, and no peer offers a copy", errMissing(after+1)))
+	}
+}
+
+// nodesOf returns the set's present nodes, and those that only a change lists.
+func nodesOf(state *pb.SetState) (members, joining []uint64) {
+	for _, m := range state.GetMembers() {
+		members = append(members, m.GetId())
+	}
+	for _, m := range state.GetNext() {
+		if !slices.Contains(members, m.GetId()) {
+			joining = append(joining, m.GetId())
+		}
+	}
+	return members, joining
+}
+
+func (s *set) view(now clock.Instant, short bool) *plan.View {
+	v := &plan.View{Chain: s.chain, Self: s.cfg.ID, Spared: s.state.GetSpared(), SealedWindows: s.state.GetSealedWindows(),
+		Runs: s.catalog.Runs(), Peers: s.peerViews(now), Wrong: s.wrong, Checked: s.checked, Short: short}
+	v.Current = v.Current && s.node.current(s.chain.Known)
+	v.Members, v.Joining = nodesOf(s.state)
+	for _, w := range s.windows[:len(s.windows)-1] {
+		// The indexer gets a moment to finish a window that has just been sealed.
+		indexed := len(w.Unindexed()) == 0 || !w.passed.Load() && w.Header().Through <= s.chain.Sealed && now.Sub(w.cutAt) < stalledAfter
+		v.Windows = append(v.Windows, plan.Window{Extent: w.Header().Extent, Indexed: indexed, Waited: now.Sub(w.cutAt)})
+	}
+	for _, r := range s.busy {
+		v.Busy = append(v.Busy, r.Task)
+	}
+	maps.DeleteFunc(s.resting, func(_ plan.Task, since clock.Instant) bool { return now.Sub(since).Abs() >= taskRetry })
+	v.Resting = slices.Collect(maps.Keys(s.resting))
+	return v
+}
+
+// able reports whether the peers may wait for this node. It needs s.mu.
+func (s *set) able(now clock.Instant) bool {
+	stalled := func(since int64) bool { return since != 0 && now.Sub(clock.Instant(since)) >= stalledAfter }
+	return s.state != nil && !stalled(s.behindSince.Load()) && !s.problems.any(logging, indexing, sealing) &&
+		!slices.ContainsFunc(s.busy, func(r *running) bool { return r.Kind != plan.Copy && stalled(r.progress.Load()) })
+}
+
+// begin needs s.mu.
+func (s *set) begin(t plan.Task, now clock.Instant) {
+	r := &running{Task: t}
+	r.progress.Store(int64(now))
+	s.busy = append(s.busy, r)
+	j := job{set: s, ctx: s.ctx, progressed: func() { r.progress.Store(int64(s.cfg.Clock.Now())) }}
+	if i := slices.IndexFunc(s.windows, func(w *held) bool { return w.After == t.Run.After }); i >= 0 {
+		j.window = s.windows[i]
+	}
+	if w := s.watched[t.From]; w != nil {
+		j.from = w.peer
+	}
+	s.tasks.Go(func() {
+		kind, err := j.do(t)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.busy = slices.DeleteFunc(s.busy, func(other *running) bool { return other == r })
+		if errors.Is(err, errWrong) {
+			s.wrong = append(s.wrong, t.Run.Info)
+			s.problems.logger.Error("a run does not hold its window's events, so a node's memory or disk may be faulty", "run", t.Run.Name(), "node", t.From, "error", err)
+		} else if err != nil {
+			s.resting[t] = s.cfg.Clock.Now()
+		} else if t.Kind != plan.Copy {
+			s.checked = append(s.checked, t.Run.Info)
+		}
+		// A peer may have merged the run or gone, and then another task takes this one's place.
+		if t.Kind == plan.Sort || t.Kind == plan.Abandon || err == nil || isLocal(err) {
+			_ = s.problems.report(kind, err)
+		}
+		if err == nil && len(s.resting) == 0 {
+			_, _ = s.problems.report(sealing, nil), s.problems.report(copying, nil)
+		}
+		s.publish()
+	})
+}
