@@ -58,3 +58,15 @@ So the pace grows with the machines on each core, to 49 ms for 1,000 on 32, and 
 lower priority. **On one host, the waits of `thousand-nodes` are therefore mostly the generator's** (25 ms at the median),
 as `generator_lag_ms` shows. Spread over hosts, at up to 8 machines a core, the pace is at most 3.2 ms. The lower
 priority has a price: beside other busy programs, such a fleet starves and loses its leases.
+
+## One process for each worker
+
+At a fixed pace, a crowd of one-worker processes measures only the pace. Each has about 12 events a second, fewer than the 20 looks a second of the slowest pace.
+So such a machine sleeps until its next event is due, and its hooks wake it. With 600 processes and TLS on 10 cores of a busy machine, one run each:
+
+| | Wait at p50 | At p99 | Generator lag at p99 | Fleet's cores |
+| --- | --- | --- | --- | --- |
+| A pace of 50 ms | 27.6 ms | 55.8 ms | 49.7 ms | 1.35 |
+| Sleeping until the next event | 3.1 ms | 6.6 ms | 4.1 ms | 1.43 |
+
+A separate, smaller driver would have had no faults and no checker.
