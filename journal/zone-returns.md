@@ -54,6 +54,10 @@ Half the rate on 10 cores of a shared machine, with a load average of 80 to 150.
 So settling was the collapse, and the elections have causes of their own: two of those five were handovers for a disk that was only busy.
 The third row does not separate its three changes. In it, probation put off nearly all rebalancing until after the run.
 
+For the pace, two fifths of 2,000 workers with a million shards were stopped and started again at 50,000 events/s, on a machine with a load average near 300.
+While the released code rebalanced, each second's p99 wait rose from 0.4 s to 8.9 s, and it had not finished after 12 s. The new code moved the 400,000 shards in 9 s, with a p99 of 28 to 111 ms,
+against 51 to 122 ms before and after. The baselines differ, so this shows the shape and not a ratio.
+
 At full size with TLS on 32 cores, one run each: the released code fell to 28,000 events/s and had not finished after 135 s. The new code never fell below 392,000
 after the return, with no election, no healthy lease lost and nothing unconfirmed. **It misses two bounds.** The longest healthy wait was 10.3 s, and the hot shard's was the same;
 we have not found why that shard fell behind. And the one feed reader lagged by 57 s.
