@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -23,6 +24,7 @@ type Conn struct {
 	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
 	welcome *pb.Welcome // the latest that the handshake saw
+	dialled clock.Instant
 }
 
 // Next returns the door's next frame. The door's parting error comes as a *pb.Error.
@@ -44,13 +46,14 @@ var errNoLeader = errors.New("the door has no leader")
 
 // open connects to one door and greets it. With needLeader, the door must be in touch with one.
 func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn, error) {
+	dialled := f.config.Clock.Now()
 	raw, stream, err := f.config.connect(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
 	f.greeting.Add(1)
 	defer f.greeting.Add(-1)
-	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream)}
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), dialled: dialled}
 
 	stop := context.AfterFunc(ctx, c.Close)
 	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)

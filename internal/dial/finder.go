@@ -214,7 +214,7 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	case Dead:
 		s.refusable, jitter = true, 25*time.Millisecond
 	case Silent:
-		s.firstHedge = 2 * firstGap // whatever silenced one door may have silenced others
+		s.firstHedge, jitter = 2*firstGap, 25*time.Millisecond // whatever silenced one door may have silenced others
 	case CutOff:
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
 		s.needLeader, s.slow, s.longestGap, s.firstHedge = true, true, outageGap, 2*firstGap
@@ -238,6 +238,9 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	}
 	// If other doors were no better at first, an outage may just have ended, and the old door be
 	// about to recover too. Without a pause, a whole fleet would move to whichever was quickest.
+	if why == Silent {
+		began = c.dialled // a door that answered at once was never silent
+	}
 	if why.flees() && clk.Now().Sub(began) > firstGap/2 {
 		if err := clock.Sleep(ctx, clk, grace); err != nil {
 			c.Close()

@@ -114,7 +114,7 @@ func TestAThirdOfTheDoorsCutOffDelayNoClientLong(t *testing.T) {
 				} else {
 					c.unreachable = lost
 				}
-				if took := move(t, c.finder, &c.at, Silent); took > 1300*time.Millisecond || c.dials > 3 {
+				if took := move(t, c.finder, &c.at, Silent); took > 1050*time.Millisecond || c.dials > 3 {
 					t.Fatalf("the move took %v and %d dials", took, c.dials)
 				}
 			})
