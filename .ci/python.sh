@@ -1,20 +1,22 @@
 # shellcheck shell=bash
-# Source this file from the repository's root. It installs Python with grpcio and puts it first on
-# PATH, generates the example's stubs, and lints the example.
+# Source this file from the repository's root. It installs Python with grpcio, builds the client's wheel, installs
+# that outside the checkout, puts its python3 first on PATH, and lints the Python code.
 
 python_prefix=${XDG_CACHE_HOME:-$HOME/.cache}/driftproof-ci/python
 [ -x "$python_prefix/bin/ruff" ] || micromamba create -y -q -p "$python_prefix" -c conda-forge \
-  python=3.12 grpcio grpcio-tools protobuf mypy ruff types-protobuf >/dev/null
+  python=3.12 grpcio grpcio-tools protobuf mypy ruff types-protobuf pip setuptools >/dev/null
 
-# Only python3 goes on PATH: the rest of the folder would shadow the system's tools.
-mkdir -p "$python_prefix/path"
-ln -sf ../bin/python3 "$python_prefix/path/python3"
-export PATH=$python_prefix/path:$PATH
+# Each checkout has an environment of its own, which sees the packages above.
+python_env=$python_prefix-env/$(pwd | cksum | cut -d ' ' -f 1)
+export PATH=$python_env/bin:$PATH
 
 (
-  cd examples/python &&
-    python3 -m grpc_tools.protoc -I ../../proto --python_out=. --pyi_out=. --grpc_python_out=. driftproof/v1/driftproof.proto &&
-    "$python_prefix/bin/ruff" check -q . &&
-    "$python_prefix/bin/ruff" format -q --check . &&
+  rm -rf "$python_env" clients/python/build &&
+    "$python_prefix/bin/python3" -m venv --system-site-packages --without-pip "$python_env" &&
+    cd clients/python &&
+    python3 -m pip wheel -q --no-index --no-deps --no-build-isolation --wheel-dir "$python_env" . &&
+    python3 -m pip install -q --no-index "$python_env"/driftproof-*.whl &&
+    "$python_prefix/bin/ruff" check -q --config pyproject.toml . ../../examples/python &&
+    "$python_prefix/bin/ruff" format -q --check --config pyproject.toml . ../../examples/python &&
     "$python_prefix/bin/mypy"
 )

@@ -3,40 +3,23 @@
 import argparse
 import asyncio
 import logging
-import os
-import signal
-import socket
 
-from doors import Doors
-from session import Lease, Session
+import driftproof
 
 
-async def handle(lease: Lease) -> None:
+async def handle(lease: driftproof.Lease) -> None:
     """Copy a shard's source into its stream. Here the source just counts."""
     position = int(lease.cursor or b"0")  # from the grant, never from memory
-    logging.info("granted %s token %d", lease.shard, lease.token)
-    try:
-        while not lease.draining:
-            position += 1
-            seq = await lease.append(b"%d" % position, b"scan %d" % position)
-            logging.info("stored %s token %d number %d", lease.shard, lease.token, seq)
-            await asyncio.sleep(0.05)
-    finally:
-        logging.info("stopped %s token %d", lease.shard, lease.token)
+    while not lease.draining:
+        position += 1
+        seq = await lease.append(b"scan %d" % position, cursor=b"%d" % position)
+        logging.info("stored %s token %d number %d", lease.shard, lease.token, seq)
+        await asyncio.sleep(0.05)
 
 
 async def main(pool: str, lease_ms: int) -> None:
-    doors, stop = Doors(), asyncio.Event()
-
-    def drain(signum: signal.Signals) -> None:
-        stop.set()
-        asyncio.get_running_loop().remove_signal_handler(signum)  # a second one ends the process
-
-    for signum in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(signum, drain, signum)
-    while not stop.is_set():
-        await Session(doors, handle).work(pool, f"{socket.gethostname()}:{os.getpid()}", lease_ms, stop)
-        logging.info("the session ended")
+    async with driftproof.Client(lease=lease_ms / 1000) as client:
+        await client.work(pool, handle, stop=driftproof.stop_on_signals())
 
 
 if __name__ == "__main__":

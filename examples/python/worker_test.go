@@ -29,22 +29,22 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestGeneratedStub(t *testing.T) { runScript(t, "testdata/calls.py") }
-func TestSettling(t *testing.T)      { runScript(t, "testdata/settling.py") }
-
-func TestTrust(t *testing.T) {
-	own, other := driftprooftest.New(t, driftprooftest.Options{}), driftprooftest.New(t, driftprooftest.Options{Servers: 1})
-	runScript(t, "testdata/trust.py", own.Config().Cluster, strings.Join(own.Servers(), ","), other.Leader())
-}
-
-func runScript(t *testing.T, script ...string) {
-	cluster := driftprooftest.New(t, driftprooftest.Options{Servers: 1})
+// A program may also do without the package, and call a stub that protoc has generated.
+func TestGeneratedStub(t *testing.T) {
+	cluster, stubs := driftprooftest.New(t, driftprooftest.Options{Servers: 1}), t.TempDir()
+	must(t, os.Mkdir(filepath.Join(stubs, "driftproof"), 0o700))
+	must(t, os.WriteFile(filepath.Join(stubs, "driftproof", "__init__.py"), nil, 0o600)) // hides the installed package
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "python3", script...)
-	cmd.Env = append(os.Environ(), "PYTHONPATH=.", "DRIFTPROOF_ADDR="+cluster.Leader())
-	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	for _, args := range [][]string{
+		{"-m", "grpc_tools.protoc", "-I../../proto", "--python_out=" + stubs, "--grpc_python_out=" + stubs, "driftproof/v1/driftproof.proto"},
+		{"testdata/calls.py"},
+	} {
+		cmd := exec.CommandContext(ctx, "python3", args...)
+		cmd.Env = append(os.Environ(), "PYTHONPATH="+stubs, "DRIFTPROOF_ADDR="+cluster.Leader())
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
 	}
 }
 
@@ -129,7 +129,7 @@ func TestPauseAndTakeover(t *testing.T) {
 
 	must(t, ada.Signal(syscall.SIGCONT))
 	await(ada, shards/2)
-	if !strings.Contains(ada.log(), "the session ended") {
+	if !strings.Contains(ada.log(), "has ended, and its leases are lost") {
 		t.Error("the paused worker never learned that its session had ended")
 	}
 	must(t, bo.Stop())

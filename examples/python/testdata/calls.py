@@ -1,4 +1,4 @@
-"""Makes the calls that the worker does not, with the stub that protoc generates."""
+"""Makes calls with the stub that protoc generates."""
 
 import os
 

@@ -1,0 +1,112 @@
+package conformance
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/driftprooftest"
+)
+
+// A rule that waits for a lease to run out uses the short one. The long one outlasts any stall of a busy machine.
+const shortLease, longLease = 3 * time.Second, 30 * time.Second
+
+var rules = []struct {
+	name    string
+	options driftprooftest.Options
+	check   func(*world)
+}{
+	{"NamedLeasesPassInTurn", single, namedLeasesPassInTurn},
+	{"BadAppendsTakeNoNumber", single, badAppendsTakeNoNumber},
+	{"ReadsAndTheFeedResume", single, readsAndTheFeedResume},
+	{"LostRepliesStoreOnce", single, lostRepliesStoreOnce},
+	{"ALostLeaseSettlesItsAppends", single, aLostLeaseSettlesItsAppends},
+	{"APausedHolderIsFenced", single, aPausedHolderIsFenced},
+	{"ALateReplyExtendsNothing", single, aLateReplyExtendsNothing},
+	{"AClockStepSuspendsAndARenewalResumes", single, aClockStepSuspendsAndARenewalResumes},
+	{"AFloodKeepsItsLease", single, aFloodKeepsItsLease},
+	{"AFailingHandlerIsRunAgain", single, aFailingHandlerIsRunAgain},
+	{"ABlockIsHandedOverWithNoRevoke", single, aBlockIsHandedOverWithNoRevoke},
+	{"WorkStoresEachItemOnceThroughFaults", driftprooftest.Options{}, workStoresEachItemOnceThroughFaults},
+	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},
+	{"AnotherClusterIsNeverUsed", driftprooftest.Options{}, anotherClusterIsNeverUsed},
+	{"KeysAreSentOverTLS", driftprooftest.Options{Servers: 1, Secure: true}, keysAreSentOverTLS},
+}
+
+var single = driftprooftest.Options{Servers: 1}
+
+// conform checks every rule against the driver that this command line starts.
+func conform(t *testing.T, program ...string) {
+	running := make(chan struct{}, 4)
+	for _, rule := range rules {
+		t.Run(rule.name, func(t *testing.T) {
+			t.Parallel()
+			running <- struct{}{}
+			t.Cleanup(func() { <-running })
+			w := &world{T: t, program: program, cluster: driftprooftest.New(t, rule.options)}
+			w.client = w.cluster.Client(func(c *driftproof.Config) { c.Lease = longLease })
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			w.ctx = ctx
+			rule.check(w)
+		})
+	}
+}
+
+// world is one rule's cluster, and a client that no fault touches.
+type world struct {
+	*testing.T
+	ctx     context.Context
+	program []string
+	cluster *driftprooftest.Cluster
+	client  *driftproof.Client
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) equal(what string, got, want any) {
+	w.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		w.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func (w *world) await(what string, holds func() bool) {
+	w.Helper()
+	for !holds() {
+		if time.Sleep(20 * time.Millisecond); w.ctx.Err() != nil {
+			w.Fatalf("it never came true that %s", what)
+		}
+	}
+}
+
+func (w *world) describe(shard string) driftproof.ShardInfo {
+	w.Helper()
+	info, err := w.client.Describe(w.ctx, shard)
+	w.must(err)
+	return info
+}
+
+func (w *world) events(shard string) (events []driftproof.Event) {
+	w.Helper()
+	for e, err := range w.client.Read(w.ctx, shard, driftproof.ReadOptions{}) {
+		w.must(err)
+		events = append(events, e)
+	}
+	return events
+}
+
+func (w *world) text(shard string) (text []string) {
+	w.Helper()
+	for _, e := range w.events(shard) {
+		text = append(text, string(e.Data))
+	}
+	return text
+}

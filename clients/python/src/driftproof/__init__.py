@@ -1,0 +1,50 @@
+"""The client of Driftproof, which grants fenced leases on shards and numbers the events appended to each."""
+
+from ._client import Client
+from ._errors import (
+    AppendError,
+    BusyError,
+    ClosedError,
+    ConflictError,
+    DeniedError,
+    DriftproofError,
+    InvalidError,
+    LostError,
+    NotFoundError,
+    NotStoredError,
+    OutcomeUnknownError,
+    ReleasedError,
+    TrimmedError,
+    UnauthenticatedError,
+    UnavailableError,
+    WrongClusterError,
+)
+from ._lease import Lease
+from ._reads import Event, FeedPage, Missed, ShardInfo
+from ._work import stop_on_signals
+
+__all__ = [
+    "AppendError",
+    "BusyError",
+    "Client",
+    "ClosedError",
+    "ConflictError",
+    "DeniedError",
+    "DriftproofError",
+    "Event",
+    "FeedPage",
+    "InvalidError",
+    "Lease",
+    "LostError",
+    "Missed",
+    "NotFoundError",
+    "NotStoredError",
+    "OutcomeUnknownError",
+    "ReleasedError",
+    "ShardInfo",
+    "TrimmedError",
+    "UnauthenticatedError",
+    "UnavailableError",
+    "WrongClusterError",
+    "stop_on_signals",
+]

@@ -1,0 +1,213 @@
+"""The client."""
+
+import asyncio
+import os
+import socket
+from collections.abc import AsyncIterator, Callable, Sequence
+from datetime import datetime
+from typing import Self
+
+from . import _reads
+from ._doors import Doors
+from ._errors import ClosedError, InvalidError, SessionEndedError
+from ._lease import Lease
+from ._reads import Event, FeedPage, ShardInfo
+from ._session import Session, SessionSettings, giving_up_if_cut_off
+from ._settings import Access, boot_clock, check_name
+from ._work import Handler, Worker
+from .v1 import driftproof_pb2 as pb
+
+
+class Client:
+    """A connection to one cluster, for use with `async with` on one event loop.
+
+    What is left out comes from the same environment variables as for the driftproof command.
+
+    Args:
+        addrs: Doors as host:port, by default $DRIFTPROOF_ADDR or 127.0.0.1:7400. One that answers is enough.
+        key: The API key's secret, by default from $DRIFTPROOF_KEY_FILE or $DRIFTPROOF_KEY.
+        ca_file: Turns on TLS, with the CAs in this file. The default is $DRIFTPROOF_CA.
+        tls: Turns on TLS with gRPC's default CAs, as does $DRIFTPROOF_TLS.
+        allow_cleartext_key: Lets the key leave loopback without TLS. It is off because whoever sees the traffic then
+            has the key. Turn it on for a network that is encrypted in another way. See journal/client-trust.md.
+        cluster: The id that the cluster must have, by default $DRIFTPROOF_EXPECT_CLUSTER, or else that of the
+            cluster to which most of `addrs` belong.
+        use_env: False takes no default from the environment.
+        discover: False keeps the client on `addrs`, as it must behind a load balancer or a tunnel.
+        lease: The seconds for which a session lasts without a renewal, from 1 to 3600.
+        worker: A label for people, by default the host name and the process id.
+        connect_timeout: The seconds after which connecting raises UnavailableError.
+        clock: The clock by which leases are timed, in seconds. Replace it only in tests.
+    """
+
+    def __init__(
+        self,
+        addrs: str | Sequence[str] | None = None,
+        *,
+        key: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        tls: bool = False,
+        allow_cleartext_key: bool = False,
+        cluster: str | None = None,
+        use_env: bool = True,
+        discover: bool = True,
+        lease: float = 10,
+        worker: str | None = None,
+        connect_timeout: float = 30,
+        clock: Callable[[], float] = boot_clock,
+    ) -> None:
+        if not 1 <= lease <= 3600:
+            raise InvalidError(f"a lease lasts from 1 to 3600 seconds, not {lease}")
+        self._settings = SessionSettings(lease, worker or f"{socket.gethostname()}:{os.getpid()}", clock)
+        check_name(self._settings.worker)
+        access = Access.resolve(os.environ if use_env else {}, addrs, key, ca_file, tls, allow_cleartext_key, cluster)
+        self._all_doors, self._connect_timeout = Doors(access, discover), connect_timeout
+        self._connected, self._closing = False, asyncio.Event()
+        self._sessions: list[Session] = []  # for named leases, the newest last
+        self._workers: set[asyncio.Task[None]] = set()
+
+    async def connect(self) -> Self:
+        """Find the cluster and check the key. `async with` does this."""
+        try:
+            await self._all_doors.connect(self._connect_timeout)
+        except BaseException:
+            await self._all_doors.close()
+            raise
+        self._connected = True
+        return self
+
+    async def close(self) -> None:
+        """Stop any work, flush and release every lease, and disconnect. `async with` does this.
+
+        If the cluster is out of reach for a whole lease, it gives up with UnavailableError.
+        """
+        self._closing.set()
+        try:
+            if self._workers:
+                await asyncio.wait(self._workers)
+            with giving_up_if_cut_off(self._sessions, self._settings.lease):
+                for session in self._sessions:
+                    await session.close()
+        finally:
+            for session in self._sessions:
+                session.abort(ClosedError("the client is closed"))
+            await self._all_doors.close()
+
+    async def __aenter__(self) -> Self:
+        return await self.connect()
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    @property
+    def _doors(self) -> Doors:
+        if not self._connected:
+            raise ClosedError("the client is not connected: use `async with Client() as client`")
+        return self._all_doors
+
+    @property
+    def cluster(self) -> str:
+        """The id of the cluster. The client never talks to another."""
+        return self._doors.cluster
+
+    def _check_open(self) -> None:
+        if self._closing.is_set():
+            raise ClosedError("the client is closed")
+
+    async def work(self, pool: str, handler: Handler, *, stop: asyncio.Event | None = None) -> None:
+        """Join a pool, and run `handler` as a task for each shard that it grants.
+
+        The handler should return soon after its lease is draining. Returning flushes and releases the lease. If it
+        raises, that is logged, and the pool deals the shard again. Should the shard come back here, the next call
+        is delayed, longer each time, up to 30 s. If the session ends, another is opened.
+
+        When `stop` is set, the client is closed or the call is cancelled, it drains every lease, waits for the
+        handlers and hands the shards on. Cancelling it again cancels the handlers.
+        """
+        check_name(pool)
+        self._check_open()
+        worker = Worker(self._doors, self._settings, pool, handler)
+        running = asyncio.create_task(worker.run(self._closing, stop or self._closing))
+        self._workers.add(running)
+        running.add_done_callback(self._workers.discard)
+        try:
+            await asyncio.shield(running)
+        except asyncio.CancelledError:
+            worker.stop.set()
+            await running
+            raise
+
+    async def acquire(self, shard: str, *, wait: bool = True) -> Lease:
+        """Take a lease on a named shard. If it is held, queue for it, or with `wait=False` raise BusyError.
+
+        Cancelling the call leaves the queue.
+        """
+        check_name(shard)
+        while True:
+            self._check_open()
+            if not self._sessions or self._sessions[-1].error:
+                self._sessions = [*(s for s in self._sessions if not s.finished), Session(self._doors, self._settings)]
+            try:
+                return await self._sessions[-1].acquire(shard, wait)
+            except SessionEndedError:
+                continue
+
+    def read(
+        self,
+        shard: str,
+        *,
+        start: int = 0,
+        last: int = 0,
+        since: datetime | None = None,
+        follow: bool = False,
+        stale: bool = False,
+    ) -> AsyncIterator[Event]:
+        """Yield a stream's events in order, including every append that was confirmed before the read began.
+
+        It begins at the number `start`, at the `last` so many events, at the time `since`, or else at the first
+        event that is kept. `follow` waits for new events. `stale` reads what one server has, even with no quorum.
+        """
+        check_name(shard)
+        if bool(start) + bool(last) + bool(since) > 1 or min(start, last) < 0:
+            raise InvalidError("a read takes at most one of start, last and since, and no negative number")
+        since_ms = int(since.timestamp() * 1000) if since else 0
+        request = pb.ReadRequest(shard=shard, last=last, since_unix_ms=since_ms, stale=stale)
+        setattr(request, "from", start)
+        return _reads.read(self._doors, request, follow)
+
+    def feed(
+        self,
+        prefix: str = "",
+        *,
+        position: bytes = b"",
+        from_now: bool = False,
+        share: int = 0,
+        shares: int = 1,
+        follow: bool = False,
+        skip_trimmed: bool = False,
+    ) -> AsyncIterator[FeedPage]:
+        """Yield the events of all streams whose names start with `prefix`, page by page.
+
+        It resumes after `position`, or else starts at the oldest event, or with `from_now` at the newest. It takes
+        part `share`, from 0, of `shares` parts of the streams. Events that were deleted before the feed reached
+        them raise TrimmedError, or with `skip_trimmed` are listed in `FeedPage.missed`.
+        """
+        if prefix:
+            check_name(prefix)
+        if not 0 <= share < shares:
+            raise InvalidError(f"there is no share {share} of {shares}: shares count from 0")
+        request = pb.FeedRequest(
+            prefix=prefix,
+            position=position,
+            from_now=from_now and not position,
+            part=share,
+            parts=shares,
+            skip_trimmed=skip_trimmed,
+        )
+        return _reads.feed(self._doors, request, follow)
+
+    async def describe(self, shard: str) -> ShardInfo:
+        """Say who holds a shard, and where its stream stands."""
+        check_name(shard)
+        s = await self._doors.call("Describe", pb.DescribeRequest(shard=shard), pb.ShardInfo)
+        return ShardInfo(shard, s.held, s.worker, s.token, s.first, s.next, s.cursor)

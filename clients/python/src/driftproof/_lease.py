@@ -1,0 +1,206 @@
+"""A lease, and the appends made under it."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+from typing import TYPE_CHECKING, Self
+
+from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError, OutcomeUnknownError, ReleasedError
+from ._outbox import EVENT_COST, Outbox
+from .v1 import driftproof_pb2 as pb
+
+if TYPE_CHECKING:
+    from ._session import Session
+
+MAX_EVENT_BYTES, MAX_APPEND_BYTES, MAX_APPEND_EVENTS, MAX_CURSOR_BYTES = 1 << 20, 4 << 20, 65536, 128
+
+
+class Lease:
+    """One grant of a shard, and the right to append to its stream. `async with` releases it."""
+
+    shard: str
+    """The shard's name. A pool's shards are named "<pool>/<index>"."""
+    index: int | None
+    """The shard's number in its pool, or None if it was acquired by name."""
+    token: int
+    """The fencing token. Give it to any other store that must refuse a stale holder."""
+    cursor: bytes
+    """The cursor of the last append that was stored before this grant. It is empty if there was none."""
+
+    def __init__(self, session: "Session", grant: pb.Change) -> None:
+        self.shard, self.token, self.cursor = grant.shard, grant.token, grant.cursor
+        self.index = grant.pool_index if grant.pool else None
+        self._session, self._outbox = session, Outbox(grant.shard_id, grant.token, grant.next, self._answered)
+        self._has_cursor = bool(grant.cursor)
+        self._refusal: DriftproofError | None = None  # why it takes no more appends
+        self._loss: DriftproofError | None = None
+        self._draining, self._done = asyncio.Event(), asyncio.Event()
+        self._on_drain: list[Callable[[], None]] = []
+        self._flushes: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._turn, self._waiting, self._release_queued = asyncio.Lock(), 0, False
+
+    def __repr__(self) -> str:
+        return f"<Lease of {self.shard!r}, token {self.token}>"
+
+    @property
+    def next(self) -> int:
+        """The number that the next event is given."""
+        return self._outbox.next
+
+    @property
+    def remaining(self) -> float:
+        """The seconds for which the lease is held without another renewal, or 0 if it is not held."""
+        return 0.0 if self._refusal else self._session.term.remaining()
+
+    @property
+    def held(self) -> bool:
+        """Whether the lease is held at this instant. The process may pause right after, so only the token is safe."""
+        return self.remaining > 0
+
+    @property
+    def draining(self) -> bool:
+        """Whether it is time to take no new work: after a recall, a stop, a release or a loss."""
+        return self._draining.is_set()
+
+    async def wait_draining(self) -> None:
+        await self._draining.wait()
+
+    @contextlib.asynccontextmanager
+    async def until_draining(self) -> AsyncIterator[None]:
+        """Leave the block, at whatever it awaits, once the lease is draining."""
+        scope = asyncio.timeout(0 if self.draining else None)
+
+        def interrupt() -> None:
+            scope.reschedule(0)
+
+        self._on_drain.append(interrupt)
+        try:
+            async with scope:
+                yield
+        except TimeoutError:
+            if not scope.expired():
+                raise
+        finally:
+            self._on_drain.remove(interrupt)
+
+    async def send(self, *events: bytes, cursor: bytes = b"") -> int:
+        """Number the events as one atomic append, and return the first number. `flush` gives the outcome.
+
+        Appends are stored in the order of their calls, and if one is not stored, no later one is. It waits only
+        while the lease is suspended or 4 MiB are unanswered. If it raises or is cancelled, nothing was sent.
+        """
+        size = self._check(events, cursor)
+        pipeline = self._session.pipeline
+        if self._waiting or not pipeline.takes_at_once():
+            self._waiting += 1
+            try:
+                async with self._turn:
+                    await asyncio.sleep(0)
+                    while not self._refusal and not pipeline.has_room():
+                        await pipeline.writable.wait()
+            finally:
+                self._waiting -= 1
+        if self._refusal:
+            raise NotStoredError(self.shard, self.token, 0, self._refusal)
+        if cursor:
+            self._has_cursor = True
+        elif self._has_cursor:
+            raise self._invalid("the stream has a cursor, so every append must carry one")
+        return pipeline.add(self._outbox, events, cursor, size)
+
+    def _check(self, events: tuple[bytes, ...], cursor: bytes) -> int:
+        """Return what the events count for in the window."""
+        size = 0
+        for event in events:
+            if not isinstance(event, bytes):
+                raise self._invalid(f"an event must be bytes, not {type(event).__name__}")
+            if len(event) > MAX_EVENT_BYTES:
+                raise self._invalid(f"an event is at most {MAX_EVENT_BYTES} bytes, and this one has {len(event)}")
+            size += len(event)
+        if not 0 < len(events) <= MAX_APPEND_EVENTS:
+            raise self._invalid(f"an append has 1 to {MAX_APPEND_EVENTS} events, and this one has {len(events)}")
+        if size > MAX_APPEND_BYTES:
+            raise self._invalid(f"an append is at most {MAX_APPEND_BYTES} bytes, and this one has {size}")
+        if not isinstance(cursor, bytes):
+            raise self._invalid(f"a cursor must be bytes, not {type(cursor).__name__}")
+        if len(cursor) > MAX_CURSOR_BYTES:
+            raise self._invalid(f"a cursor is at most {MAX_CURSOR_BYTES} bytes, and this one has {len(cursor)}")
+        return size + EVENT_COST * len(events)
+
+    def _invalid(self, message: str) -> AppendError:
+        return NotStoredError(self.shard, self.token, 0, InvalidError(message))
+
+    async def append(self, *events: bytes, cursor: bytes = b"") -> int:
+        """Send the events, and return the first one's number once they are durable.
+
+        It waits out failovers and suspensions. Cancelling it may not withdraw the append: `flush` tells.
+        """
+        seq = await self.send(*events, cursor=cursor)
+        await self.flush()
+        return seq
+
+    async def flush(self) -> int:
+        """Wait for every append made so far. Return the next number, or raise AppendError unless all are stored."""
+        outbox = self._outbox
+        end = outbox.next
+        if outbox.pending:
+            answered = asyncio.get_running_loop().create_future()
+            self._flushes.append((end, answered))
+            await answered
+        if outbox.stored < end:
+            assert self._loss
+            failure = OutcomeUnknownError if outbox.in_doubt else NotStoredError
+            raise failure(self.shard, self.token, outbox.stored, self._loss)
+        return end
+
+    async def release(self) -> None:
+        """Stop holding, flush, and wait until the service has the shard back. Cancelling it does not stop that.
+
+        It raises AppendError if an append failed, and otherwise LostError if the lease was lost first.
+        """
+        self._start_release()
+        await self.flush()
+        await self._done.wait()
+        if self._loss:
+            raise self._loss
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind is None:
+            await self.release()
+        else:
+            self._start_release()
+
+    def _drain(self) -> None:
+        if not self.draining:
+            self._draining.set()
+            for interrupt in self._on_drain:
+                interrupt()
+
+    def _refuse(self, reason: DriftproofError) -> None:
+        self._refusal = self._refusal or reason
+        self._drain()
+        if self._waiting:
+            self._session.pipeline.writable.fire()
+
+    def _start_release(self) -> None:
+        if not self._refusal:
+            self._refuse(ReleasedError("the lease is released"))
+            self._answered()
+
+    def _end(self, loss: DriftproofError | None) -> None:
+        self._loss = loss
+        self._refuse(loss or ReleasedError("the lease is released"))
+        self._done.set()
+
+    def _answered(self) -> None:
+        outbox = self._outbox
+        while self._flushes and (self._flushes[0][0] <= outbox.stored or not outbox.pending):
+            if not (answered := self._flushes.popleft()[1]).done():
+                answered.set_result(None)
+        if self._refusal and not (outbox.pending or self._release_queued or self._done.is_set()):
+            self._release_queued = True
+            self._session.give_back(self)

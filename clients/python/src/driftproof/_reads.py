@@ -1,0 +1,98 @@
+"""Reads one stream, or many through the feed."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from ._doors import POLL_MS, Doors
+from .v1 import driftproof_pb2 as pb
+
+_POLL_GAP = 0.003  # lets events gather between the polls of a reader that has caught up
+
+
+class Event(NamedTuple):
+    """One stored event."""
+
+    shard: str
+    seq: int
+    token: int
+    """That of the lease under which it was stored."""
+    time_unix_ms: int
+    data: bytes
+
+    @property
+    def time(self) -> datetime:
+        """The leader's wall clock. It is a label, and need not grow along the stream."""
+        return datetime.fromtimestamp(self.time_unix_ms / 1000, UTC)
+
+
+class Missed(NamedTuple):
+    """A feed passed over deleted events of a stream, all with numbers below `before`."""
+
+    shard: str
+    before: int
+
+
+@dataclass(frozen=True)
+class FeedPage:
+    """One step of a feed. It may hold no events and still move the position."""
+
+    events: list[Event]
+    """Those of one stream come in order, with no gap or repeat, within and across pages."""
+    missed: list[Missed]
+    position: bytes
+    """Valid on any server. Save it once the page's events are handled."""
+    caught_up: bool
+    lag: float
+    """How many seconds the position is behind."""
+
+
+@dataclass(frozen=True)
+class ShardInfo:
+    """A shard's holder, and its stream, which has the numbers from `first` up to, not including, `next`."""
+
+    shard: str
+    held: bool
+    worker: str
+    token: int
+    first: int
+    next: int
+    cursor: bytes
+
+
+async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIterator[Event]:
+    shard, since, end = request.shard, request.since_unix_ms, 0
+    while True:
+        page = await doors.call("Read", request, pb.ReadResponse, request.wait_ms)
+        end = end or page.end
+        for e in page.events:
+            if not follow and e.seq >= end:
+                return
+            if not since or e.time_unix_ms >= since:
+                since = 0
+                yield Event(shard, e.seq, e.token, e.time_unix_ms, e.data)
+        if not follow and page.next >= end:
+            return
+        # A stale server's end may lie before the position that another has reached.
+        start = max(getattr(request, "from"), page.next)
+        request = pb.ReadRequest(shard=shard, stale=request.stale)
+        setattr(request, "from", start)
+        if page.next >= page.end:
+            request.wait_ms = POLL_MS
+            await asyncio.sleep(_POLL_GAP)
+
+
+async def feed(doors: Doors, request: pb.FeedRequest, follow: bool) -> AsyncIterator[FeedPage]:
+    while True:
+        page = await doors.call("Feed", request, pb.FeedResponse, request.wait_ms)
+        events = [Event(s.shard, e.seq, e.token, e.time_unix_ms, e.data) for s in page.streams for e in s.events]
+        missed = [Missed(m.shard, m.before) for m in page.missed]
+        yield FeedPage(events, missed, page.position, page.caught_up, page.lag_ms / 1000)
+        request.position, request.from_now = page.position, False
+        if page.caught_up:
+            if not follow:
+                return
+            request.wait_ms = POLL_MS
+            await asyncio.sleep(_POLL_GAP)

@@ -1,0 +1,368 @@
+"""A session, which leases hang on. It follows the rules for a client in docs/http-api.md."""
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+from collections import deque
+from collections.abc import Callable, Coroutine, Iterator
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+from google.protobuf.message import Message
+
+from ._doors import POLL_MS, Door, Doors, NoAnswerError
+from ._errors import (
+    BusyError,
+    ClosedError,
+    ConflictError,
+    DriftproofError,
+    LostError,
+    SessionEndedError,
+    UnavailableError,
+    exception_for,
+)
+from ._lease import Lease
+from ._outbox import Outbox
+from ._pipeline import Pipeline
+from ._settling import MAX_SHARDS_PER_CALL, Settling
+from ._tasks import Tasks, log, wait_up_to
+from ._term import Term
+from .v1 import driftproof_pb2 as pb
+
+_RENEWALS_IN_FLIGHT = 8
+_REVOKED = "the service has ended the lease's token"
+
+Kind = Literal["acquire", "try", "release", "join", "leave"]
+
+
+@dataclass(frozen=True)
+class SessionSettings:
+    lease: float
+    worker: str
+    clock: Callable[[], float]
+
+
+@dataclass(eq=False)
+class _Claim:
+    """The session's interest in a named shard, from the acquire until the lease or the wait has ended."""
+
+    shard: str
+    outcome: asyncio.Future[Lease | DriftproofError]
+    gone: asyncio.Event = field(default_factory=asyncio.Event)
+    lease: Lease | None = None
+
+
+@dataclass
+class _Command:
+    kind: Kind
+    pool: str = ""
+    claims: list[_Claim] = field(default_factory=list)  # to acquire, or in a release, to withdraw
+    leases: list[Lease] = field(default_factory=list)
+    sent: bool = False
+    refusal: DriftproofError | None = None
+    done: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Session:
+    def __init__(self, doors: Doors, settings: SessionSettings, dealt: Callable[[Lease], None] | None = None) -> None:
+        self.term = Term(settings.clock)
+        self.pipeline = Pipeline(doors, self.term, self._append_failed)
+        self.leases: dict[tuple[int, int], Lease] = {}
+        self.ended = asyncio.Event()
+        self.error: DriftproofError | None = None  # why it ended
+        self._doors, self._settings, self._dealt = doors, settings, dealt
+        self._id = pb.Session()
+        self._have = self._heard = 0
+        self._claims: dict[str, _Claim] = {}
+        self._commands: deque[_Command] = deque()
+        self._queued = asyncio.Event()
+        self._settling, self._tasks = Settling(doors), Tasks()
+        self._closing = False
+        self._start(self._open())
+
+    @property
+    def finished(self) -> bool:
+        """Whether it has ended, and each of its appends has an outcome."""
+        return self.error is not None and not self._settling.pending
+
+    def _start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run a part of the session. If that fails, the session ends."""
+
+        def check(task: asyncio.Task[None]) -> None:
+            if task.cancelled() or (error := task.exception()) is None:
+                return
+            if not isinstance(error, DriftproofError):
+                log.error("the session failed", exc_info=error)
+                error = DriftproofError(f"the session failed: {error!r}")
+            self._end(error)
+
+        task = self._tasks.start(work)
+        task.add_done_callback(check)
+        return task
+
+    async def _open(self) -> None:
+        settings, sent = self._settings, self.term.sending()
+        request = pb.OpenSessionRequest(
+            secret=secrets.randbits(64) | 1, lease_ms=round(settings.lease * 1000), worker=settings.worker
+        )
+        update = await self._doors.call("OpenSession", request, pb.SessionUpdate)
+        self._id = update.session
+        await self._catch_up(update)
+        self.term.confirm(sent, update.hold_ms / 1000)
+        for part in self._keep_renewing(), self._watch(), self._send_commands(), self.pipeline.run(self._id):
+            self._start(part)
+
+    async def _keep_renewing(self) -> None:
+        """Each try has a new number, so that its confirmation counts from its own sending."""
+        lease, loop = self._settings.lease, asyncio.get_running_loop()
+        retry = min(lease / 6, 1.0)
+        for number in itertools.count(1):
+            door, began = self._doors.current, loop.time()
+            attempt = self._start(self._renew(door, number, _RENEWALS_IN_FLIGHT * retry))
+            await asyncio.wait([attempt], timeout=retry)
+            if not attempt.done():
+                self._doors.leave(door, "a renewal is overdue")
+            elif self._heard < number or not (remaining := self.term.remaining()):
+                await asyncio.sleep(retry / 8)
+            else:
+                await wait_up_to(min(began + lease / 3 - loop.time(), remaining / 2), self.term.lapsed)
+
+    async def _renew(self, door: Door, number: int, patience: float) -> None:
+        request = pb.RenewRequest(session=self._id, number=number, heard=self._heard, have=self._have)
+        sent = self.term.sending()
+        try:
+            update = await self._doors.ask(door, "Renew", request, pb.SessionUpdate, patience)
+        except NoAnswerError as error:
+            self._doors.leave(door, error)
+            return
+        self._heard = max(self._heard, number)
+        with contextlib.suppress(TimeoutError):  # a later renewal takes over
+            async with asyncio.timeout(patience):
+                await self._catch_up(update)  # one of the changes may revoke a lease
+            self.term.confirm(sent, min(update.hold_ms / 1000, self._settings.lease))
+            self.pipeline.resume()
+
+    async def _watch(self) -> None:
+        while True:
+            await self._catch_up(await self._changes(POLL_MS))
+
+    async def _changes(self, wait_ms: int) -> pb.SessionUpdate:
+        request = pb.ChangesRequest(session=self._id, have=self._have, wait_ms=wait_ms)
+        return await self._doors.call("Changes", request, pb.SessionUpdate, wait_ms)
+
+    async def _catch_up(self, update: pb.SessionUpdate) -> None:
+        """Apply every change up to the update's version."""
+        version = update.version
+        while True:
+            had = self._have
+            for change in update.changes:
+                if change.version == self._have + 1:
+                    self._have += 1
+                    self._apply(change)
+            if self._have >= version:
+                return
+            if self._have == had:  # that server is behind
+                await asyncio.sleep(0.02)
+            update = await self._changes(0)
+
+    def _apply(self, change: pb.Change) -> None:
+        lease = self.leases.get((change.shard_id, change.token))
+        match change.kind:
+            case pb.Change.KIND_GRANTED if not lease:
+                self._grant(change)
+            case pb.Change.KIND_RECALLED if lease:
+                lease._drain()
+            case pb.Change.KIND_REVOKED if lease:
+                self._finish(lease, None if lease._release_queued else LostError(_REVOKED))
+            case pb.Change.KIND_BUSY:
+                self._deny(change.shard, BusyError(f"the shard {change.shard!r} is held"))
+            case pb.Change.KIND_REFUSED if change.shard:
+                self._deny(change.shard, exception_for(change.error))
+            case pb.Change.KIND_REFUSED if self._commands:
+                self._commands[0].refusal = exception_for(change.error)
+
+    def _grant(self, change: pb.Change) -> None:
+        lease = self.leases[change.shard_id, change.token] = Lease(self, change)
+        if claim := self._claims.get(change.shard):
+            claim.lease = lease
+        if self._closing:
+            lease._start_release()
+        elif claim and not claim.outcome.done():
+            claim.outcome.set_result(lease)
+        elif change.pool and self._dealt:
+            self._dealt(lease)
+        else:
+            lease._start_release()
+
+    def _deny(self, shard: str, error: DriftproofError) -> None:
+        if (claim := self._claims.get(shard)) and not claim.lease:
+            self._vacate(claim, error)
+
+    def _vacate(self, claim: _Claim, error: DriftproofError | None = None) -> None:
+        if error and not claim.outcome.done():
+            claim.outcome.set_result(error)
+        if self._claims.get(claim.shard) is claim:
+            del self._claims[claim.shard]
+        claim.gone.set()
+
+    def _finish(self, lease: Lease, loss: DriftproofError | None) -> None:
+        outbox = lease._outbox
+        if self.leases.pop((outbox.shard_id, outbox.token), None) is None:
+            return
+        lease._end(loss)
+        if (claim := self._claims.get(lease.shard)) and claim.lease is lease:
+            self._vacate(claim)
+        self.pipeline.remove(outbox)
+        if isinstance(loss, ConflictError):  # the numbers below the token's end may hold other bytes
+            outbox.give_up(settled=False)
+        elif outbox.pending:
+            self._settling.add(outbox)
+
+    def _append_failed(self, outbox: Outbox, error: DriftproofError) -> None:
+        lease = self.leases[outbox.shard_id, outbox.token]
+        self._finish(lease, LostError(_REVOKED) if isinstance(error, LostError) else error)
+        self.give_back(lease)  # settling waits for the token's end
+
+    def _command(self, kind: Kind, pool: str = "") -> _Command:
+        """Return a command that has room. What gathers while one is on its way goes together in the next."""
+        last = self._commands[-1] if self._commands else None
+        if (
+            not last
+            or (last.kind, last.pool, last.sent) != (kind, pool, False)
+            or len(last.claims) + len(last.leases) >= MAX_SHARDS_PER_CALL
+        ):
+            self._commands.append(last := _Command(kind, pool))
+        self._queued.set()
+        return last
+
+    def give_back(self, lease: Lease) -> None:
+        self._command("release").leases.append(lease)
+
+    async def _send_commands(self) -> None:
+        for counter in itertools.count(1):
+            while not self._commands:
+                self._queued.clear()
+                await self._queued.wait()
+            command = self._commands[0]
+            command.sent = True
+            await self._catch_up(await self._doors.call(*self._request(command, counter), pb.SessionUpdate))
+            self._commands.popleft()
+            for lease in command.leases:
+                self._finish(lease, None)
+            for claim in command.claims:
+                if not claim.lease and (command.kind == "release" or command.refusal):
+                    self._vacate(claim, command.refusal)
+            command.done.set()
+
+    def _request(self, command: _Command, counter: int) -> tuple[str, Message]:
+        common: dict[str, Any] = {"session": self._id, "counter": counter, "have": self._have}
+        shards = [claim.shard for claim in command.claims]
+        match command.kind:
+            case "acquire" | "try":
+                return "Acquire", pb.AcquireRequest(**common, shards=shards, wait=command.kind == "acquire")
+            case "release":
+                refs = [pb.LeaseRef(shard_id=lease._outbox.shard_id, token=lease.token) for lease in command.leases]
+                return "Release", pb.ReleaseRequest(**common, leases=refs, withdraw=shards)
+            case "join" | "leave":
+                return "JoinPool", pb.JoinPoolRequest(**common, pool=command.pool, leave=command.kind == "leave")
+
+    async def acquire(self, shard: str, wait: bool) -> Lease:
+        while earlier := self._claims.get(shard):
+            if not wait and not earlier.outcome.cancelled() and not (earlier.lease and earlier.lease._refusal):
+                raise BusyError(f"the shard {shard!r} is held or awaited by this client")
+            await earlier.gone.wait()
+        if self.error or self._closing:
+            raise self.error or ClosedError("the client is closed")
+        claim = self._claims[shard] = _Claim(shard, asyncio.get_running_loop().create_future())
+        self._command("acquire" if wait else "try").claims.append(claim)
+        try:
+            outcome = await claim.outcome
+        except asyncio.CancelledError:
+            if claim.lease:
+                claim.lease._start_release()
+            elif self._claims.get(shard) is claim:
+                self._command("release").claims.append(claim)
+            raise
+        if isinstance(outcome, DriftproofError):
+            raise outcome
+        return outcome
+
+    def join(self, pool: str) -> None:
+        """Ask the pool to deal to the session. A refusal ends the session."""
+        command = self._command("join", pool)
+
+        async def check() -> None:
+            await command.done.wait()
+            if command.refusal:
+                raise command.refusal
+
+        self._start(check())
+
+    def leave(self, pool: str) -> None:
+        self._command("leave", pool)
+
+    async def close(self) -> None:
+        """Release every lease, end the session, and wait until each append has an outcome."""
+        if not self.error and not self._closing:
+            self._closing = True
+            self._start(self._close())
+        await self.ended.wait()
+        await self._settling.tasks.wait()
+
+    async def _close(self) -> None:
+        for claim in list(self._claims.values()):
+            self._deny(claim.shard, ClosedError("the client is closed"))
+        leases = list(self.leases.values())
+        for lease in leases:
+            lease._start_release()
+        for lease in leases:
+            with contextlib.suppress(DriftproofError):  # the lease's own flush reports it
+                await lease.flush()
+        if self._id.opened:  # or else, if the open arrives, that session holds nothing and runs out
+            await self._doors.call("CloseSession", pb.CloseSessionRequest(session=self._id), pb.Done)
+        self._end(ClosedError("the client is closed"))
+
+    def abort(self, error: DriftproofError) -> None:
+        """End the session and its appends without the service's word."""
+        self._end(error)
+        self._settling.give_up()
+
+    def _end(self, error: DriftproofError) -> None:
+        if self.error:
+            return
+        self.error = error
+        self._tasks.cancel()
+        freed = isinstance(error, ClosedError | SessionEndedError)  # by the service, which completes any release
+        for lease in list(self.leases.values()):
+            self._finish(lease, None if freed and lease._release_queued else error)
+        for claim in list(self._claims.values()):
+            self._vacate(claim, error)
+        self.ended.set()
+
+
+@contextlib.contextmanager
+def giving_up_if_cut_off(sessions: list[Session], lease: float) -> Iterator[None]:
+    """Appends wait out any outage, so this bounds a shutdown. It raises UnavailableError if it had to step in."""
+    error = UnavailableError("the cluster is out of reach, so the shards are free only once their lease has run out")
+    gave_up = False
+
+    async def watch() -> None:
+        nonlocal gave_up
+        while True:
+            was_open = any(not s.error for s in sessions)
+            await asyncio.sleep(lease)
+            if was_open and all(s.error for s in sessions):
+                continue  # the cluster said so within this lease, and may yet answer the appends
+            if not any(not s.error and s.term.remaining() for s in sessions):
+                for session in sessions:
+                    gave_up |= not session.finished
+                    session.abort(error)
+
+    watcher = asyncio.create_task(watch())
+    try:
+        yield
+    finally:
+        watcher.cancel()
+    if gave_up:
+        raise error

@@ -1,0 +1,109 @@
+"""How to reach a cluster, from arguments and the environment."""
+
+import ipaddress
+import os
+import re
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Self
+
+from ._errors import InvalidError
+
+_BOOT_CLOCK = getattr(time, "CLOCK_BOOTTIME", None)
+_INVISIBLE = re.compile("[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufeff]")
+_ADDRESS = re.compile(r"(\[[0-9A-Za-z:.%]+\]|[\w.-]+):\d{1,5}")
+
+
+def boot_clock() -> float:
+    """Read a clock that never steps and that counts the time for which the machine was suspended."""
+    if _BOOT_CLOCK is not None:
+        return time.clock_gettime(_BOOT_CLOCK)
+    if hasattr(time, "CLOCK_MONOTONIC"):  # on macOS this one counts sleep, and time.monotonic does not
+        return time.clock_gettime(time.CLOCK_MONOTONIC)
+    return time.monotonic()
+
+
+def check_name(name: str) -> None:
+    if found := _INVISIBLE.search(name):
+        raise InvalidError(f"the name {name!r} holds the invisible character U+{ord(found[0]):04X}")
+    if not 1 <= len(name.encode()) <= 255:
+        raise InvalidError(f"a name has 1 to 255 bytes, and this one has {len(name.encode())}")
+
+
+def _switch(env: Mapping[str, str], name: str) -> bool:
+    value = env.get(name, "").lower()
+    if value not in ("true", "1", "yes", "false", "0", "no", ""):
+        raise InvalidError(f"{name} must be true or false, not {env[name]!r}")
+    return value in ("true", "1", "yes")
+
+
+def _read(path: str | os.PathLike[str], what: str) -> bytes:
+    try:
+        return Path(path).read_bytes()
+    except OSError as error:
+        raise InvalidError(f"cannot read {what}: {error}") from None
+
+
+@dataclass(frozen=True)
+class Access:
+    addrs: list[str]
+    key: str = field(repr=False)
+    ca_file: str | os.PathLike[str]
+    tls: bool
+    allow_cleartext_key: bool
+    cluster: str
+
+    @classmethod
+    def resolve(
+        cls,
+        env: Mapping[str, str],
+        addrs: str | Sequence[str] | None,
+        key: str | None,
+        ca_file: str | os.PathLike[str] | None,
+        tls: bool,
+        allow_cleartext_key: bool,
+        cluster: str | None,
+    ) -> Self:
+        addrs = addrs or env.get("DRIFTPROOF_ADDR") or "127.0.0.1:7400"
+        if not key and (key_file := env.get("DRIFTPROOF_KEY_FILE")):
+            key = _read(key_file, "DRIFTPROOF_KEY_FILE").decode("utf-8-sig", "replace").strip()
+            if not key:
+                raise InvalidError(f"DRIFTPROOF_KEY_FILE names {key_file!r}, which is empty")
+        ca_file = ca_file or env.get("DRIFTPROOF_CA", "")
+        access = cls(
+            list(dict.fromkeys(a.strip() for a in (addrs.split(",") if isinstance(addrs, str) else addrs))),
+            key or env.get("DRIFTPROOF_KEY", ""),
+            ca_file,
+            tls or bool(ca_file) or _switch(env, "DRIFTPROOF_TLS"),
+            allow_cleartext_key or _switch(env, "DRIFTPROOF_ALLOW_CLEARTEXT_KEY"),
+            cluster or env.get("DRIFTPROOF_EXPECT_CLUSTER", ""),
+        )
+        if not re.fullmatch("[!-~]*", access.key + access.cluster):
+            raise InvalidError("the key or the cluster id holds a space, or a character that is not printable ASCII")
+        for addr in access.addrs:
+            if objection := access.objection(addr):
+                raise InvalidError(objection)
+        access.read_ca()
+        return access
+
+    def objection(self, addr: str) -> str | None:
+        """Say why the client must not connect to an address."""
+        if not _ADDRESS.fullmatch(addr):
+            return f"the address {addr!r} is not host:port"
+        host = addr.rpartition(":")[0].strip("[]")
+        try:
+            local = ipaddress.ip_address(host).is_loopback
+        except ValueError:
+            local = host.lower() == "localhost"
+        if self.key and not (self.tls or local or self.allow_cleartext_key):
+            return f"the key would go to {addr} without TLS: set DRIFTPROOF_CA, or DRIFTPROOF_ALLOW_CLEARTEXT_KEY=true"
+        return None
+
+    def read_ca(self) -> bytes | None:
+        if not self.ca_file:
+            return None
+        if b"-----BEGIN CERTIFICATE-----" not in (pem := _read(self.ca_file, "the CA file")):
+            raise InvalidError(f"the CA file {os.fspath(self.ca_file)!r} holds no PEM certificate")
+        return pem

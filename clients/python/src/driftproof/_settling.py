@@ -1,0 +1,56 @@
+"""Learns what became of the appends that were pending when their leases were lost."""
+
+import asyncio
+
+from ._doors import Doors
+from ._errors import DriftproofError
+from ._outbox import Outbox
+from ._tasks import Tasks
+from .v1 import driftproof_pb2 as pb
+
+MAX_SHARDS_PER_CALL = 4096
+
+
+class Settling:
+    """Under one token a number is bound to one batch, so a batch is stored exactly if it lies below the token's end."""
+
+    def __init__(self, doors: Doors) -> None:
+        self.tasks = Tasks()
+        self._doors = doors
+        self._outboxes: list[Outbox] = []
+
+    @property
+    def pending(self) -> bool:
+        return bool(self._outboxes)
+
+    def add(self, outbox: Outbox) -> None:
+        if not any(batch.sent for batch in outbox.waiting):
+            outbox.give_up(settled=True)
+            return
+        if not self._outboxes:
+            self.tasks.start(self._run())
+        self._outboxes.append(outbox)
+
+    def give_up(self) -> None:
+        self.tasks.cancel()
+        outboxes, self._outboxes = self._outboxes, []
+        for outbox in outboxes:
+            outbox.give_up(settled=False)
+
+    async def _run(self) -> None:
+        while asked := self._outboxes[:MAX_SHARDS_PER_CALL]:
+            request = pb.SettleRequest(leases=[pb.LeaseRef(shard_id=o.shard_id, token=o.token) for o in asked])
+            try:
+                reply = await self._doors.call("Settle", request, pb.SettleResponse)
+            except DriftproofError:
+                self.give_up()
+                return
+            del self._outboxes[: len(asked)]
+            for outbox, settlement in zip(asked, reply.settlements, strict=True):
+                if settlement.ended:
+                    outbox.confirm(settlement.end)
+                    outbox.give_up(settled=True)
+                else:
+                    self._outboxes.append(outbox)
+            if self._outboxes:
+                await asyncio.sleep(0.025)

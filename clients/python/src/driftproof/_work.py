@@ -1,0 +1,92 @@
+"""Runs a handler for each shard that a pool deals."""
+
+import asyncio
+import random
+import signal
+from collections.abc import Awaitable, Callable
+
+from ._doors import Doors
+from ._errors import AppendError, ClosedError, LostError, SessionEndedError
+from ._lease import Lease
+from ._session import Session, SessionSettings, giving_up_if_cut_off
+from ._tasks import Tasks, log, wait_for_either, wait_up_to
+
+_FIRST_DELAY, _LONGEST_DELAY = 0.1, 30.0
+_HEALTHY_RUN = 60.0  # a handler that ran this long was not failing, however it ended
+
+Handler = Callable[[Lease], Awaitable[object]]
+
+
+def stop_on_signals() -> asyncio.Event:
+    """Return an event for `Client.work` that SIGINT or SIGTERM sets. A second signal ends the process."""
+    stop, loop = asyncio.Event(), asyncio.get_running_loop()
+
+    def once() -> None:
+        stop.set()
+        for number in signal.SIGINT, signal.SIGTERM:
+            loop.remove_signal_handler(number)
+            signal.signal(number, signal.SIG_DFL)
+
+    for number in signal.SIGINT, signal.SIGTERM:
+        loop.add_signal_handler(number, once)
+    return stop
+
+
+class Worker:
+    def __init__(self, doors: Doors, settings: SessionSettings, pool: str, handler: Handler) -> None:
+        self.stop = asyncio.Event()
+        self._doors, self._settings, self._pool, self._handler = doors, settings, pool, handler
+        self._handlers = Tasks()
+        self._delays: dict[str, float] = {}  # for the shards whose last handler here returned early
+        self._sessions: list[Session] = []
+
+    async def run(self, *stops: asyncio.Event) -> None:
+        try:
+            while True:
+                session = Session(self._doors, self._settings, self._start)
+                self._sessions = [*(s for s in self._sessions if not s.finished), session]
+                session.join(self._pool)
+                await wait_for_either(session.ended, self.stop, *stops)
+                if not isinstance(session.error, SessionEndedError):
+                    break
+                log.warning("the session in pool %r has ended, and its leases are lost", self._pool)
+            self.stop.set()
+            with giving_up_if_cut_off(self._sessions, self._settings.lease):
+                session.leave(self._pool)  # before any release, so that no shard that is handed on comes back
+                for lease in list(session.leases.values()):
+                    lease._drain()
+                await self._handlers.wait()
+                for each in self._sessions:
+                    await each.close()
+            if session.error and not isinstance(session.error, ClosedError | SessionEndedError):
+                raise session.error
+        finally:
+            self._handlers.cancel()
+            for each in self._sessions:
+                each.abort(LostError("the worker was cancelled"))
+
+    def _start(self, lease: Lease) -> None:
+        if self.stop.is_set():
+            lease._start_release()
+        else:
+            self._handlers.start(self._handle(lease))
+
+    async def _handle(self, lease: Lease) -> None:
+        loop, delay = asyncio.get_running_loop(), self._delays.get(lease.shard, 0.0)
+        began = loop.time() + delay
+        try:
+            if delay:
+                await wait_up_to(delay * random.uniform(0.75, 1), lease._draining)
+            if not lease.draining:
+                await self._handler(lease)
+        except Exception as error:
+            if not isinstance(error.reason if isinstance(error, AppendError) else error, LostError):
+                log.exception("the handler of %r failed under token %d", lease.shard, lease.token)
+        finally:
+            if lease.draining:
+                self._delays.pop(lease.shard, None)
+            elif loop.time() - began >= _HEALTHY_RUN:
+                self._delays[lease.shard] = _FIRST_DELAY
+            else:
+                self._delays[lease.shard] = min(max(2 * delay, _FIRST_DELAY), _LONGEST_DELAY)
+            lease._start_release()

@@ -1,0 +1,124 @@
+"""Puts the package under the conformance suite. clients/conformance/README.md describes the protocol."""
+
+import asyncio
+import base64
+import json
+import os
+import sys
+import time
+from typing import Any
+
+import driftproof
+
+KINDS: dict[type[Exception], str] = {
+    driftproof.LostError: "lost",
+    driftproof.ReleasedError: "released",
+    driftproof.BusyError: "busy",
+    driftproof.InvalidError: "invalid",
+    driftproof.NotFoundError: "not_found",
+    driftproof.TrimmedError: "trimmed",
+    driftproof.UnauthenticatedError: "unauthenticated",
+    driftproof.DeniedError: "denied",
+    driftproof.WrongClusterError: "wrong_cluster",
+    driftproof.UnavailableError: "unavailable",
+    driftproof.ClosedError: "closed",
+}
+
+
+def say(**fields: object) -> None:
+    print(json.dumps(fields), flush=True)
+
+
+class Driver:
+    def __init__(self) -> None:
+        self.connecting: asyncio.Task[driftproof.Client] | None = None
+        self.leases: dict[str, driftproof.Lease] = {}
+        self.stop = asyncio.Event()
+        self.offset, self.calls = 0.0, 0
+
+    async def connect(self) -> driftproof.Client:
+        lease = int(os.environ["DRIVER_LEASE_MS"]) / 1000
+        return await driftproof.Client(
+            discover=False, lease=lease, clock=lambda: time.monotonic() + self.offset
+        ).connect()
+
+    async def client(self) -> driftproof.Client:
+        self.connecting = self.connecting or asyncio.create_task(self.connect())
+        return await self.connecting
+
+    async def handle(self, lease: driftproof.Lease, items: int, fail: int) -> None:
+        self.calls += 1
+        if self.calls <= fail:
+            raise RuntimeError("this handler is meant to fail")
+        n = int(lease.cursor or b"0")
+        while n < items and not lease.draining:
+            n += 1
+            await lease.send(b"scan %d" % n, cursor=b"%d" % n)
+            if n % 10 == 0 or n == items:
+                say(stored=lease.shard, token=lease.token, next=await lease.flush())
+        await lease.wait_draining()
+
+    async def do(self, c: dict[str, Any]) -> dict[str, object]:
+        shard = c.get("shard", "")
+        events, cursor = [e.encode() for e in c.get("events", [])], c.get("cursor", "").encode()
+        match c["op"]:
+            case "acquire":
+                lease = self.leases[shard] = await (await self.client()).acquire(shard, wait=c.get("wait", False))
+                return {"token": lease.token, "next": lease.next, "cursor": lease.cursor.decode()}
+            case "held":
+                return {"held": self.leases[shard].held}
+            case "append":
+                return {"seq": await self.leases[shard].append(*events, cursor=cursor)}
+            case "send":
+                await self.leases[shard].send(*events, cursor=cursor)
+            case "flush":
+                return {"next": await self.leases[shard].flush()}
+            case "flood":
+                lease, event = self.leases[shard], b"x" * c["size"]
+                for _ in range(c["items"]):
+                    await lease.send(event)
+                return {"next": await lease.flush()}
+            case "release":
+                await self.leases[shard].release()
+            case "read":
+                read = (await self.client()).read(shard, start=c.get("from", 0))
+                return {"events": [e.data.decode() async for e in read]}
+            case "feed":
+                feed = (await self.client()).feed(c.get("prefix", ""), position=base64.b64decode(c.get("position", "")))
+                pages = [page async for page in feed]
+                return {
+                    "events": [f"{e.shard} {e.seq} {e.data.decode()}" for page in pages for e in page.events],
+                    "position": base64.b64encode(pages[-1].position).decode(),
+                }
+            case "clock":
+                self.offset += c["step_ms"] / 1000
+            case "work":
+                client = await self.client()
+                await client.work(
+                    c["pool"], lambda lease: self.handle(lease, c.get("items", 0), c.get("fail", 0)), stop=self.stop
+                )
+            case "stop":
+                self.stop.set()
+        return {}
+
+    async def answer(self, command: dict[str, Any]) -> None:
+        try:
+            say(id=command["id"], **await self.do(command))
+        except Exception as error:
+            reason, outcome = error, ""
+            if isinstance(error, driftproof.AppendError):
+                reason = error.reason
+                outcome = "not_stored" if isinstance(error, driftproof.NotStoredError) else "unknown"
+            kind = next((name for cls, name in KINDS.items() if isinstance(reason, cls)), "other")
+            say(id=command["id"], error=kind, message=str(error), outcome=outcome)
+
+
+async def main() -> None:
+    driver, running = Driver(), set[asyncio.Task[None]]()
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        running.add(task := asyncio.create_task(driver.answer(json.loads(line))))
+        task.add_done_callback(running.discard)
+    os._exit(0)
+
+
+asyncio.run(main())
