@@ -13,7 +13,7 @@ import (
 
 // ServeDatagrams takes renewals from conn, in the background, until the door closes. What is not
 // authenticated gets no answer.
-func (d *Door) ServeDatagrams(conn *socket.Datagrams) {
+func (d *Door) ServeDatagrams(conn socket.Receiver) {
 	d.tasks.Go(func() {
 		<-d.ctx.Done()
 		_ = conn.Close()

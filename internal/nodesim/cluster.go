@@ -3,8 +3,10 @@ package nodesim
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -27,7 +29,11 @@ type cluster struct {
 	id, key string
 	nodes   []*node // but for those that are gone for good
 	lastID  uint64
-	status  driftproof.Status
+	// These are nil without TLS.
+	authority *security.Authority
+	clientTLS *tls.Config
+
+	status driftproof.Status
 	// harmed is the server whose disk may lack what it acknowledged. No system survives the loss of every
 	// copy, so there is one at a time. harms counts them.
 	harmed *node
@@ -43,6 +49,7 @@ type node struct {
 	id            uint64 // 0 for a gateway
 	data, witness *drive
 	oldCopies     []*drive
+	issued        sync.Once // its certificate
 
 	stop  func() error // nil unless it has started
 	ended chan struct{}
@@ -58,7 +65,7 @@ type node struct {
 // found makes a cluster and starts it. It begins with a backup, unless that is nil.
 func (w *world) found(id string, servers, gateways int, b *backup.Backup) *cluster {
 	c, genesis := &cluster{w: w, id: id}, new(pb.Genesis)
-	if w.setup.Keys {
+	if c.secure(); w.setup.Keys {
 		var hash []byte
 		c.key, hash = security.NewKey()
 		key := security.FirstKey(hash)
@@ -113,7 +120,7 @@ func (c *cluster) lastStatus() (text string) {
 // start is all that the simulation knows of a node's insides: thresholds so small that one run reaches them all.
 func (n *node) start(p *process, data, witness mount) (stop func() error, failed func() error, _ error) {
 	w, s := n.c.w, n.c.w.setup
-	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), Clock: p, Sockets: p, Logger: w.logger(n.host)}
+	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host)}
 	if n.id == 0 {
 		g, err := server.StartGateway(server.GatewayConfig{Node: common})
 		return g.Stop, nil, err
@@ -237,6 +244,7 @@ func (c *cluster) connect(ctx context.Context, p *process, config driftproof.Con
 	w, given := c.w, config.Addrs
 	config.Cluster, config.IgnoreEnv, config.Dialer, config.Logger = c.id, true, p.dial, w.logger(p.host)
 	config.Key, config.Lease, config.Worker = cmp.Or(config.Key, c.key), w.setup.Lease, p.host.name
+	config.TLS, config.DatagramDialer = c.clientTLS, p.dialDatagrams
 	for ok := true; ok; ok = p.rest(ctx, 200*time.Millisecond) {
 		if config.Addrs = given; given == nil {
 			w.locked(func() {

@@ -115,13 +115,16 @@ func (l *ledger) add(p record.Probe) *check.Call {
 	return c
 }
 
+func (l *ledger) noteGrant(shard string, t token, next seq, cursor []byte, began record.Time) {
+	l.with(shard, func(s *stream) {
+		s.grants = append(s.grants, l.add(record.Probe{Shard: shard, Call: record.CallAcquire, Began: began, Token: uint64(t), Seq: uint64(next), Data: string(cursor)}))
+	})
+}
+
 // granted notes a lease, and returns what to call now and then, to note whether it is held.
 func (l *ledger) granted(lease *driftproof.Lease, began record.Time) (look func()) {
 	var held *check.Call
-	l.with(lease.Shard(), func(s *stream) {
-		s.grants = append(s.grants, l.add(record.Probe{Shard: lease.Shard(), Call: record.CallAcquire, Began: began,
-			Token: uint64(lease.Token()), Seq: uint64(lease.Next()), Data: string(lease.Cursor())}))
-	})
+	l.noteGrant(lease.Shard(), lease.Token(), lease.Next(), lease.Cursor(), began)
 	return func() {
 		before := l.now()
 		if !lease.Held() || l.w.setup.WildClocks {
@@ -146,7 +149,8 @@ func (l *ledger) revoked(shard string, t token, began record.Time) {
 func (l *ledger) offer(d dice, shard string, t token, first seq) *batch {
 	b := &batch{token: t, first: first}
 	l.with(shard, func(s *stream) {
-		large := l.large < l.w.setup.LargeBytes && d.chance(0.15)
+		// Large events go mostly to one stream, so that it takes several pages.
+		large := l.large < l.w.setup.LargeBytes && (d.chance(0.01) || shard == allShards[0] && d.chance(0.4))
 		for i := range seq(pick(d, 1, 1, 1, 2, 3, 8)) {
 			size := pick(d, 0, 10, 200, 600)
 			if large {

@@ -2,7 +2,6 @@ package nodesim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -204,9 +203,11 @@ func (o operator) reshape() {
 	}
 	o.insist("remove "+n.name, func(ctx context.Context) error { return admin.RemoveMember(ctx, n.id) }, driftproof.ErrRefused)
 	n.retire()
-	if o.chance(0.7) {
-		o.w.jolt()
-	}
+	o.w.locked(func() { // members are often changed for a reason that has not passed
+		if o.w.stormy.Err() == nil && o.chance(0.6) {
+			faults[pick(o.dice, "kill", "power cut", "blackout", "partition")](storm{o.w, o.dice})
+		}
+	})
 }
 
 func (o operator) awaitStatus(reached func(driftproof.Status) bool) {
@@ -244,7 +245,7 @@ func (c *cluster) monitor(ctx context.Context) {
 func (c *cluster) verify(ctx context.Context, client *driftproof.Client) error {
 	v, err := client.Admin().Verify(ctx)
 	if err == nil && (len(v.Problems) > 0 || len(v.Servers) != len(c.serversNow())) {
-		err = errors.New(fmt.Sprint("servers ", v.Servers, " were compared: ", v.Problems))
+		err = fmt.Errorf("servers %v were compared: %v", v.Servers, v.Problems)
 	}
 	return err
 }

@@ -92,7 +92,13 @@ func (w *world) play() {
 
 func (w *world) startOperators() {
 	s := w.setup
-	w.operate("operator", operator.revoke, operator.transfer, operator.vouch, operator.changePool, operator.scrape)
+	w.operate("operator", operator.revoke, operator.transfer, operator.changePool, operator.scrape)
+	if s.Vouches {
+		w.operate("voucher", operator.vouch)
+	}
+	if s.HTTP {
+		w.operate("script", operator.appendOverHTTP)
+	}
 	if s.Deletes {
 		w.operate("trimmer", operator.trim, operator.retain)
 	}

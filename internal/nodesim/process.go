@@ -26,6 +26,7 @@ type process struct {
 	dead    bool
 	resumed sync.Cond
 	conns   []*conn
+	port    *port // its door's
 
 	// The clock read local at the true time since, and has run at rate from then on.
 	local, since time.Duration

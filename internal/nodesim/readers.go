@@ -71,7 +71,7 @@ func (w *world) browse() {
 	p, c := w.newClient(who, driftproof.Config{})
 	d := newDice(w.seed, "reads")
 	for p.rest(w.loaded, d.upTo(400*time.Millisecond)) {
-		shard := pick(d, allShards...)
+		shard := pick(d, allShards[0], pick(d, allShards...), pick(d, allShards...))
 		from := 1 + seq(d.Uint64N(uint64(w.ledger.bounds()[shard].end)))
 		ctx, cancel := clock.WithTimeout(w.loaded, p, 3*time.Second)
 		switch d.IntN(8) {
@@ -85,6 +85,12 @@ func (w *world) browse() {
 			}
 			_, err := c.Admin().Pools(ctx)
 			w.expect(ctx, err, "listing pools")
+		case 2: // a slow reader, past whom the stream grows between pages
+			w.read(ctx, who, c, shard, driftproof.ReadOptions{}, func(next seq) {
+				if next%16 == 2 {
+					p.rest(ctx, d.upTo(300*time.Millisecond))
+				}
+			})
 		default:
 			w.read(ctx, who, c, shard, pick(d, driftproof.ReadOptions{}, driftproof.ReadOptions{From: from}, driftproof.ReadOptions{Stale: true},
 				driftproof.ReadOptions{Last: 1 + d.IntN(5)}, driftproof.ReadOptions{Since: epoch.Add(d.upTo(w.now()))}), nil)

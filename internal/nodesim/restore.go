@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/web"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -20,23 +18,6 @@ import (
 type saved struct {
 	data []byte
 	was  map[string]bounds
-}
-
-// request makes an HTTP request of a node, on a connection of its own.
-func (o operator) request(ctx context.Context, n *node, method, path string, body []byte) (*http.Response, []byte, error) {
-	req, err := http.NewRequestWithContext(ctx, method, "http://"+n.addr(doorPort)+path, bytes.NewReader(body))
-	o.w.must(err, "making a request")
-	if req.Header.Set(web.ClusterHeader, n.c.id); n.c.key != "" {
-		req.Header.Set("Authorization", "Bearer "+n.c.key)
-	}
-	req.Header.Set("Content-Type", "application/json")
-	resp, err := (&http.Transport{DialContext: o.p.DialContext, DisableKeepAlives: true}).RoundTrip(req)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer resp.Body.Close()
-	body, err = io.ReadAll(resp.Body)
-	return resp, body, err
 }
 
 func (o operator) backUp() {
@@ -49,13 +30,6 @@ func (o operator) backUp() {
 		o.w.notef("%v: took backup %d from %v", o.p.host, len(o.w.backups), n)
 		o.w.backups = append(o.w.backups, saved{data, was})
 	}
-}
-
-// scrape asks for the pages that a monitoring system would.
-func (o operator) scrape() {
-	ctx, cancel := clock.WithTimeout(context.Background(), o.p, time.Second)
-	defer cancel()
-	_, _, _ = o.request(ctx, pick(o.dice, o.w.cluster.serversNow()...), http.MethodGet, pick(o.dice, "/metrics", "/readyz", "/"), nil)
 }
 
 // restore ends the cluster, and makes a new one from a backup. It does so twice, with the backups in any order.

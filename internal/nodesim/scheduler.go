@@ -1,6 +1,7 @@
 package nodesim
 
 import (
+	"bytes"
 	"container/heap"
 	"runtime"
 	"runtime/debug"
@@ -91,8 +92,9 @@ func (s *scheduler) run() {
 	debug.SetGCPercent(-1)
 	busy := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"}}
 	used := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-	const spare = 48 << 20
+	const spare = 24 << 20
 	collectAt := uint64(spare)
+	returning := false // a goroutine that comes back from a system call is in neither count for a moment
 	for round := 0; !s.stopped.Load(); round++ {
 		if round%256 == 0 {
 			if metrics.Read(used); used[0].Value.Uint64() > collectAt {
@@ -102,7 +104,9 @@ func (s *scheduler) run() {
 			}
 		}
 		runtime.Gosched()
-		if metrics.Read(busy); busy[0].Value.Uint64()+busy[1].Value.Uint64() > 0 || s.stopped.Load() {
+		metrics.Read(busy)
+		runnable, inCalls := busy[0].Value.Uint64() > 0, busy[1].Value.Uint64() > 0
+		if returning = inCalls || returning && (runnable || anyBusy()); runnable || returning || s.stopped.Load() {
 			continue
 		}
 		s.mu.Lock()
@@ -111,4 +115,12 @@ func (s *scheduler) run() {
 		e.do()
 		s.mu.Unlock()
 	}
+}
+
+var stacks = make([]byte, 16<<20)
+
+// anyBusy is a slow and exact way to tell whether another goroutine can run.
+func anyBusy() bool {
+	all := stacks[:runtime.Stack(stacks, true)]
+	return bytes.Count(all, []byte(" [running")) > 1 || bytes.Contains(all, []byte(" [runnable")) || bytes.Contains(all, []byte(" [syscall"))
 }

@@ -87,7 +87,7 @@ func playSeed(t *testing.T, text string) {
 		t.Fatal(err)
 	}
 	// The story goes out as it happens, so that a panic leaves it whole.
-	if err := Run(seed, os.Stdout); err != nil {
+	if err := Run(seed, t.TempDir(), os.Stdout); err != nil {
 		fmt.Println("VIOLATION", err)
 		t.Fail()
 	}

@@ -40,6 +40,7 @@ type setup struct {
 	// LargeBytes is how much the run may append in large events.
 	LargeBytes                         int
 	Reshapes, Deletes, Keys, Restoring bool
+	TLS, HTTP, Vouches                 bool
 }
 
 func newSetup(d dice) setup {
@@ -60,12 +61,14 @@ func newSetup(d dice) setup {
 			s.Faults = append(s.Faults, name)
 		}
 	}
+	s.TLS, s.HTTP, s.Vouches = s.Keys && d.chance(0.3), d.chance(0.5), d.chance(0.3)
 	return s
 }
 
 type world struct {
 	scheduler
 	seed  uint64
+	dir   string // a real folder, for certificates
 	setup setup
 	net   network
 	// observer is a process that no fault touches. Its clock tells the true time.
@@ -96,15 +99,15 @@ type world struct {
 // command, and all that the nodes log.
 //
 // It takes over the Go runtime and leaves goroutines behind, so give each seed a process of its own.
-func Run(seed uint64, story io.Writer) error {
-	w := &world{seed: seed, setup: newSetup(newDice(seed, "setup")), jolts: make(chan struct{}, 1),
+func Run(seed uint64, dir string, story io.Writer) error {
+	w := &world{seed: seed, dir: dir, setup: newSetup(newDice(seed, "setup")), jolts: make(chan struct{}, 1),
 		net: network{listeners: map[string]*listener{}, cuts: map[[2]*host]int{}, detours: map[detour]*host{}}}
 	w.story.out, w.story.awaited = story, map[string]bool{}
 	w.ledger = newLedger(w)
 	w.observer = w.newProcess(w.newHost("observer"))
 	w.observer.rate = 1
 	w.notef("seed %d: %+v", seed, w.setup)
-	w.locked(func() { w.after(time.Hour, func() { w.failf("the run has not ended after an hour") }) })
+	w.locked(w.keepTime)
 	go func() {
 		w.play()
 		w.stopped.Store(true)
@@ -115,6 +118,13 @@ func Run(seed uint64, story io.Writer) error {
 	w.story.Lock()
 	defer w.story.Unlock()
 	return w.story.failure
+}
+
+// keepTime keeps the queue of events from running dry, and ends a run that does not end by itself.
+func (w *world) keepTime() {
+	if w.after(10*time.Millisecond, w.keepTime); w.now() > time.Hour {
+		w.failf("the run has not ended after an hour")
+	}
 }
 
 // Write adds a line to the story.

@@ -119,12 +119,9 @@ func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {
 	return registry
 }
 
-// serveDatagrams opens the door's UDP port, which only the machine's own network has.
+// serveDatagrams opens the door's UDP port.
 func (n *Node) serveDatagrams(d *door.Door, addr *net.TCPAddr) {
-	if _, own := n.Sockets.(socket.TCP); !own {
-		return
-	}
-	datagrams, err := socket.ListenDatagrams(addr)
+	datagrams, err := n.Sockets.ListenDatagrams(addr)
 	if err != nil {
 		n.Logger.Warn("cannot open the door's UDP port, so renewals reach this door only over connections", "error", err)
 		return

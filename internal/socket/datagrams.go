@@ -35,8 +35,7 @@ func ListenDatagrams(beside *net.TCPAddr) (*Datagrams, error) {
 	return d, nil
 }
 
-// Peer is the sender of a datagram.
-type Peer struct {
+type udpPeer struct {
 	conn  *net.UDPConn
 	addr  netip.AddrPort
 	asked net.IP
@@ -45,7 +44,7 @@ type Peer struct {
 // Receive waits for a datagram. Only one goroutine may call it.
 func (d *Datagrams) Receive(p []byte) (int, Peer, error) {
 	n, controls, _, addr, err := d.conn.ReadMsgUDPAddrPort(p, d.control)
-	from := Peer{conn: d.conn, addr: addr}
+	from := udpPeer{conn: d.conn, addr: addr}
 	if err == nil && controls > 0 {
 		var v4 ipv4.ControlMessage
 		var v6 ipv6.ControlMessage
@@ -62,7 +61,7 @@ func (d *Datagrams) Receive(p []byte) (int, Peer, error) {
 func (d *Datagrams) Close() error { return d.conn.Close() }
 
 // Send answers the peer. A datagram that cannot be sent is lost, as any may be.
-func (p Peer) Send(packet []byte) {
+func (p udpPeer) Send(packet []byte) {
 	var control []byte
 	if p.asked.To4() != nil {
 		control = (&ipv4.ControlMessage{Src: p.asked}).Marshal()
