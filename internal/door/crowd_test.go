@@ -1,41 +1,59 @@
 package door
 
 import (
+	"bytes"
+	"runtime"
 	"sync"
 	"testing"
-	"time"
 )
+
+// awaitParked waits until n goroutines that run the named function are waiting for a mutex.
+func awaitParked(function string, n int) {
+	for stacks, parked := make([]byte, 4<<20), 0; parked < n; runtime.Gosched() {
+		parked = 0
+		for stack := range bytes.SplitSeq(stacks[:runtime.Stack(stacks, true)], []byte("\n\n")) {
+			if bytes.Contains(stack, []byte("[sync.Mutex.Lock")) && bytes.Contains(stack, []byte(function)) {
+				parked++
+			}
+		}
+	}
+}
+
+type crowdTest struct {
+	crowdLock
+	passed, before int // before is how many went ahead of the sender, or 0 until it has had its turn
+	first          chan struct{}
+}
+
+func (c *crowdTest) client() {
+	defer c.leave(c.enter())
+	if c.passed++; c.passed == 1 {
+		close(c.first)
+	}
+	if c.before == 0 {
+		awaitParked("(*crowdTest).sender", 1)
+	}
+}
+
+func (c *crowdTest) sender() {
+	<-c.first
+	c.Lock()
+	defer c.Unlock()
+	c.before = c.passed
+}
 
 func TestLockDoesNotWaitForTheCrowd(t *testing.T) {
 	const crowd = 200
-	var l crowdLock
-	var arrived, done sync.WaitGroup
-	passed := 0
-	l.Lock()
-	arrived.Add(crowd)
+	c := &crowdTest{first: make(chan struct{})}
+	var done sync.WaitGroup
+	c.Lock()
 	for range crowd {
-		done.Go(func() {
-			arrived.Done()
-			defer l.leave(l.enter())
-			passed++
-			time.Sleep(2 * time.Millisecond)
-		})
+		done.Go(c.client)
 	}
-	arrived.Wait()
-	time.Sleep(5 * time.Millisecond) // lets them queue
-	least := crowd
-	for range 3 {
-		before := passed
-		l.Unlock()
-		time.Sleep(3 * time.Millisecond)
-		l.Lock()
-		least = min(least, passed-before)
-		if passed == crowd {
-			break
-		}
-	}
-	l.Unlock()
-	if done.Wait(); least > crowd/2 || passed != crowd {
-		t.Errorf("at least %d of %d went first each time", least, passed)
+	awaitParked("(*crowdTest).client", crowd)
+	done.Go(c.sender)
+	c.Unlock()
+	if done.Wait(); c.before > crowd/2 || c.passed != crowd {
+		t.Errorf("%d of %d went first", c.before, c.passed)
 	}
 }
