@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -152,7 +153,13 @@ func (o operator) revokeKey() {
 		return
 	}
 	c := w.cluster.connect(w.stormy, o.p, driftproof.Config{Key: secret})
+	var revokedAt atomic.Int64
+	if c != nil {
+		go o.eavesdrop(c, pick(o.dice, allShards...), &revokedAt)
+		o.p.rest(w.stormy, o.upTo(300*time.Millisecond))
+	}
 	o.insist("revoke the key", func(ctx context.Context) error { return o.c.Admin().RevokeKey(ctx, key.ID) })
+	revokedAt.Store(int64(w.ledger.now()))
 	keys, err := o.c.Admin().Keys(context.Background())
 	if w.must(err, "listing the keys"); slices.Contains(keys, key) {
 		w.failf("key %d is listed after it was revoked", key.ID)
@@ -172,6 +179,20 @@ func (o operator) revokeKey() {
 			w.failf("key %d still works after it was revoked", key.ID)
 		}
 		cancel()
+	}
+}
+
+// eavesdrop follows a stream with a key, and must get nothing that was sent after the key was revoked.
+func (o operator) eavesdrop(c *driftproof.Client, shard string, revokedAt *atomic.Int64) {
+	for e, err := range c.Read(context.Background(), shard, driftproof.ReadOptions{Last: 1, Follow: true}) {
+		if err != nil {
+			return
+		}
+		o.w.ledger.with(shard, func(s *stream) {
+			if b, at := s.sent[place{e.Token, e.Seq}], revokedAt.Load(); b != nil && at != 0 && int64(b.call.Began) > at {
+				o.w.failf("a revoked key read %v", b)
+			}
+		})
 	}
 }
 
