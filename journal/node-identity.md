@@ -49,6 +49,27 @@ because a copied witness would make two processes one incarnation.
 - **Naming the incarnation after the run that became sure.** A run on an empty disk, followed by the right disk, then looked like
   a clone. The witness already decides among the runs that share it.
 
+## Reboots made the others forget
+
+A table that lives only beside the witness left a hole, which we first found on paper. Two incarnations become sure by a census in
+one term, and every other server reboots between them, so the older can outrank the newer. While designing a fix we found a second
+hole that needs no wrong rank: the others reboot after the clone's census, and their own census hears only the original. Both
+incarnations are then sure, and nobody knows that either replaced the other. `TestRebootsDoNotMakeTheOthersForgetAnIncarnation`
+plays both, with 3 and 5 servers. Before the fix, 10 of its 16 cases had two leaders in a term.
+
+| Option | Verdict |
+| --- | --- |
+| A census raises the term, and waits for the others to sync it | Orders two censuses in turn, but not two that overlap, and leaves the second hole. It also disturbs elections |
+| Sync the table, but do not wait for that | Spin rejects it |
+| Wait until every voter has synced it | Safe, but one full disk would keep the whole cluster down after a power cut |
+| Decide in the round in which a majority reports the sync | Spin rejects it: a voter answers, reboots, and finishes its own census before the other has heard |
+| **Wait until a majority has synced it, and then ask everyone once more** | Safe in `models/incarnation.pml`: 4.7 million states, with three voters, three serials and three reboots |
+
+The table rides in the state that every write to the log carries, next to the memberships, which makes that field version 2. So the
+way through a leader needed no change: whoever acknowledges the leader's entry has synced the table with it. The cost is about 17
+bytes in each write for each server that the cluster has ever had, and for a census one more round and usually one pause of 50 ms.
+The model leaves out terms, logs and leaders. We did not add it to `unsure.pml`, whose searches already take up to 16 million states.
+
 ## Ids
 
 `enroll` took the highest id among the nodes' folders, so deleting a removed server's folder freed its id. It now records each name in
@@ -59,8 +80,5 @@ not remember removed members.
 
 - A clone of a VM's memory has the same incarnation. That stays outside the fault model.
 - A clone of a cluster's only server that cannot reach the original is a second cluster. Nothing tells it from a server that moved.
-- Two incarnations that both became sure by a census in the same term can rank in the wrong order, if every other server rebooted
-  between the two. The next leader settles it for all who hear from that leader. A server that does not, and meets only the older
-  incarnation, could still count it. We found this on paper. Closing it takes a synced table, and the Spin model does not cover incarnations.
 - A set-up folder from before `issued/` has no trace of a server whose folder was deleted, unless a remaining config file lists it.
   If that id is used again, the old machine is a replaced incarnation like any other.

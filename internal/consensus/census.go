@@ -25,13 +25,17 @@ const (
 // The deciding round must begin after every voter has answered an earlier one. Until then some
 // leader could still commit an entry on the strength of this server's lost acknowledgement and of
 // followers that had answered just before the entry reached them.
+//
+// It must also begin after a majority has synced this server's incarnation. A voter that answers it and
+// then reboots learns the incarnation again from them, in its own census, even if its disk was full.
 type census struct {
 	round   uint64
 	askedAt time.Duration
 	reports map[uint64]Message // of this round
 	earlier map[uint64]bool    // who answered an earlier round
 	// announced is this server's entry in the roster as the round began, which all who answer thus know.
-	announced Incarnation
+	// synced is the last such entry that a majority has reported to be on their disks.
+	announced, synced Incarnation
 	// source is the server being copied from, or zero. The copy has come as far as copied.
 	source, copied uint64
 	// obstacle says why the round that ended at obstacleAt did not suffice.
@@ -92,6 +96,9 @@ func (c *Core) answerCensus(m *Message) {
 	if !c.leading() || find(c.members.Members, m.From) == nil {
 		r := c.report()
 		r.To, r.Echo, r.Round, r.Reject = m.From, m.Echo, m.Round, c.leading()
+		if in := c.lineage.of(m.From); slices.Contains(c.writer.savedRoster.Known, in) {
+			r.Matched = in.Name
+		}
 		c.send(r)
 	}
 }
@@ -162,6 +169,10 @@ func (c *Core) judge() {
 			s.earlier[m.Id] = true
 		}
 	}
+	syncedBefore := s.synced == s.announced
+	if majority(best.Members, func(id uint64) bool { return id == c.id || s.reports[id].Matched == c.lineage.Self }) {
+		s.synced = s.announced
+	}
 	s.reports, s.obstacle, s.obstacleAt = nil, "", c.time.age
 	const remedy = ": bring back the right disk, restore a backup, or vouch for this disk and accept the loss"
 	switch {
@@ -181,6 +192,10 @@ func (c *Core) judge() {
 	case best.From != c.id:
 		s.source, s.copied = cmp.Or(detour, best.From), c.state.Commit
 		c.copyNext()
+	case s.synced != s.announced:
+		s.obstacle = "waits for a majority of the voters to write to their disks that it has started"
+	case !syncedBefore:
+		c.beginRound()
 	default:
 		c.trustDisk("nobody leads, every voter has answered, and none has a fresher log")
 	}

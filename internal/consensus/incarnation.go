@@ -16,7 +16,8 @@ import (
 // along with the entry that a majority must take without it, or by itself before the round of the
 // census that every voter must answer. Every message carries its sender's roster, and the receiver
 // saves what is new before it acts. Any later majority thus has a server that knows, and that
-// ignores the old incarnation. That one becomes unsure when it learns.
+// ignores the old incarnation. That one becomes unsure when it learns. The roster also rides in every
+// write to the log, and a majority has synced the new entry by then, so reboots do not lose it.
 
 // Incarnation says which incarnation of a server counts. Of two, the one with the later Term wins,
 // and then the one with the higher Serial.
@@ -68,6 +69,17 @@ func (r *Roster) put(in Incarnation) {
 	r.Known = append(others[max(len(others)+1-maxRoster, 0):], in)
 }
 
+// merge takes the entries that outrank its own, and reports whether there were any.
+func (r *Roster) merge(other Roster) (learned bool) {
+	for _, in := range other.Known {
+		if in.outranks(r.of(in.Server)) {
+			r.put(in)
+			learned = true
+		}
+	}
+	return learned
+}
+
 // lineage is the part of all this that is kept in the witness's folder.
 type lineage struct {
 	Roster
@@ -112,8 +124,8 @@ func (c *Core) endVouch() {
 	}
 }
 
-// renewRoster enters the members again in a new leader's term. After all machines have rebooted, nobody
-// remembers the serials of the term before, and a forgotten entry could come back and outrank a newer one.
+// renewRoster enters the members again in a new leader's term. An entry that no majority synced can be
+// forgotten, and could otherwise come back in a late message and outrank a newer one.
 func (c *Core) renewRoster() {
 	for _, m := range c.members.GetMembers() {
 		if name := c.lineage.of(m.Id).Name; name != 0 {
@@ -138,15 +150,9 @@ func (c *Core) admit(m *Message) bool {
 
 // recognize takes in a message's roster, and reports whether the rest of the message may be used.
 func (c *Core) recognize(m *Message) bool {
-	l, learned := &c.lineage, false
+	l := &c.lineage
 	outdated := l.replaced(m.From, m.Roster.Self) && l.of(m.From).outranks(m.Roster.of(m.From))
-	for _, in := range m.Roster.Known {
-		if !outdated && in.outranks(l.of(in.Server)) {
-			l.put(in)
-			learned = true
-		}
-	}
-	if learned {
+	if !outdated && l.merge(m.Roster) {
 		c.reviewSelf()
 	}
 	counts := m.Nonce == 0 && m.Kind != KindHello || m.Kind == KindVoteReply

@@ -104,6 +104,75 @@ func TestAServerAndItsCloneNeverMakeTwoMajorities(t *testing.T) {
 	}
 }
 
+// takeCensus lets only these machines reach each other, and elect nobody, until all of them are sure.
+func (w *world) takeCensus(machines ...*server) {
+	w.connect(machines...)
+	route := w.route
+	w.flight = nil
+	w.route = func(from *server, m *Message) *server {
+		if m.Kind == KindPreVote || m.Kind == KindVote {
+			return nil
+		}
+		return route(from, m)
+	}
+	w.until("all are sure", func() bool { return !slices.ContainsFunc(machines, func(s *server) bool { return !s.core.sure() }) })
+}
+
+func reboot(machines ...*server) {
+	for _, s := range machines {
+		s.losePower()
+		s.start()
+	}
+}
+
+// With no leader, a server and its clone each become sure, and all the others reboot in between.
+// Each of the two then meets half of the others.
+func TestRebootsDoNotMakeTheOthersForgetAnIncarnation(t *testing.T) {
+	for seed := range uint64(16) {
+		size, returns := 3+2*int(seed&1), seed&2 != 0
+		t.Run(fmt.Sprintf("%d servers, the original returns %v, seed %d", size, returns, seed), func(t *testing.T) {
+			w := newWorld(t, size, seed)
+			original, others := w.all()[0], slices.Clone(w.all()[1:])
+			all, clone := slices.Clone(w.all()), original.twin()
+			reboot(all...)
+			w.takeCensus(all...)
+			if !returns { // a second census in the term raises its rank
+				reboot(original)
+				w.takeCensus(all...)
+				reboot(others...)
+			}
+			w.takeCensus(append(slices.Clone(others), clone)...)
+			if returns { // the clone rightly outranks it, but the others' next census hears only the original
+				reboot(others...)
+				w.takeCensus(append(slices.Clone(others), original)...)
+			}
+
+			for i, one := range []*server{clone, original} {
+				w.connect(append(slices.Clone(others[i*size/2:][:size/2]), one)...)
+				w.run(3 * time.Second) // the world fails if histories part
+			}
+			clone.vanish()
+			w.connect(append(slices.Clone(others), original)...)
+			w.settle()
+		})
+	}
+}
+
+// A census needs only a majority's disks, but it does need those.
+func TestACensusWaitsUntilAMajorityHasSyncedTheIncarnation(t *testing.T) {
+	w := newWorld(t, 3, 4)
+	s, a, b := w.all()[0], w.all()[1], w.all()[2]
+	reboot(w.all()...)
+	a.syncTime, b.syncTime = time.Hour, time.Hour
+	if w.run(2 * time.Second); s.core.sure() {
+		t.Fatal("it is sure, though a reboot would make the others forget it")
+	}
+	s.expectProblem("to write to their disks")
+	a.syncTime = time.Millisecond
+	before := w.committed
+	w.until("the two commit without the third's disk", func() bool { return w.committed > before+10 })
+}
+
 // Nobody dials a clone at another address, so it hears nothing, and must not displace the server.
 func TestACloneThatHearsNothingChangesNothing(t *testing.T) {
 	w := newWorld(t, 3, 2)
@@ -147,4 +216,22 @@ func FuzzLineage(f *testing.F) {
 			t.Fatalf("%+v came back as %+v", l, again)
 		}
 	})
+}
+
+func TestTheLogsStateOfEitherVersionIsRead(t *testing.T) {
+	const released = "\x0a\x02\x08\x07\x10\x05" // a change at entry 7, in a log that begins after entry 5
+	for coded, want := range map[string]Roster{
+		released: {},
+		"\x02\x09\x01\x01\x02\x03\x04" + released: {9, []Incarnation{{1, 2, 3, 4}}},
+	} {
+		roster, changes, err := parseExtra(coded)
+		if err != nil || !roster.equal(want) || changes.Base != 5 || changes.Changes[0].Index != 7 {
+			t.Errorf("%q gave %v, %v, %v", coded, roster, changes, err)
+		}
+	}
+	for _, coded := range []string{"\x03\x00", "\x02\x09\x01\x01"} {
+		if _, _, err := parseExtra(coded); err == nil {
+			t.Errorf("%q was accepted", coded)
+		}
+	}
 }

@@ -55,7 +55,7 @@ func parseLineage(b []byte) (l lineage, ok bool) {
 }
 
 // openLineage goes on with the incarnation of the witness's earlier runs, or begins one with a new name.
-func (w *witness) openLineage(id, name uint64, mark wal.Mark) (lineage, error) {
+func (w *witness) openLineage(id, name uint64, mark wal.Mark, onDisk Roster) (lineage, error) {
 	b, err := disk.ReadFile(w.fs, lineageName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return lineage{}, fmt.Errorf("reading the witness: %w", err)
@@ -70,6 +70,8 @@ func (w *witness) openLineage(id, name uint64, mark wal.Mark) (lineage, error) {
 			l.put(own)
 		}
 	}
+	l.merge(onDisk)
+	l.lapsed = l.lapsed || l.replaced(id, l.Self)
 	return l, w.keepLineage(l)
 }
 

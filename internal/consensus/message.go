@@ -42,7 +42,8 @@ const (
 	KindResign
 	// KindCensus asks for a KindReport with the same Echo and Round.
 	KindCensus
-	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members.
+	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members. Matched
+	// is the name of the receiver's incarnation, once the sender has synced that.
 	// With Reject set it is no report: the sender leads, and the receiver is not a member.
 	// With no Echo it was not asked for, and only says that entry Commit, of term Hint, is committed.
 	KindReport

@@ -83,7 +83,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	}
 	if err == nil {
 		c.keepLineage = w.keepLineage
-		c.lineage, err = w.openLineage(c.id, c.nonce, l.Mark())
+		c.lineage, err = w.openLineage(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
 	}
 	if c.lineage.lapsed {
 		c.trust.doubt = cmp.Or(c.trust.doubt, doubtReplaced)
@@ -149,10 +149,11 @@ func (c *Core) recover(l *wal.Log) error {
 	}
 	c.log.cold, c.writer.synced = last, last
 
-	var changes pb.Memberships
-	if err := wire.ParseMessage([]byte(c.writer.saved.Extra), &changes); err != nil {
-		return fmt.Errorf("the log's changes of membership: %w", err)
+	roster, changes, err := parseExtra(c.writer.saved.Extra)
+	if err != nil {
+		return err
 	}
+	c.writer.savedRoster = roster
 	for _, m := range changes.Changes {
 		// If the log has since moved on to a snapshot, what it held before that may never have been committed.
 		if (m.Index > c.log.base.index || changes.Base == c.log.base.index) && m.Index <= last {

@@ -300,10 +300,10 @@ func TestCensusForgetsNoTerm(t *testing.T) {
 	s.losePower()
 	s.start()
 	s.core.Tick(s.now())
-	for _, terms := range [][]uint64{{9, 2}, {0, 2}} {
+	for _, terms := range [][]uint64{{9, 2}, {0, 2}, {0, 2}} {
 		round := s.core.census.round
 		for i, term := range terms {
-			s.core.Step(Message{Kind: KindReport, To: s.id, From: uint64(2 + i), Term: term, Echo: s.core.nonce, Round: round}, s.now())
+			s.core.Step(Message{Kind: KindReport, To: s.id, From: uint64(2 + i), Term: term, Matched: s.core.lineage.Self, Echo: s.core.nonce, Round: round}, s.now())
 		}
 	}
 	if !s.core.trust.pending || s.core.state.TermFloor != 9 {

@@ -9,9 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wal"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -39,6 +37,7 @@ type Write struct {
 
 	// The rest is the Core's.
 	trusts    bool
+	roster    Roster // as in state
 	last      uint64 // how much of the present log is synced once this is done
 	responses []*raftpb.Message
 }
@@ -52,9 +51,9 @@ type writer struct {
 	full               error
 	stuckAt            time.Duration // when a write last ended that had been stuck
 	saved              wal.State
+	savedRoster        Roster
 	synced             uint64 // the log is on disk as it is in memory through this index
-	memberships        *pb.Memberships
-	coded              string // memberships
+	extra              extra
 }
 
 const notDue = -never
@@ -113,7 +112,8 @@ func (c *Core) startWrite() {
 	for {
 		next := &w.next
 		// A new commit index alone is not worth a write. It rides with the next.
-		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || c.voteUnsynced() || c.state.Lost != w.saved.Lost
+		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || c.voteUnsynced() || c.state.Lost != w.saved.Lost ||
+			!slices.Equal(c.lineage.Known, w.savedRoster.Known)
 		if next.save || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
 			break
 		}
@@ -127,20 +127,9 @@ func (c *Core) startWrite() {
 	job := w.next
 	job.state, job.last = c.state, c.log.last().index
 	job.witnessed, job.inspect = c.trust.trusted || job.trusts, len(c.repair.damage) > 0
-	job.state.Extra = c.codedMemberships()
+	job.state.Extra, job.roster = c.codedExtra(), c.lineage.Roster
 	w.next, w.current, w.startedAt, w.retryAt = Write{}, &job, c.time.age, notDue
 	c.out.Write = &job
-}
-
-// codedMemberships rides in every write. So a start need not read the log to find the members, and
-// a server whose snapshot is damaged still knows whom to ask for another.
-func (c *Core) codedMemberships() string {
-	w := &c.writer
-	if w.memberships.GetBase() != c.log.base.index || !slices.Equal(w.memberships.GetChanges(), c.log.memberships) {
-		w.memberships = &pb.Memberships{Changes: slices.Clone(c.log.memberships), Base: c.log.base.index}
-		w.coded = string(wire.AppendMessage(nil, w.memberships))
-	}
-	return w.coded
 }
 
 // Written ends a Write with what Disk.Write returned.
@@ -167,7 +156,7 @@ func (c *Core) Written(job *Write, err error) {
 	}
 	w.current, w.full, w.synced = nil, nil, job.last
 	if job.save {
-		w.saved = job.state
+		w.saved, w.savedRoster = job.state, job.roster
 	}
 	if job.installed != 0 {
 		c.installed(job.installed)
