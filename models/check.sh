@@ -41,6 +41,29 @@ for flaw in NO_HOLDER_MARGIN NO_SERVICE_MARGIN NO_EXTRA_CAP UNCAPPED_TICKS FROM_
   expect unsafe lease FLAW=$flaw
 done
 
+expect safe incarnation FLAW=NONE SERIALS=2 REBOOTS=2
+for flaw in NO_DISK NO_WAIT SAME_ROUND; do
+  expect unsafe incarnation FLAW=$flaw SERIALS=2 REBOOTS=2
+done
+
+# Each rejected rule is checked within bounds at which the chosen one is safe.
+one_set=(APPENDS=2 CUTS=2 RESTARTS=2 CHANGES=0)
+expect safe storage FLAW=NONE "${one_set[@]}"
+for flaw in ANY_INCARNATION BLIND_RESTART ANY_WINDOW DROP_AT_OWN_SEAL SEAL_ON_ONE STALE_SEAL WHOLE_EARLY; do
+  expect unsafe storage FLAW=$flaw "${one_set[@]}"
+done
+changing=(APPENDS=1 CUTS=1 RESTARTS=1 CHANGES=2)
+expect safe storage FLAW=NONE "${changing[@]}"
+for flaw in OLD_MAJORITY OLD_SEAL NO_COPYING DELETE_UNLISTED DELETE_ANEW FORGET_UNLISTED; do
+  expect unsafe storage FLAW=$flaw "${changing[@]}"
+done
+expect safe storage FLAW=NONE APPENDS=1 CUTS=2 RESTARTS=1 CHANGES=1
+
+expect safe move FLAW=NONE ENTRIES=7
+for flaw in ANY_SET NO_BARRIER PRESENT_ONLY LAGGING_READ LAGGING_FEED; do
+  expect unsafe move FLAW=$flaw ENTRIES=7
+done
+
 three=(N=3 TERMS=3 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0)
 expect unsafe unsure RULE=TRUSTING "${three[@]}"
 expect unsafe unsure RULE=PLUS_ONE "${three[@]}" ONLY_LEADERS
@@ -54,6 +77,8 @@ expect unsafe unsure RULE=ONE_ROUND "${five[@]}" FALLIBLE=3
 expect unsafe unsure RULE=FORGETFUL "${five[@]}" FALLIBLE=3
 expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=3
 if [ "${1:-}" = --large ]; then
+  expect safe incarnation FLAW=NONE SERIALS=3 REBOOTS=3
+  expect safe storage FLAW=NONE APPENDS=1 CUTS=2 RESTARTS=1 CHANGES=2
   expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=5
   expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=12
   expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=1 REBOOTS=1 IN_ORDER
