@@ -43,8 +43,7 @@ The three changes for feeds were measured only together.
 
 ## What is still wrong
 
-- Tiny events now push back on everybody. Before, apply ran ahead of the store, at 60 million events a second against its 6 to 12, and readers paid.
-  Now the probe's appends wait behind what the doors have admitted: their p99 rose from 0.5 to 2.4 s. A door takes one batch from each connection, however
-  heavy. It should take only a few such batches at a time, from all connections together. A trial with a limit of 65,536 such events gave a p99 of 107 ms, at the same rate of events.
+- Long batches of tiny events are turned back early. With apply waiting for the store, they had raised the probe's p99 from 0.5 to 2.4 s. A door now takes only
+  65,536 such events at a time, which gave 107 ms at the same rate of events. That was measured before events left the Raft log.
 - Abandoned follows at 20,000 a second on two cores leave the probe's p99 at 47 to 111 ms, down from 133 to 293. Taking and withdrawing a query is not done in a turn.
 - A native connection may leave 16 MiB of pages unread, and a door has no bound on their sum.

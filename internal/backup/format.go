@@ -1,5 +1,5 @@
-// Package backup writes and reads backups. A backup is the state machine at one log index, where a
-// run ends, and all the runs through that index. It needs nothing else, not even object storage.
+// Package backup writes and reads backups. A backup is the state machine at one log index, where every
+// set is cut, and all the runs through that index, set after set. It needs nothing else, not even object storage.
 //
 // It is one stream: the magic, a version u8, and records. A record is its kind u8, its size u64
 // (little-endian) and its bytes. They come in the order

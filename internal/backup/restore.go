@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/store/run"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -21,7 +22,8 @@ type Backup struct {
 	// State becomes a new cluster's through Renew.
 	State *state.Machine
 
-	src io.ReaderAt
+	src  io.ReaderAt
+	sets []wire.SetID // of each run
 }
 
 // Open checks the backup's checksum, loads its state, and checks every run. It writes nothing.
@@ -41,18 +43,21 @@ func Open(ctx context.Context, src io.ReaderAt) (*Backup, error) {
 	if len(c.runs) != len(c.runPlaces) || b.State.Stats().Index != c.Index {
 		return nil, damaged("its parts do not belong together")
 	}
-	reach := uint64(catalog.Origin)
+	set, reach := wire.SetID(0), uint64(state.Origin)
 	for i, info := range c.runs {
+		if reach == c.Index && int(set)+1 < b.State.SetCount() {
+			set, reach = set+1, state.Origin
+		}
 		if info.After != reach || info.Bytes != c.runPlaces[i].size {
 			break
 		}
 		if err := b.checkRun(ctx, info, runFile{src, c.runPlaces[i]}); err != nil {
 			return nil, fmt.Errorf("reading the backup's history: %w", err)
 		}
-		reach = info.Through
+		reach, b.sets = info.Through, append(b.sets, set)
 	}
-	if reach != c.Index {
-		return nil, damaged("its history ends at log index %d, and its state is at %d", reach, c.Index)
+	if reach != c.Index || int(set)+1 < b.State.SetCount() || len(b.sets) < len(c.runs) {
+		return nil, damaged("the history of set %d ends at log index %d, and its state is at %d", set, reach, c.Index)
 	}
 	return b, nil
 }
@@ -76,11 +81,12 @@ func (b *Backup) checkRun(ctx context.Context, info run.Info, file io.ReaderAt) 
 
 // Unpack puts the runs in a data folder. Each folder gets files of its own, since a server reuses the files that it drops.
 func (b *Backup) Unpack(folder disk.FS) error {
-	if err := folder.MkdirAll(catalog.Dir); err != nil {
-		return err
-	}
-	draft := filepath.Join(catalog.Dir, "unpacking")
 	for i, info := range b.runs {
+		dir := storage.RunsDir(b.sets[i])
+		if err := folder.MkdirAll(dir); err != nil {
+			return err
+		}
+		draft := filepath.Join(dir, "unpacking")
 		err := disk.Replace(folder, draft, func(w io.Writer) (err error) {
 			info, err = b.copyRun(w, info, runFile{b.src, b.runPlaces[i]})
 			return err
@@ -88,11 +94,19 @@ func (b *Backup) Unpack(folder disk.FS) error {
 		if err != nil {
 			return err
 		}
-		if err := folder.Rename(draft, filepath.Join(catalog.Dir, catalog.Run{Info: info}.File())); err != nil {
+		if err := errors.Join(folder.Rename(draft, filepath.Join(dir, catalog.Run{Info: info}.File())), syncUp(folder, dir)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(folder.SyncDir(catalog.Dir), folder.SyncDir("."))
+	return nil
+}
+
+// syncUp syncs a folder and all above it.
+func syncUp(folder disk.FS, dir string) error {
+	if err := folder.SyncDir(dir); err != nil || dir == "." {
+		return err
+	}
+	return syncUp(folder, filepath.Dir(dir))
 }
 
 // copyRun leaves out trimmed events, which a backup of version 1 can hold.

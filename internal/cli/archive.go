@@ -3,7 +3,7 @@ package cli
 import (
 	"time"
 
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/store/archive"
 )
 
@@ -13,7 +13,7 @@ type archiveFlags struct {
 	ArchiveAfter age    `env:"DRIFTPROOF_ARCHIVE_AFTER" default:"1h" placeholder:"AGE" help:"Keep history on the local disk for this long, such as 6h or 2d. The default is 1h."`
 }
 
-func (f archiveFlags) storeOptions(cluster string) (o store.Options, err error) {
+func (f archiveFlags) storeOptions(cluster string) (o storage.Options, err error) {
 	if f.Archive != "" {
 		o.KeepLocal = time.Duration(f.ArchiveAfter)
 		o.Bucket, err = archive.OpenBucket(f.Archive, cluster)

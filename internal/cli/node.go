@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
 )
@@ -122,8 +123,8 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	history.WindowBytes, history.FanIn = c.shape.WindowBytes, c.shape.FanIn
-	s, err := server.Start(server.Config{Store: history, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
+	history.FanIn = c.shape.FanIn
+	s, err := server.Start(server.Config{Store: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,10 @@
 package consensus
 
 import (
-	"context"
 	"io"
 	"log/slog"
 
+	"github.com/driftproof/driftproof/internal/blob"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -77,9 +77,6 @@ type Applier interface {
 type App interface {
 	Proposer
 	Applier
-	// FetchHistory is called off the loop, after a peer's snapshot has been fetched and before it
-	// is installed.
-	FetchHistory(ctx context.Context, from *pb.Member, through uint64) error
 }
 
 // Config describes one server.
@@ -92,10 +89,12 @@ type Config struct {
 	// Witness is a folder in memory that outlives the process but not the machine.
 	Witness disk.FS
 	Net     *transport.Network
-	Clock   clock.Clock
-	Logger  *slog.Logger
-	App     App
-	Limits  Limits
+	// Blobs copies snapshots.
+	Blobs  *blob.Exchange
+	Clock  clock.Clock
+	Logger *slog.Logger
+	App    App
+	Limits Limits
 }
 
 // Limits bound the log. The zero value suits a server.

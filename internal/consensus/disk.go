@@ -165,12 +165,22 @@ func (d *Disk) SaveSnapshot(s wal.Snapshot, state func(io.Writer) error) error {
 	return d.check(d.log.SaveSnapshot(s, state))
 }
 
-// SendSnapshot writes the newest snapshot for a peer's Fetch. If it fails, tell the Core about any Damage.
-func (d *Disk) SendSnapshot(to io.Writer, atLeast uint64) error {
+// OpenSnapshot checks and opens the newest snapshot for a peer's Fetch. If it fails, tell the Core about any Damage.
+func (d *Disk) OpenSnapshot(atLeast uint64) (*io.SectionReader, io.Closer, error) {
 	if index := d.log.Snapshot().Index; index < atLeast {
-		return fmt.Errorf("the snapshot reaches entry %d, not %d", index, atLeast)
+		return nil, nil, fmt.Errorf("the snapshot reaches entry %d, not %d", index, atLeast)
 	}
-	return d.log.SendSnapshot(to)
+	return d.log.OpenSnapshotFile()
+}
+
+// SendSnapshot copies what OpenSnapshot gives.
+func (d *Disk) SendSnapshot(to io.Writer, atLeast uint64) error {
+	bytes, file, err := d.OpenSnapshot(atLeast)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, bytes)
+	return errors.Join(err, file.Close())
 }
 
 // ReceiveSnapshot stores what a peer's SendSnapshot wrote.

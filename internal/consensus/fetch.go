@@ -3,76 +3,78 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"net"
+	"io"
+	"math"
+	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/transport"
 )
 
-// On a Repair connection the dialler sends one KindWant, whose Index the snapshot must reach. The
-// other side answers with its snapshot file, or closes.
-
-// A transfer is given up when it has made no progress for this long. The sender waits longer,
-// since the receiver syncs as it goes.
+// A snapshot is fetched as the blob "snapshot/<fetcher's id>-<random>-<index that it must reach>". The first
+// range picks the newest snapshot, and the rest come from the same file, even if a newer one replaces it.
 const (
-	receiveLimit = 5 * time.Second
-	sendLimit    = 30 * time.Second
+	snapshotKind = "snapshot"
+	offerFormat  = "%d-%d-%d"
+	// offerLimit is how long the file stays open after a range. The fetcher syncs as it goes.
+	offerLimit = 30 * time.Second
 )
 
-// impatient closes a connection when one read or write takes too long.
-type impatient struct {
-	net.Conn
-	clock clock.Clock
-	limit time.Duration
+// offers are the snapshots that other servers are fetching, at most one for each.
+type offers struct {
+	mu   sync.Mutex
+	open map[uint64]*offer
 }
 
-func (c impatient) timed(f func([]byte) (int, error), p []byte) (int, error) {
-	defer c.clock.AfterFunc(c.limit, func() { _ = c.Close() }).Stop()
-	return f(p)
+type offer struct {
+	name   string
+	bytes  *io.SectionReader
+	close  func()
+	expiry clock.Timer
 }
-
-func (c impatient) Read(p []byte) (int, error)  { return c.timed(c.Conn.Read, p) }
-func (c impatient) Write(p []byte) (int, error) { return c.timed(c.Conn.Write, p) }
 
 func (n *Node) fetch(job *Fetch) {
-	err := n.receiveSnapshot(job)
-	if err == nil {
-		err = n.config.App.FetchHistory(n.ctx, job.From, job.Index())
-	}
+	name := snapshotKind + "/" + fmt.Sprintf(offerFormat, n.config.ID, rand.Uint64(), job.AtLeast)
+	from, to := io.Pipe()
+	n.group.Go(func() { to.CloseWithError(n.config.Blobs.Fetch(n.ctx, job.From, name, math.MaxInt64, to)) })
+	err := n.disk.ReceiveSnapshot(job, from)
+	_ = from.Close()
 	n.run(func(clock.Instant) { n.core.Fetched(job, err) })
 }
 
-func (n *Node) receiveSnapshot(job *Fetch) error {
-	conn, err := n.config.Net.Dial(n.ctx, job.From, transport.Repair)
-	if err != nil {
-		return err
+func (n *Node) offerSnapshot(_ context.Context, name string) (*io.SectionReader, func(), error) {
+	var server, random, atLeast uint64
+	if _, err := fmt.Sscanf(name, offerFormat, &server, &random, &atLeast); err != nil {
+		return nil, nil, fmt.Errorf("%q names no snapshot: %w", name, err)
 	}
-	defer conn.Close()
-	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
-	timed := impatient{conn, n.config.Clock, receiveLimit}
-	e := newEncoder(timed)
-	e.encode(&Message{Kind: KindWant, Index: job.AtLeast})
-	if err := e.Flush(); err != nil {
-		return err
+	n.offers.mu.Lock()
+	defer n.offers.mu.Unlock()
+	if err := n.ctx.Err(); err != nil {
+		return nil, nil, err
 	}
-	d := newDecoder(timed)
-	if _, err := d.Peek(1); err != nil {
-		return fmt.Errorf("it sent no snapshot that reaches entry %d: %w", job.AtLeast, err)
+	o := n.offers.open[server]
+	if o == nil || o.name != name {
+		if o != nil {
+			o.close()
+		}
+		bytes, file, err := n.disk.OpenSnapshot(atLeast)
+		if err != nil {
+			n.reportDamage()
+			return nil, nil, err
+		}
+		o = &offer{name: name, bytes: bytes, close: sync.OnceFunc(func() { _ = file.Close() })}
+		o.expiry, n.offers.open[server] = n.config.Clock.AfterFunc(offerLimit, o.close), o
 	}
-	return n.disk.ReceiveSnapshot(job, d)
+	o.expiry.Reset(offerLimit)
+	return o.bytes, func() {}, nil
 }
 
-func (n *Node) serveSnapshot(conn net.Conn, from uint64) {
-	defer conn.Close()
-	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
-	timed := impatient{conn, n.config.Clock, sendLimit}
-	want, err := newDecoder(timed).decode()
-	if err == nil {
-		err = n.disk.SendSnapshot(timed, want.Index)
-	}
-	if err != nil {
-		n.config.Logger.Debug("could not send a snapshot", "to", from, "err", err)
-		n.reportDamage()
+func (os *offers) close() {
+	os.mu.Lock()
+	defer os.mu.Unlock()
+	for _, o := range os.open {
+		o.expiry.Stop()
+		o.close()
 	}
 }

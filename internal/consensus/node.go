@@ -30,6 +30,7 @@ type Node struct {
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 	stop   func() error // Stop's work, done once
+	offers offers
 
 	// The Core has one job of a kind out at a time, so sending on these never blocks.
 	writes  chan *Write
@@ -58,7 +59,7 @@ var errStopped = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the server is stopping: as
 func Start(cfg Config) (*Node, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{
-		config: cfg, remotes: map[uint64]*remote{},
+		config: cfg, remotes: map[uint64]*remote{}, offers: offers{open: map[uint64]*offer{}},
 		writes: make(chan *Write, 1), applies: make(chan *Apply, 1),
 		ticks: make(chan struct{}, 1), maintenance: make(chan struct{}, 1),
 	}
@@ -85,7 +86,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	cfg.Net.Handle(transport.Raft, n.receiver(transport.Raft))
 	cfg.Net.Handle(transport.RaftBulk, transport.Striped(n.receiver(transport.RaftBulk)))
-	cfg.Net.Handle(transport.Repair, n.serveSnapshot)
+	cfg.Blobs.Offer(snapshotKind, n.offerSnapshot)
 	n.group.Go(func() { consume(n.ctx, n.ticks, n.tick) })
 	n.group.Go(func() { consume(n.ctx, n.writes, n.write) })
 	n.group.Go(func() { consume(n.ctx, n.applies, n.apply) })
@@ -363,6 +364,7 @@ func (n *Node) shutDown() error {
 	n.ticker.Stop()
 	n.mu.Unlock()
 	n.group.Wait()
+	n.offers.close()
 	return n.disk.Close()
 }
 

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +17,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/driftproof/driftproof/internal/blob"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -116,7 +116,7 @@ func (h *host) start() {
 	var err error
 	a.Node, err = Start(Config{
 		ID: h.member.Id, Seeds: c.seeds, FS: disk.Dir(h.dir), Witness: disk.Dir(h.witness),
-		Net: a.net, Clock: h.clock, App: a, Limits: c.limits,
+		Net: a.net, Blobs: blob.New(a.net, h.clock), Clock: h.clock, App: a, Limits: c.limits,
 	})
 	c.must(err)
 	d := &door{conns: make(chan net.Conn), closed: make(chan struct{})}
@@ -212,7 +212,6 @@ type testApp struct {
 	host    *host
 	net     *transport.Network
 	leading atomic.Bool
-	fetches atomic.Int32
 
 	mu      sync.Mutex
 	queue   [][]byte
@@ -275,13 +274,6 @@ func (a *testApp) Restore(index uint64, state io.Reader) error {
 	defer a.mu.Unlock()
 	a.applied = index
 	return binary.Read(state, le, &a.digest)
-}
-
-func (a *testApp) FetchHistory(context.Context, *pb.Member, uint64) error {
-	if a.fetches.Add(1) == 1 {
-		return errors.New("the first try always fails")
-	}
-	return nil
 }
 
 func (a *testApp) snapshot() error {

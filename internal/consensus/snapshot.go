@@ -15,7 +15,7 @@ import (
 const fetchPause = 200 * time.Millisecond
 
 // Fetch is a job to copy a peer's snapshot: pipe the peer's Disk.SendSnapshot into
-// Disk.ReceiveSnapshot, fetch the history through Index, and call Core.Fetched.
+// Disk.ReceiveSnapshot, and call Core.Fetched.
 type Fetch struct {
 	From *pb.Member
 	// AtLeast is the index that the snapshot must reach to be of use.

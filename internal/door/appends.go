@@ -3,18 +3,17 @@ package door
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/metrics"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Batching follows load, with no timer. A bundle fills until its pace says that it is due, or it is
 // large enough to cost little for each event.
 const (
-	largeBundle = 128 << 10
-	// No bundle goes while this much is on its way, since renewals queue behind it on the same link.
+	largeBundle = 256 << 10
+	// No bundle goes while this much is on its way. It is well below what a link to a storage node queues.
 	mostFlying = 8 << 20
 )
 
@@ -30,14 +29,10 @@ const (
 	mostBytes   = 128 << 20
 )
 
-// appendLane packs clients' appends into bundles.
+// appendLane packs clients' appends for one set into bundles. The bounds above hold for each lane.
 type appendLane struct {
-	upstream *upstream
-	renewals *renewalLane
-	clock    clock.Clock
-	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
-	waits      metrics.Durations
-	busy, full atomic.Uint64 // appends pushed back
+	storing
+	clock clock.Clock
 
 	mu          crowdLock
 	filling     []*appendBundle // oldest first; only the last takes more
@@ -47,9 +42,16 @@ type appendLane struct {
 	bytes       int  // unanswered
 	pace        pace
 	senders     int // with unanswered bytes
+	tiny        int // unanswered events that tinyEvents counts
 	// free holds answered bundles. The first `unused` of them have not been taken since the last trim.
 	free   []*appendBundle
 	unused int
+}
+
+func (s *storageSets) newLane(set wire.SetID) *appendLane {
+	l := &appendLane{storing: storing{sets: s, set: set}, clock: s.door.cfg.Clock}
+	l.pipeline = sets.NewPipeline[*appendBundle](s.id+uint64(set), &l.storing)
+	return l
 }
 
 type appendBundle struct {
@@ -57,9 +59,16 @@ type appendBundle struct {
 	opened  clock.Instant // when its first append arrived
 	sent    clock.Instant
 	builder wire.BundleBuilder
-	entry   []byte
 	acks    []wire.Ack
 	spans   []span
+
+	// These are set once it is packed.
+	number uint64
+	size   int
+	rides  bool
+	stored []byte // for the set, unless it rides
+	heads  wire.Heads
+	entry  []byte // for the leader
 }
 
 // sender is where appends come from: a connection, or one call of Door.Append.
@@ -76,22 +85,25 @@ type sender struct {
 type span struct {
 	from         *sender
 	count, bytes int
+	tiny         int
 }
 
 // add takes the appends of one frame of the given size, or returns the status that refuses them all.
 func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
-	if l.upstream.diskFull.Load() {
-		l.full.Add(uint64(len(appends)))
+	if l.diskFull.Load() || l.sets.door.upstream.diskFull.Load() {
+		l.sets.full.Add(uint64(len(appends)))
 		return wire.DiskFull
 	}
 	if len(appends) == 0 {
 		return 0
 	}
+	tiny := tinyEvents(appends)
 	queued := l.mu.enter()
 	defer l.mu.leave(queued)
-	c.turnedBack = c.turnedBack && c.bytes > 0 || l.bytes >= mostBytes || l.bytes >= calmBytes && c.bytes > sharedBytes/l.senders
+	c.turnedBack = c.turnedBack && c.bytes > 0 || l.bytes >= mostBytes || l.bytes >= calmBytes && c.bytes > sharedBytes/l.senders ||
+		tiny > 0 && l.tiny >= mostTiny
 	if c.turnedBack {
-		l.busy.Add(uint64(len(appends)))
+		l.sets.busy.Add(uint64(len(appends)))
 		return wire.Busy
 	}
 	if c.bytes == 0 {
@@ -99,6 +111,7 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 	}
 	c.bytes += size
 	l.bytes += size
+	l.tiny += tiny
 
 	var b *appendBundle
 	for i := range appends {
@@ -111,7 +124,7 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 		b.acks = append(b.acks, t.ack())
 		b.spans[len(b.spans)-1].count++
 	}
-	b.spans[len(b.spans)-1].bytes = size
+	b.spans[len(b.spans)-1].bytes, b.spans[len(b.spans)-1].tiny = size, tiny
 	if !queued && l.claim() {
 		l.packOne()
 	}
@@ -170,15 +183,11 @@ func (l *appendLane) packOne() {
 	b := l.filling[0]
 	l.filling = l.filling[:copy(l.filling, l.filling[1:])]
 	l.mu.Unlock()
-	number := l.upstream.nextNumber()
-	if !slices.ContainsFunc(b.spans, func(s span) bool { return s.from.out == nil }) {
-		number |= wire.Unchanging
-	}
-	b.entry = b.builder.Finish(b.entry[:0], number)
+	l.pack(b)
 	l.mu.Lock()
-	l.flying, l.flyingBytes = l.flying+1, l.flyingBytes+len(b.entry)
+	l.flying, l.flyingBytes = l.flying+1, l.flyingBytes+b.size
 	l.mu.Unlock()
-	l.upstream.submit(number, b.entry, b)
+	l.send(b)
 	l.mu.Lock()
 	l.packing = false
 }
@@ -195,24 +204,23 @@ func (l *appendLane) packAll() {
 func (b *appendBundle) answered(statuses []byte) error {
 	l := b.lane
 	now := l.clock.Now()
-	l.waits.Observe(now.Sub(b.opened), len(b.acks))
+	l.sets.waits.Observe(now.Sub(b.opened), len(b.acks))
 	l.mu.Lock()
 	l.pace.answered(now.Sub(b.sent))
-	l.flying, l.flyingBytes = l.flying-1, l.flyingBytes-len(b.entry)
+	l.flying, l.flyingBytes = l.flying-1, l.flyingBytes-b.size
 	for _, s := range b.spans {
 		s.from.bytes -= s.bytes
 		l.bytes -= s.bytes
+		l.tiny -= s.tiny
 		if s.bytes > 0 && s.from.bytes == 0 {
 			l.senders--
 		}
 	}
-	more := l.claim()
-	if more {
+	if l.claim() {
 		go l.packAll()
 	}
-	busy := more || l.flying > 0
 	l.mu.Unlock()
-	l.renewals.onAppends(busy)
+	l.sets.door.renewals.onAppends(l.sets.ordering.Add(-1) > 0)
 
 	defer b.recycle()
 	if len(statuses) != len(b.acks) {
@@ -256,7 +264,7 @@ func (s *sender) acknowledge(acks []wire.Ack, statuses []byte) {
 	s.out.StageMore(wire.TypeAcks, func(out []byte) []byte {
 		for i, ack := range acks {
 			if ack.Status = wire.Status(statuses[i]); ack.Status == wire.Repeated {
-				ack.Status = wire.Stored // see wire.Unchanging
+				ack.Status = wire.Stored // see Door.compare
 			}
 			out = ack.AppendTo(out)
 		}

@@ -35,13 +35,14 @@ const (
 
 // conn is one client's connection.
 type conn struct {
-	door   *Door
-	raw    net.Conn // beneath any TLS, so that closing it never blocks
-	stream net.Conn
-	frames *wire.Reader
-	sender
-	key  *pb.Key // set by the handshake
-	full error   // the refusal, if it came while the door was full
+	door    *Door
+	raw     net.Conn // beneath any TLS, so that closing it never blocks
+	stream  net.Conn
+	frames  *wire.Reader
+	out     *wire.Outbox
+	senders senders
+	key     *pb.Key // set by the handshake
+	full    error   // the refusal, if it came while the door was full
 
 	dropAt     atomic.Int64 // the beat by which the frame being read must be whole, or 0
 	unanswered atomic.Int32 // requests
@@ -181,7 +182,7 @@ func (c *conn) handleFrame() error {
 	case wire.TypeRequest:
 		return c.onRequest(body)
 	case wire.TypeProbe:
-		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.door.appends.holds(&c.sender)}
+		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.senders.held(c.door.sets.layout.Load())}
 		c.out.Send(wire.TypeProbed, answer.AppendTo)
 		return nil
 	}
@@ -207,16 +208,7 @@ func (c *conn) onAppends(body []byte) error {
 		t.Secret = t.Secret.Bound(binding)
 		size += int(t.Count) * eventCost
 	}
-	if refused := c.door.appends.add(&c.sender, c.parsed, size); refused != 0 {
-		c.out.Extend(wire.TypeAcks, func(b []byte) []byte {
-			for i := range c.parsed {
-				ack := c.parsed[i].ack()
-				ack.Status = refused
-				b = ack.AppendTo(b)
-			}
-			return b
-		})
-	}
+	c.senders.add(c.door.sets.layout.Load(), c.out, c.parsed, size)
 	return nil
 }
 

@@ -1,5 +1,5 @@
-// Package door is where clients' connections end. A door packs what has arrived into bundles for
-// the leader, passes queries to a server, and sends both again after a failover, so that clients
+// Package door is where clients' connections end. A door packs what has arrived into bundles, has
+// a set store each and the leader order it, passes queries to a server, and sends both again after a failover, so that clients
 // stay connected. It holds nothing that must survive. Every server has one, and a gateway is one alone.
 package door
 
@@ -44,9 +44,11 @@ type Config struct {
 	TLS   *tls.Config // nil for none
 	// NeedsKeys lets no client in while the cluster has no keys.
 	NeedsKeys bool
-	Clock     clock.Clock
-	Faults    *fault.Injector
-	Logger    *slog.Logger
+	// RidingBytes, which only tests set, takes the place of ridingBytes.
+	RidingBytes int
+	Clock       clock.Clock
+	Faults      *fault.Injector
+	Logger      *slog.Logger
 }
 
 // Door serves clients.
@@ -61,7 +63,7 @@ type Door struct {
 	handshakes chan struct{} // see pacedConn
 
 	upstream                  *upstream
-	appends                   *appendLane
+	sets                      *storageSets
 	renewals                  *renewalLane
 	opens, commands           *commandLane // the first opens and closes sessions
 	queries                   *queries
@@ -85,7 +87,7 @@ func Start(cfg Config) *Door {
 	}
 	d.upstream = newUpstream(d)
 	d.renewals, d.opens = newRenewalLane(d), newCommandLane(d.upstream, wire.KindRenewals)
-	d.appends = &appendLane{upstream: d.upstream, renewals: d.renewals, clock: cfg.Clock}
+	d.sets = newStorageSets(d)
 	d.commands = newCommandLane(d.upstream, wire.KindCommands)
 	d.queries = &queries{door: d, pending: map[uint64]*query{}}
 	d.keys = &keys{door: d}
@@ -137,6 +139,7 @@ func (d *Door) accept(raw net.Conn) {
 // Close drops every client and link, and waits for the door's goroutines.
 func (d *Door) Close() {
 	d.stop()
+	d.sets.close()
 	d.mu.Lock()
 	for c := range d.conns {
 		_ = c.raw.Close()
@@ -148,12 +151,15 @@ func (d *Door) Close() {
 func (d *Door) onBeat() {
 	now := d.beats.Add(1)
 	d.upstream.onBeat()
+	d.sets.onBeat()
 	d.queries.onBeat(now)
 	if now%beatsPerSecond != 0 {
 		return
 	}
 	d.keys.expire(now)
-	d.appends.trim()
+	for _, l := range d.sets.lanes() {
+		l.trim()
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for c := range d.conns {

@@ -47,7 +47,7 @@ func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
 	for range 8 {
 		r.pass(beatsPerSecond)
 	}
-	l := r.door.appends
+	l := r.door.sets.laneOf(0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bytes != 0 || l.senders != 0 || len(l.free) > 2 {
@@ -125,7 +125,8 @@ func TestAClientCannotSpeakAsANodeOrAnotherKey(t *testing.T) {
 	for _, req := range []*pb.Request{
 		{Body: &pb.Request_TrimMany{TrimMany: &pb.TrimMany{}}},
 		{Body: &pb.Request_Archive{Archive: &pb.ArchiveChange{}}},
-		{Body: &pb.Request_FreeLog{FreeLog: &pb.FreeLog{}}},
+		{Body: &pb.Request_SetSteps{SetSteps: &pb.SetSteps{}}},
+		{Body: &pb.Request_Compare{Compare: &pb.CompareRequest{}}},
 		{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{}}},
 		{Body: &pb.Request_MemberStatus{MemberStatus: &pb.StatusRequest{}}},
 	} {
@@ -228,16 +229,11 @@ func TestRenewalsDoNotWaitForEachOthersRoundTrips(t *testing.T) {
 	}
 }
 
-func TestOnlyRepeatsThatMayDifferAreCompared(t *testing.T) {
+func TestAGoClientsRepeatIsConfirmedWithoutComparing(t *testing.T) {
 	r := newRig(t)
 	leader, c := r.servers[0], r.greet()
 	c.append(1, 100)
 	e := <-leader.bundles
 	leader.out.SendBytes(wire.TypeResults, e.Number, []byte{byte(wire.Repeated)})
 	r.until("the Go client's repeat is confirmed", func() bool { return c.sync()[wire.Stored] == 1 })
-
-	go r.door.Append(t.Context(), &pb.Key{Role: pb.Role_ROLE_ADMIN}, wire.Append{Secret: 1, Token: 1, Seq: 1}, [][]byte{{1}}) //nolint:errcheck // it is never answered
-	if call := <-leader.bundles; e.Number&wire.Unchanging == 0 || call.Number&wire.Unchanging != 0 {
-		t.Errorf("the bundles have the numbers %x and %x", e.Number, call.Number)
-	}
 }

@@ -171,6 +171,7 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 			topology := new(pb.Topology)
 			if err = wire.ParseMessage(body, topology); err == nil {
 				d.passes.Learn(topology.GetPassSecret(), topology.GetLeading())
+				d.sets.onTopology(topology)
 				d.upstream.onTopology(l, topology)
 				d.queries.reroute(nil)
 				if topology.GetLagging() {

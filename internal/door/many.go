@@ -54,7 +54,7 @@ func (d *Door) StartAppends(key *pb.Key, batches []Batch) (Appends, error) {
 			t.events = wire.AppendEvent(t.events, e)
 		}
 		b.from.status = make(chan wire.Status, 1)
-		b.Status = d.appends.add(&b.from, one[:], len(t.events)+commandOverhead)
+		b.Status = d.sets.laneOf(b.Shard).add(&b.from, one[:], len(t.events)+commandOverhead)
 	}
 	return Appends{d, key, batches}, nil
 }

@@ -55,7 +55,7 @@ type sentCopy struct {
 // newQuery refuses a request that is too large.
 func newQuery(req *pb.Request, r route, reply replyFunc) (*query, bool) {
 	q := &query{request: wire.AppendMessage(nil, req), route: r, reply: reply}
-	if len(q.request) > maxQueryBytes {
+	if len(q.request) > maxQueryBytes && req.GetCompare() == nil { // which has 8 bytes for each event of one append
 		reply(failure(pb.Code_CODE_INVALID, "a query is at most %d bytes, and this one has %d", maxQueryBytes, len(q.request)))
 		return nil, false
 	}

@@ -46,7 +46,7 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply replyFunc) {
 	switch req.GetBody().(type) {
 	case nil:
 		reply(failure(pb.Code_CODE_UNSUPPORTED_VERSION, "this node does not know the request: it may be older than the client"))
-	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_FreeLog, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
+	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_SetSteps, *pb.Request_Compare, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
 		reply(failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
 	case *pb.Request_Status:
 		go func() { reply(wire.AppendMessage(nil, d.status(req.GetKeyId()))) }()
@@ -89,17 +89,20 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, a wire.Append, events []
 	}
 	from := &sender{status: make(chan wire.Status, 1)}
 	for pause := firstRepeatPause; ; pause *= 2 {
-		if refused := d.appends.add(from, []tagged{t}, len(t.events)+len(events)*eventCost+commandOverhead); refused != 0 {
+		if refused := d.sets.laneOf(a.Shard).add(from, []tagged{t}, len(t.events)+len(events)*eventCost+commandOverhead); refused != 0 {
 			return refused, nil
 		}
 		status, err := receive(ctx, d, from.status)
+		if status == wire.Repeated {
+			status, err = d.compare(ctx, key, &a, events)
+		}
 		if status != wire.Busy || pause > lastRepeatPause || clock.Sleep(ctx, d.cfg.Clock, pause) != nil {
 			return status, err
 		}
 	}
 }
 
-// The leader answers Busy to a repeat that it had no time to compare. The door then asks again, ever
+// A bundle that the leader refused, or a repeat that cannot be compared now, gives Busy. The door then asks again, ever
 // more slowly, since the caller might not wait at all.
 const firstRepeatPause, lastRepeatPause = 200 * time.Millisecond, 2 * time.Second
 

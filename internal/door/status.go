@@ -72,7 +72,9 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		furthest = leader.GetAppliedIndex()
 	}
 	fillIn(status, views)
-	status.Members, status.Health = own, "healthy"
+	if status.Members, status.Health = own, "healthy"; len(status.GetReasons()) > 0 { // the leader's, about the sets
+		status.Health = "degraded"
+	}
 
 	voters, behindLeader := 0, 0
 	for i, m := range own {

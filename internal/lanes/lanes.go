@@ -53,7 +53,7 @@ func (l *Lanes) Term() uint64 { return l.term }
 // Unapplied returns the bytes that wait in the lanes, and those of appends that have left them and are not yet applied.
 func (l *Lanes) Unapplied() int { return l.queued + l.appendBytes }
 
-// Add queues an entry of one of the three kinds that doors make. It reports false if there is no room.
+// Add queues an entry of one of the kinds that doors make. It reports false if there is no room.
 func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
 	room := maxQueued
 	if kind == wire.KindRenewals {
@@ -65,7 +65,7 @@ func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
 	switch kind {
 	case wire.KindRenewals:
 		l.renewals = append(l.renewals, entry)
-	case wire.KindAppends:
+	case wire.KindAppends, wire.KindHeads:
 		l.appends = append(l.appends, entry)
 	case wire.KindCommands:
 		l.commands = append(l.commands, entry)
@@ -131,7 +131,7 @@ func (l *Lanes) Applied(term uint64, kind wire.Kind, size int) {
 		return
 	}
 	switch kind {
-	case wire.KindAppends:
+	case wire.KindAppends, wire.KindHeads:
 		l.appendBytes -= size
 	case wire.KindCommands:
 		l.command = false

@@ -17,7 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/store/archive"
 )
 
@@ -120,14 +120,15 @@ func (c *cluster) lastStatus() (text string) {
 // start is all that the simulation knows of a node's insides: thresholds so small that one run reaches them all.
 func (n *node) start(p *process, data, witness mount) (stop func() error, failed func() error, _ error) {
 	w, s := n.c.w, n.c.w.setup
-	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host)}
+	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host),
+		RidingBytes: s.WindowBytes / 128}
 	if n.id == 0 {
 		g, err := server.StartGateway(server.GatewayConfig{Node: common})
 		return g.Stop, nil, err
 	}
 	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness,
-		Store: store.Options{WindowBytes: s.WindowBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second},
-		Limits: replica.Limits{SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
+		Store: storage.Options{SegmentBytes: 64 << 10, FanIn: s.FanIn, ScrubPause: 3 * time.Second},
+		Limits: replica.Limits{WindowBytes: s.WindowBytes, SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
 			Log: consensus.Limits{TailBytes: 8 << 10, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
 	if s.Archive {
 		config.Store.Bucket, config.Store.KeepLocal = archive.Folder{FS: mount{p: p, drive: w.archive}, Dir: n.c.id}, time.Second

@@ -19,7 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/store/archive"
 )
 
@@ -210,7 +210,7 @@ func TestBackupWhileRunsMergeAndMoveToObjectStorage(t *testing.T) {
 	old, objects := open(t, local.Config{}), t.TempDir()
 	bucket, err := archive.OpenBucket(objects, old.ID)
 	check(t, err)
-	stop := old.startWith(store.Options{WindowBytes: 64 << 10, FanIn: 3, Bucket: bucket})
+	stop := old.startWith(64<<10, storage.Options{FanIn: 3, Bucket: bucket})
 	client := old.client()
 	put(t, client, "trimmed", 500)
 	_, err = client.Admin().Trim(deadline(t), "trimmed", 400)

@@ -20,8 +20,9 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/cli"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/server"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 )
 
 // patience bounds every wait. It is long, so that a busy machine fails no test.
@@ -132,7 +133,7 @@ func start(t *testing.T, config local.Config) cluster {
 }
 
 // startWith runs the servers in this process, which lets their runs be small. It returns what stops them.
-func (c cluster) startWith(options store.Options) (stop func()) {
+func (c cluster) startWith(windowBytes int, options storage.Options) (stop func()) {
 	c.t.Helper()
 	var node server.Node
 	for _, n := range c.Servers {
@@ -146,7 +147,7 @@ func (c cluster) startWith(options store.Options) (stop func()) {
 	}
 	c.t.Cleanup(stop)
 	for _, n := range c.Servers {
-		s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Store: options})
+		s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Store: options, Limits: replica.Limits{WindowBytes: windowBytes}})
 		check(c.t, err)
 		servers = append(servers, s)
 	}

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 )
 
 // eachFile calls f with the relative name of each file in a data folder.
@@ -49,9 +49,9 @@ func digests(t *testing.T, dir string) map[string][sha256.Size]byte {
 func TestAFolderOfHardLinksNeverChanges(t *testing.T) {
 	for _, stopped := range []bool{true, false} {
 		t.Run(fmt.Sprint("stopped=", stopped), func(t *testing.T) {
-			options := store.Options{WindowBytes: 2 << 20, FanIn: 2}
+			options := storage.Options{FanIn: 2}
 			c := open(t, local.Config{Servers: 1})
-			stop, dir := c.startWith(options), c.Servers[0].Dir
+			stop, dir := c.startWith(2<<20, options), c.Servers[0].Dir
 			l := c.load(500, "a", "b")
 			l.advance(20_000)
 			if stopped {
@@ -59,7 +59,7 @@ func TestAFolderOfHardLinksNeverChanges(t *testing.T) {
 			}
 			linked := linkFolder(t, dir)
 			if stopped {
-				stop = c.startWith(options)
+				stop = c.startWith(2<<20, options)
 			}
 			l.advance(1000) // a write that had begun before the link has ended
 			before := digests(t, linked)
@@ -83,7 +83,7 @@ func TestAFolderOfHardLinksNeverChanges(t *testing.T) {
 					t.Errorf("%s has changed", name)
 				}
 			}
-			c.startWith(options)
+			c.startWith(2<<20, options)
 			for shard, tail := range l.tails() {
 				if info := readAll(t, c.client(), shard); info.Next != tail+1 {
 					t.Errorf("%s ends before %d, and %d was confirmed", shard, info.Next, tail)

@@ -195,7 +195,6 @@ type Request struct {
 	//	*Request_Archive
 	//	*Request_MemberTurn
 	//	*Request_SetSteps
-	//	*Request_FreeLog
 	//	*Request_Changes
 	//	*Request_Settle
 	//	*Request_Describe
@@ -471,15 +470,6 @@ func (x *Request) GetSetSteps() *SetSteps {
 	return nil
 }
 
-func (x *Request) GetFreeLog() *FreeLog {
-	if x != nil {
-		if x, ok := x.Body.(*Request_FreeLog); ok {
-			return x.FreeLog
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetChanges() *ChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Changes); ok {
@@ -728,10 +718,6 @@ type Request_SetSteps struct {
 	SetSteps *SetSteps `protobuf:"bytes,81,opt,name=set_steps,json=setSteps,proto3,oneof"` // no body
 }
 
-type Request_FreeLog struct {
-	FreeLog *FreeLog `protobuf:"bytes,22,opt,name=free_log,json=freeLog,proto3,oneof"` // no body
-}
-
 type Request_Changes struct {
 	// Queries.
 	Changes *ChangesRequest `protobuf:"bytes,30,opt,name=changes,proto3,oneof"` // update
@@ -845,8 +831,6 @@ func (*Request_Archive) isRequest_Body() {}
 func (*Request_MemberTurn) isRequest_Body() {}
 
 func (*Request_SetSteps) isRequest_Body() {}
-
-func (*Request_FreeLog) isRequest_Body() {}
 
 func (*Request_Changes) isRequest_Body() {}
 
@@ -1844,44 +1828,6 @@ func (x *CutRequest) GetMark() uint64 {
 	return 0
 }
 
-// FreeLog has every server end a run and take a snapshot at the log index that the request gets, so
-// that the log before it can go.
-type FreeLog struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FreeLog) Reset() {
-	*x = FreeLog{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FreeLog) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FreeLog) ProtoMessage() {}
-
-func (x *FreeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FreeLog.ProtoReflect.Descriptor instead.
-func (*FreeLog) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
-}
-
 // VerifyRequest has every server begin a Digest at the log index that the request gets.
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1891,7 +1837,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1849,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1862,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -1930,7 +1876,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +1888,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +1901,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -1991,7 +1937,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +1949,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +1962,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -2074,16 +2020,14 @@ type Genesis struct {
 	// The drift bound in parts per million. 0 means 100,000.
 	DriftPpm uint32 `protobuf:"varint,1,opt,name=drift_ppm,json=driftPpm,proto3" json:"drift_ppm,omitempty"`
 	// If there is one, every client needs a key.
-	Keys []*Key `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	// The weight at which a set's window is cut. 0 means 256 MiB. Only tests set it.
-	WindowBytes   uint64 `protobuf:"varint,10,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	Keys          []*Key `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2039,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2052,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -2125,13 +2069,6 @@ func (x *Genesis) GetKeys() []*Key {
 	return nil
 }
 
-func (x *Genesis) GetWindowBytes() uint64 {
-	if x != nil {
-		return x.WindowBytes
-	}
-	return 0
-}
-
 // LinkHello is a door's first frame on a link to a server.
 type LinkHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2143,7 +2080,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2092,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2105,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -2206,7 +2143,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2155,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2168,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Topology) GetServer() uint64 {
@@ -2333,7 +2270,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2282,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2295,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2394,7 +2331,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2343,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2356,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -2449,7 +2386,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\x82\x14\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xc7\x13\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2483,7 +2420,6 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vmember_turn\x18> \x01(\v2\x1f.driftproof.internal.MemberTurnH\x00R\n" +
 	"memberTurn\x12<\n" +
 	"\tset_steps\x18Q \x01(\v2\x1d.driftproof.internal.SetStepsH\x00R\bsetSteps\x129\n" +
-	"\bfree_log\x18\x16 \x01(\v2\x1c.driftproof.internal.FreeLogH\x00R\afreeLog\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
 	"\bdescribe\x18  \x01(\v2\x1e.driftproof.v1.DescribeRequestH\x00R\bdescribe\x12C\n" +
@@ -2564,8 +2500,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x03set\x18\x03 \x01(\rR\x03set\" \n" +
 	"\n" +
 	"CutRequest\x12\x12\n" +
-	"\x04mark\x18\x01 \x01(\x06R\x04mark\"\t\n" +
-	"\aFreeLog\"\x0f\n" +
+	"\x04mark\x18\x01 \x01(\x06R\x04mark\"\x0f\n" +
 	"\rVerifyRequest\"=\n" +
 	"\rDigestRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x14\n" +
@@ -2577,12 +2512,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\barchived\x18\x04 \x01(\x04R\barchived\x12\x16\n" +
 	"\x06events\x18\x05 \x01(\x04R\x06events\x12\x1c\n" +
 	"\tstretches\x18\x06 \x03(\x06R\tstretches\x12!\n" +
-	"\fended_ranges\x18\a \x01(\x06R\vendedRanges\"q\n" +
+	"\fended_ranges\x18\a \x01(\x06R\vendedRanges\"N\n" +
 	"\aGenesis\x12\x1b\n" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
-	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\x12!\n" +
-	"\fwindow_bytes\x18\n" +
-	" \x01(\x04R\vwindowBytes\".\n" +
+	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
 	"\tLinkHello\x12!\n" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\x86\x03\n" +
 	"\bTopology\x12\x16\n" +
@@ -2620,7 +2553,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -2638,131 +2571,129 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*ArchivedRun)(nil),           // 13: driftproof.internal.ArchivedRun
 	(*ArchiveChange)(nil),         // 14: driftproof.internal.ArchiveChange
 	(*CutRequest)(nil),            // 15: driftproof.internal.CutRequest
-	(*FreeLog)(nil),               // 16: driftproof.internal.FreeLog
-	(*VerifyRequest)(nil),         // 17: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 18: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 19: driftproof.internal.Digest
-	(*Genesis)(nil),               // 20: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 21: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 22: driftproof.internal.Topology
-	(*Membership)(nil),            // 23: driftproof.internal.Membership
-	(*Memberships)(nil),           // 24: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 25: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 26: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 27: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 28: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 29: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 30: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 31: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 32: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 33: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 34: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 35: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 36: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 37: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 38: driftproof.internal.SetRequest
-	(*SetSteps)(nil),              // 39: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 40: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 41: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 42: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 43: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 44: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 45: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 46: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 47: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 48: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 49: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 50: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 51: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 52: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 53: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 54: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 55: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 56: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 57: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 58: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 59: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 60: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 61: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 62: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 63: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 64: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 65: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 66: driftproof.v1.StampResponse
-	(*Member)(nil),                // 67: driftproof.v1.Member
-	(*Layout)(nil),                // 68: driftproof.internal.Layout
+	(*VerifyRequest)(nil),         // 16: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 17: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 18: driftproof.internal.Digest
+	(*Genesis)(nil),               // 19: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 20: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 21: driftproof.internal.Topology
+	(*Membership)(nil),            // 22: driftproof.internal.Membership
+	(*Memberships)(nil),           // 23: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 24: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 25: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 26: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 27: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 28: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 29: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 30: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 31: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 32: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 33: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 34: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 35: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 36: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 37: driftproof.internal.SetRequest
+	(*SetSteps)(nil),              // 38: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 39: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 40: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 41: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 42: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 43: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 44: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 45: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 46: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 47: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 48: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 49: driftproof.v1.MemberRequest
+	(*ActivityRequest)(nil),       // 50: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 51: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 52: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 53: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 54: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 55: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 56: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 57: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 58: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 59: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 60: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 61: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 62: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 63: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 64: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 65: driftproof.v1.StampResponse
+	(*Member)(nil),                // 66: driftproof.v1.Member
+	(*Layout)(nil),                // 67: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	25, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	26, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	27, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	28, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	29, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	30, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	31, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	32, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	33, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	34, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	35, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	36, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	24, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	25, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	26, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	27, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	28, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	29, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	30, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	31, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	32, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	33, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	34, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	35, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
 	15, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	17, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	37, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	38, // 15: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	16, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	36, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	37, // 15: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
 	9,  // 16: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
 	14, // 17: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
 	10, // 18: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	39, // 19: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	16, // 20: driftproof.internal.Request.free_log:type_name -> driftproof.internal.FreeLog
-	40, // 21: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	41, // 22: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	42, // 23: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	43, // 24: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	44, // 25: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	45, // 26: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	46, // 27: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	47, // 28: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	48, // 29: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	49, // 30: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	50, // 31: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	18, // 32: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	51, // 33: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	11, // 34: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	7,  // 35: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	49, // 36: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	52, // 37: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	53, // 38: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	54, // 39: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	55, // 40: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	56, // 41: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	57, // 42: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	58, // 43: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	59, // 44: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	60, // 45: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	61, // 46: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	62, // 47: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	35, // 48: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	63, // 49: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	64, // 50: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	19, // 51: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	65, // 52: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	66, // 53: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	8,  // 54: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	4,  // 55: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	2,  // 56: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 57: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	54, // 58: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	13, // 59: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	35, // 60: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	67, // 61: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	68, // 62: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	67, // 63: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	23, // 64: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	38, // 19: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	39, // 20: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	40, // 21: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	41, // 22: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	42, // 23: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	43, // 24: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	44, // 25: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	45, // 26: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	46, // 27: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	47, // 28: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	48, // 29: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	49, // 30: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	17, // 31: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	50, // 32: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	11, // 33: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	7,  // 34: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	48, // 35: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	51, // 36: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	52, // 37: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	53, // 38: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	54, // 39: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	55, // 40: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	56, // 41: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	57, // 42: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	58, // 43: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	59, // 44: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	60, // 45: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	61, // 46: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	34, // 47: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	62, // 48: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	63, // 49: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	18, // 50: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	64, // 51: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	65, // 52: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	8,  // 53: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	4,  // 54: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	2,  // 55: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 56: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	53, // 57: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	13, // 58: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	34, // 59: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	66, // 60: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	67, // 61: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	66, // 62: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	22, // 63: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2793,7 +2724,6 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Archive)(nil),
 		(*Request_MemberTurn)(nil),
 		(*Request_SetSteps)(nil),
-		(*Request_FreeLog)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
 		(*Request_Describe)(nil),
@@ -2839,7 +2769,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

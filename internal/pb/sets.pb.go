@@ -153,7 +153,9 @@ type SetSteps struct {
 	// The nodes have checked runs through this cut.
 	Sealed []*SetSteps_Reached `protobuf:"bytes,3,rep,name=sealed,proto3" json:"sealed,omitempty"`
 	// The nodes hold everything through this index, at which the present change of members began.
-	Copied        []*SetSteps_Reached `protobuf:"bytes,4,rep,name=copied,proto3" json:"copied,omitempty"`
+	Copied []*SetSteps_Reached `protobuf:"bytes,4,rep,name=copied,proto3" json:"copied,omitempty"`
+	// Unless it is 0, the weight at which windows are cut from now on. Only tests set it.
+	WindowBytes   uint64 `protobuf:"varint,5,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *SetSteps) GetCopied() []*SetSteps_Reached {
 	return nil
 }
 
+func (x *SetSteps) GetWindowBytes() uint64 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
+}
+
 // SetRecord is a set in a snapshot. Its verdicts follow.
 type SetRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -232,9 +241,11 @@ type SetRecord struct {
 	Added       uint64 `protobuf:"varint,6,opt,name=added,proto3" json:"added,omitempty"`
 	ChangeBegan uint64 `protobuf:"varint,7,opt,name=change_began,json=changeBegan,proto3" json:"change_began,omitempty"`
 	// The members follow the voters.
-	OnServers     bool   `protobuf:"varint,8,opt,name=on_servers,json=onServers,proto3" json:"on_servers,omitempty"`
-	Drained       bool   `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
-	Verdicts      uint64 `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	OnServers bool   `protobuf:"varint,8,opt,name=on_servers,json=onServers,proto3" json:"on_servers,omitempty"`
+	Drained   bool   `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
+	Verdicts  uint64 `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The set's latest verdict when one of its nodes last restarted, perhaps without a bundle that it had given a receipt for.
+	Restarted     uint64 `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,11 +350,20 @@ func (x *SetRecord) GetVerdicts() uint64 {
 	return 0
 }
 
+func (x *SetRecord) GetRestarted() uint64 {
+	if x != nil {
+		return x.Restarted
+	}
+	return 0
+}
+
 // SlotOwners gives each slot's set, as one byte, for the log entries after an index.
 type SlotOwners struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Sets          []byte                 `protobuf:"bytes,2,opt,name=sets,proto3" json:"sets,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Sets  []byte                 `protobuf:"bytes,2,opt,name=sets,proto3" json:"sets,omitempty"`
+	// The number of shards then. Later ones have no history in the sets that had their slots before.
+	Shards        uint32 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +410,13 @@ func (x *SlotOwners) GetSets() []byte {
 		return x.Sets
 	}
 	return nil
+}
+
+func (x *SlotOwners) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 // SetsRecord is all the sets in a snapshot.
@@ -597,10 +624,12 @@ func (x *CompareRequest) GetCursor() []byte {
 
 // A node's incarnation changes, if it still is what it was before the leader asked for the report.
 type SetSteps_Restart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Old           uint64                 `protobuf:"fixed64,2,opt,name=old,proto3" json:"old,omitempty"`
-	New           uint64                 `protobuf:"fixed64,3,opt,name=new,proto3" json:"new,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Old   uint64                 `protobuf:"fixed64,2,opt,name=old,proto3" json:"old,omitempty"`
+	New   uint64                 `protobuf:"fixed64,3,opt,name=new,proto3" json:"new,omitempty"`
+	// The index of the state that had `old`.
+	AskedAt       uint64 `protobuf:"varint,4,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +681,13 @@ func (x *SetSteps_Restart) GetOld() uint64 {
 func (x *SetSteps_Restart) GetNew() uint64 {
 	if x != nil {
 		return x.New
+	}
+	return 0
+}
+
+func (x *SetSteps_Restart) GetAskedAt() uint64 {
+	if x != nil {
+		return x.AskedAt
 	}
 	return 0
 }
@@ -1004,20 +1040,22 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"ACTION_ADD\x10\x01\x12\x12\n" +
 	"\x0eACTION_REPLACE\x10\x02\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x04\"\xaf\x03\n" +
+	"\rACTION_REMOVE\x10\x04\"\xed\x03\n" +
 	"\bSetSteps\x12A\n" +
 	"\brestarts\x18\x01 \x03(\v2%.driftproof.internal.SetSteps.RestartR\brestarts\x126\n" +
 	"\x06voters\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x06voters\x12=\n" +
 	"\x06sealed\x18\x03 \x03(\v2%.driftproof.internal.SetSteps.ReachedR\x06sealed\x12=\n" +
-	"\x06copied\x18\x04 \x03(\v2%.driftproof.internal.SetSteps.ReachedR\x06copied\x1aA\n" +
+	"\x06copied\x18\x04 \x03(\v2%.driftproof.internal.SetSteps.ReachedR\x06copied\x12!\n" +
+	"\fwindow_bytes\x18\x05 \x01(\x04R\vwindowBytes\x1a\\\n" +
 	"\aRestart\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\x06R\x03old\x12\x10\n" +
-	"\x03new\x18\x03 \x01(\x06R\x03new\x1ag\n" +
+	"\x03new\x18\x03 \x01(\x06R\x03new\x12\x19\n" +
+	"\basked_at\x18\x04 \x01(\x04R\aaskedAt\x1ag\n" +
 	"\aReached\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xd2\x03\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xf0\x03\n" +
 	"\tSetRecord\x123\n" +
 	"\x05state\x18\x01 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12?\n" +
 	"\awindows\x18\x02 \x03(\v2%.driftproof.internal.SetRecord.WindowR\awindows\x12#\n" +
@@ -1030,16 +1068,18 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"on_servers\x18\b \x01(\bR\tonServers\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x1a\n" +
 	"\bverdicts\x18\n" +
-	" \x01(\x04R\bverdicts\x1ab\n" +
+	" \x01(\x04R\bverdicts\x12\x1c\n" +
+	"\trestarted\x18\v \x01(\x04R\trestarted\x1ab\n" +
 	"\x06Window\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12\x16\n" +
 	"\x06riding\x18\x03 \x01(\x04R\x06riding\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\bR\x06stored\"6\n" +
+	"\x06stored\x18\x04 \x01(\bR\x06stored\"N\n" +
 	"\n" +
 	"SlotOwners\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04sets\x18\x02 \x01(\fR\x04sets\"\xc9\x02\n" +
+	"\x04sets\x18\x02 \x01(\fR\x04sets\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xc9\x02\n" +
 	"\n" +
 	"SetsRecord\x122\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1e.driftproof.internal.SetRecordR\x04sets\x127\n" +

@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"io"
 
 	"github.com/driftproof/driftproof/internal/consensus"
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
-	"github.com/driftproof/driftproof/internal/store"
 )
 
 // app is the replica as consensus calls it.
@@ -21,6 +18,7 @@ func (a app) Apply(entries []consensus.Entry) {
 	case <-a.ctx.Done():
 	}
 	a.applying.Store(true)
+	grew := false
 	for _, e := range entries {
 		if a.ctx.Err() != nil {
 			return
@@ -28,15 +26,17 @@ func (a app) Apply(entries []consensus.Entry) {
 		if err := a.apply(e); err != nil {
 			a.fail(fmt.Errorf("applying log entry %d: %w", e.Index, err))
 		}
+		grew = grew || a.outcome.Verdicts || a.outcome.Sets
+	}
+	if grew {
+		a.feedLedgers(false)
+		a.grew.fire()
 	}
 	a.applying.Store(false)
 	a.applied.fire()
 }
 
 func (r *Replica) apply(e consensus.Entry) error {
-	if err := r.store.Confirm(e.Index, e.Term); err != nil {
-		return err
-	}
 	out := &r.outcome
 	mine := e.Term == r.leader.lastTerm.Load()
 
@@ -46,8 +46,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 		r.mu.Unlock()
 		return err
 	}
-	batch := store.Batch{Index: e.Index, ServiceTime: r.machine.ServiceTime(), Entry: e.Data,
-		Appends: out.Bundle.Appends, Statuses: out.Statuses, Ended: out.Ended, Cut: len(out.Cuts) > 0 || out.FreeLog}
+	now := r.machine.ServiceTime()
 	r.index = e.Index
 	if mine {
 		r.leader.appliedTerm.Store(e.Term)
@@ -59,15 +58,25 @@ func (r *Replica) apply(e consensus.Entry) error {
 	if out.Verify {
 		r.beginVerification()
 	}
-	if batch.Cut {
+	if len(out.Cuts) > 0 {
 		r.reachCut(out.Cuts)
+	}
+	if out.Sets {
+		r.layout.Store(r.machine.Layout())
 	}
 	r.mu.Unlock()
 
+	if out.Sets && r.standing.Load().Leading {
+		r.announce()
+		r.pulse.fire()
+	}
 	if mine {
 		r.answer(e, out)
 	}
-	r.maybeSnapshot(e, batch.ServiceTime, r.store.Add(batch))
+	if out.Weight > 0 {
+		r.followers.wake(out.Bundle.Appends, out.Statuses)
+	}
+	r.maybeSnapshot(e, now)
 	return nil
 }
 
@@ -80,14 +89,12 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	a.mu.Lock()
 	a.machine, a.index = machine, index
 	a.lastTrim.Store(machine.LastTrim())
+	a.layout.Store(machine.Layout())
 	a.mu.Unlock()
-	a.store.Resume(index)
+	a.feedLedgers(false)
+	a.followers.wakeAll()
+	a.grew.fire()
 	a.applied.fire()
 	a.watchers.wakeAll()
 	return nil
-}
-
-// FetchHistory implements consensus.App.
-func (a app) FetchHistory(ctx context.Context, from *pb.Member, through uint64) error {
-	return a.store.Fetch(ctx, from, through)
 }

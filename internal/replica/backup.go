@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/store/run"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -26,6 +29,8 @@ type taking struct {
 	reached     chan struct{}
 	manifest    backup.Manifest
 	snapshot    *state.Snapshot
+	trims       *state.Snapshot // of the same state, to learn each stream's first kept number
+	sources     []source
 	dropTrimmed func()
 }
 
@@ -51,24 +56,38 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 	case <-cutting.Done():
 		return r.unavailable("is too far behind to take a backup")
 	}
-	history, err := r.store.Export(cutting, t.manifest.Index)
-	if err != nil {
-		return r.unavailable("cannot take a backup now: " + err.Error())
+	// What was trimmed as of the cut stays out of the backup, though it may still be on a disk.
+	firsts := make([]wire.Seq, 0, t.manifest.Shards)
+	t.trims.OnShard = func(_ wire.Token, first wire.Seq) { firsts = append(firsts, first) }
+	if _, err := r.stream(t.trims, io.Discard); err != nil {
+		return err
 	}
-	defer history.Release()
+	exports := make([]*export, len(t.sources))
+	for i, src := range t.sources {
+		exports[i] = r.startExport(ctx, src, func(id wire.ShardID) wire.Seq {
+			if int(id) >= len(firsts) {
+				return 1
+			}
+			return firsts[id]
+		})
+	}
+	for set, e := range exports {
+		if err := e.awaitReady(cutting); err != nil {
+			return r.unavailable(fmt.Sprintf("cannot take a backup of set %d now: %v", set, err))
+		}
+	}
 
 	out, err := backup.NewWriter(w, t.manifest)
 	if err != nil {
 		return err
 	}
-	// What was trimmed as of the cut stays out of the backup, though it may still be on this disk.
-	firsts := make([]wire.Seq, 0, t.manifest.Shards)
-	t.snapshot.OnShard = func(_ wire.Token, first wire.Seq) { firsts = append(firsts, first) }
 	if _, err := r.stream(t.snapshot, out); err != nil {
 		return err
 	}
-	if err := history.Copy(ctx, func(id wire.ShardID) wire.Seq { return firsts[id] }, out.Run); err != nil {
-		return err
+	for _, e := range exports {
+		if err := e.copyTo(out); err != nil {
+			return err
+		}
 	}
 	if err := out.Finish(); err != nil {
 		return err
@@ -95,7 +114,8 @@ func (r *Replica) reachCut(marks []uint64) {
 	}
 	totals := r.machine.Stats()
 	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events}
-	t.snapshot, t.dropTrimmed = r.machine.BeginSnapshot(), r.store.KeepTrimmed()
+	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
+	t.sources, t.dropTrimmed = allSources(r.machine), r.holdTrimmed()
 	close(t.reached)
 }
 
@@ -104,6 +124,59 @@ func (r *Replica) endBackup(t *taking) {
 	defer r.mu.Unlock()
 	if r.taking = nil; t.snapshot != nil {
 		t.snapshot.Abort()
+		t.trims.Abort()
 		t.dropTrimmed()
 	}
+}
+
+// export is one set's runs on their way into a backup. All sets start at once, so that each holds its runs
+// before a merge joins them with later ones, and then waits for its turn.
+type export struct {
+	ready chan struct{} // closed when the first run can be written
+	turn  chan *backup.Writer
+	done  chan struct{}
+	err   error
+}
+
+func (r *Replica) startExport(ctx context.Context, src source, first func(wire.ShardID) wire.Seq) *export {
+	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{})}
+	var out *backup.Writer
+	add := func(write func(io.Writer) (run.Info, error)) error {
+		if out == nil {
+			close(e.ready)
+			select {
+			case out = <-e.turn:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return out.Run(write)
+	}
+	r.tasks.Go(func() {
+		defer close(e.done)
+		_ = r.ask(ctx, src, false, func(h storage.History) error {
+			if e.err = h.Export(ctx, src.at, first, add); out != nil {
+				return nil // another node cannot take over halfway
+			}
+			return e.err
+		})
+	})
+	return e
+}
+
+func (e *export) awaitReady(ctx context.Context) error {
+	select {
+	case <-e.ready:
+		return nil
+	case <-e.done:
+		return e.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (e *export) copyTo(out *backup.Writer) error {
+	e.turn <- out
+	<-e.done
+	return e.err
 }

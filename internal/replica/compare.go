@@ -5,107 +5,84 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// compare holds a repeated append against what was stored. The verdict is Stored only if its events
-// and its cursor are known to match, Conflict if one is known to differ, Repeated if what they would
-// be compared with is gone for good, and Busy if that cannot be read now.
-func (r *Replica) compare(ctx context.Context, a *wire.Append, events []byte) wire.Status {
-	verdict, last := r.compareEvents(ctx, a, events)
-	if verdict == wire.Conflict || verdict == wire.Busy {
-		return verdict
+// compare holds a repeated append against what was stored. The answer is Stored only if its events and its cursor
+// are known to match, Conflict if one is known to differ, and Repeated if what they would be compared with is gone for good.
+func (a asked) compare(req *pb.CompareRequest) (*pb.Response, error) {
+	var s stream
+	var latest []byte
+	end := wire.Seq(req.GetSeq()) + wire.Seq(len(req.GetSums()))
+	_, err := a.view(func(m *state.Machine) error {
+		s, latest = streamOf(m, wire.ShardID(req.GetShard())), bytes.Clone(m.Cursor(wire.ShardID(req.GetShard())))
+		if end > s.end {
+			return pb.Errorf(pb.Code_CODE_INVALID, "stream %d has no event %d to compare with", s.id, end-1)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	if cursor := r.compareCursor(a, last); cursor != wire.Stored {
-		return cursor
-	}
-	return verdict
+	var status wire.Status
+	a.awaitOwn(a.ctx, s.sources[0])
+	err = a.inTurn(responseRead, func(ctx context.Context) (err error) {
+		var lastIndex uint64
+		if status, lastIndex, err = a.compareEvents(ctx, s, req); err != nil || status == wire.Conflict {
+			return err
+		}
+		// A stream that has no cursor never had one.
+		cursor, known := latest, len(latest) == 0 || end == s.end
+		if !known && lastIndex != 0 {
+			cursor, known, err = a.earlierCursor(ctx, s, lastIndex, end)
+		}
+		if pb.CodeOf(err) == pb.Code_CODE_CONFLICT {
+			status, err = wire.Conflict, nil
+		} else if !known {
+			status = wire.Repeated
+		} else if !bytes.Equal(cursor, req.GetCursor()) {
+			status = wire.Conflict
+		}
+		return err
+	})
+	return &pb.Response{Body: &pb.Response_Compared{Compared: uint32(status)}}, err
 }
 
-// compareEvents also returns the stored event at the append's last number, without its data, or nil if that is gone.
-// The store still gives trimmed events until their space is reclaimed.
-func (r *Replica) compareEvents(ctx context.Context, a *wire.Append, events []byte) (verdict wire.Status, last *store.Event) {
-	verdict = wire.Stored
-	from, end := a.Seq, a.Seq+wire.Seq(a.Count)
-	next := func() (event []byte) {
-		event, events, _ = wire.NextEvent(events)
-		from++
-		return event
-	}
-	for from < end && verdict != wire.Conflict {
-		err := r.repeats.read(ctx, a.Shard, from, end, func(stored store.Event) bool {
-			if !bytes.Equal(next(), stored.Data) {
-				verdict = wire.Conflict
+// compareEvents also returns the log index of the append's last event, or 0 if that is gone.
+// A set still gives trimmed events until their space is reclaimed.
+func (a asked) compareEvents(ctx context.Context, s stream, req *pb.CompareRequest) (status wire.Status, lastIndex uint64, _ error) {
+	first := wire.Seq(req.GetSeq())
+	from, end := first, first+wire.Seq(len(req.GetSums()))
+	for status = wire.Stored; from < end && status != wire.Conflict; {
+		err := a.readEvents(ctx, s, from, end, func(stored storage.Event) bool {
+			if from = stored.Seq + 1; xxhash.Sum64(stored.Data) != req.GetSums()[stored.Seq-first] {
+				status = wire.Conflict
 			} else if from == end {
-				last = &store.Event{Seq: stored.Seq, Index: stored.Index, UnixMilli: stored.UnixMilli}
+				lastIndex = stored.Index
 			}
-			return verdict != wire.Conflict
+			return status != wire.Conflict
 		})
 		if gone, _ := errors.AsType[*pb.Error](err); gone.GetCode() == pb.Code_CODE_TRIMMED {
-			verdict = wire.Repeated
-			for from < min(wire.Seq(gone.GetFirst()), end) {
-				next()
-			}
+			status, from = wire.Repeated, max(from+1, wire.Seq(gone.GetFirst()))
 		} else if err != nil {
-			return wire.Busy, nil
+			return 0, 0, err
 		}
 	}
-	return verdict, last
+	return status, lastIndex, nil
 }
 
-// compareCursor finds a stream's latest cursor in the state machine, and an earlier one in the log.
-func (r *Replica) compareCursor(a *wire.Append, last *store.Event) wire.Status {
-	r.mu.RLock()
-	_, next := r.machine.Bounds(a.Shard)
-	cursor := r.machine.Cursor(a.Shard)
-	// A stream that has no cursor never had one.
-	known, same := len(cursor) == 0 || a.Seq+wire.Seq(a.Count) == next, bytes.Equal(cursor, a.Cursor)
-	r.mu.RUnlock()
-	switch {
-	case known && same:
-		return wire.Stored
-	case known:
-		return wire.Conflict
-	case last == nil:
-		return wire.Repeated
+// earlierCursor looks in the bundle of a log index for the cursor of the append that ended just before a number.
+func (a asked) earlierCursor(ctx context.Context, s stream, index uint64, end wire.Seq) (cursor []byte, found bool, err error) {
+	for i := 0; i < len(s.sources) && !found && err == nil; i++ {
+		err = a.ask(ctx, s.sources[i], false, func(h storage.History) (err error) {
+			cursor, found, err = h.Cursor(ctx, s.sources[i].at, index, s.id, end)
+			return err
+		})
 	}
-	return r.compareLoggedCursor(a, last)
-}
-
-func (r *Replica) compareLoggedCursor(a *wire.Append, last *store.Event) wire.Status {
-	data, kept, err := r.repeats.logged(last.Index)
-	if err == nil && !kept {
-		return wire.Repeated
-	}
-	var bundle wire.Bundle
-	entry, parseErr := wire.ParseEntry(data)
-	if err != nil || parseErr != nil || entry.UnixMilli != last.UnixMilli || bundle.Parse(entry.Body) != nil {
-		return wire.Busy
-	}
-	// The log does not say which of several appends for one number counted.
-	var matching, differing bool
-	for i := range bundle.Appends {
-		b := &bundle.Appends[i]
-		end := b.Seq + wire.Seq(b.Count)
-		if b.Shard != a.Shard || b.Token != a.Token || last.Seq < b.Seq || last.Seq >= end {
-			continue
-		}
-		// A cursor belongs to the end of its batch.
-		if bytes.Equal(b.Cursor, a.Cursor) && (len(a.Cursor) == 0 || end == last.Seq+1) {
-			matching = true
-		} else {
-			differing = true
-		}
-	}
-	switch {
-	case matching && differing:
-		return wire.Repeated
-	case matching:
-		return wire.Stored
-	case differing:
-		return wire.Conflict
-	}
-	return wire.Busy
+	return cursor, found, err
 }

@@ -16,7 +16,9 @@ import (
 const (
 	// A door probes on every beat. One that has been silent for this many is gone.
 	silentBeats = 30
-	maxDoorSend = 256 << 20
+	// If this many probes come within one of the server's beats, its clock stands still, and they stand in for it.
+	stoppedProbes = 3
+	maxDoorSend   = 256 << 20
 )
 
 // doors are the front doors that are linked to this server.
@@ -112,6 +114,12 @@ func (r *Replica) announce() {
 	s := r.standing.Load()
 	t := &pb.Topology{Server: r.cfg.ID, Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), PassSecret: r.doors.passSecret}
+	if s.Leading {
+		t.Layout = r.layout.Load()
+	}
+	if health := r.health.Load(); health != nil {
+		t.FullSets = health.full
+	}
 	for _, l := range r.doors.links {
 		l.out.SendMessage(wire.TypeTopology, t)
 	}
@@ -162,7 +170,7 @@ func (r *Replica) serveRenewals(conn net.Conn, _ uint64) {
 }
 
 func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error {
-	for {
+	for beats, stood := r.beats.Load(), 0; ; {
 		t, body, err := frames.Next()
 		if err != nil {
 			return err
@@ -170,6 +178,11 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 		l.silent.Store(0)
 		switch t {
 		case wire.TypeProbe:
+			if stood++; r.beats.Load() != beats {
+				beats, stood = r.beats.Load(), 0
+			} else if stood%stoppedProbes == 0 {
+				r.pulse.fire()
+			}
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
 		case wire.TypeBundle:
 			term, entry, err := wire.SplitID(body)

@@ -15,8 +15,9 @@ import (
 	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
-	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -30,6 +31,37 @@ type rig struct {
 	low       atomic.Bool
 	wallAhead atomic.Int64
 	secrets   uint64
+	bent      atomic.Pointer[bentHistory] // if set, stands before the node's history
+}
+
+type bentHost struct {
+	storage.Host
+	rig *rig
+}
+
+func (h bentHost) Set(set wire.SetID) storage.History {
+	bent := h.rig.bent.Load()
+	if bent == nil {
+		return h.Host.Set(set)
+	}
+	return bentHistory{h.Host.Set(set), bent.beforeRead}
+}
+
+// bentHistory has lost its bundles, and fails a read if beforeRead does.
+type bentHistory struct {
+	storage.History
+	beforeRead func(ctx context.Context, from wire.Seq) error
+}
+
+func (h bentHistory) Read(ctx context.Context, at storage.At, id wire.ShardID, from, end wire.Seq, last uint64, yield func(storage.Event) bool) error {
+	if err := turns.Aside(ctx, func() error { return h.beforeRead(ctx, from) }); err != nil {
+		return err
+	}
+	return h.History.Read(ctx, at, id, from, end, last, yield)
+}
+
+func (bentHistory) Cursor(context.Context, storage.At, uint64, wire.ShardID, wire.Seq) ([]byte, bool, error) {
+	return nil, false, nil
 }
 
 type lowDisk struct {
@@ -78,14 +110,15 @@ func start(t *testing.T, size uint64, keys ...*pb.Key) *rig {
 	r := &rig{t: t, ctx: ctx}
 	fs := lowDisk{disk.Dir(t.TempDir()), &r.low}
 	snapshot := state.New(&pb.Genesis{DriftPpm: 100_000, Keys: keys}).BeginSnapshot()
-	must(0, consensus.Found(fs, members, catalog.Origin, func(w io.Writer) (err error) {
+	must(0, consensus.Found(fs, members, state.Origin, func(w io.Writer) (err error) {
 		_, err = (&Replica{ctx: ctx}).stream(snapshot, w)
 		return err
 	}))
 	clk, logger := steppedClock{ahead: &r.wallAhead}, slog.New(slog.DiscardHandler)
 	network := transport.New(transport.Config{Cluster: "test", Self: 1, SelfAddr: "self"})
 	t.Cleanup(network.Close)
-	r.Replica = must(Start(Config{Cluster: "test", ID: 1, Seeds: members, FS: fs, Witness: disk.Dir(t.TempDir()), Net: network, Clock: clk, Logger: logger}))
+	r.Replica = must(Start(Config{Cluster: "test", ID: 1, Seeds: members, FS: fs, Witness: disk.Dir(t.TempDir()), Net: network, Clock: clk, Logger: logger,
+		wrap: func(h storage.Host) storage.Host { return bentHost{h, r} }}))
 	t.Cleanup(func() { must(0, r.Stop()) })
 	r.door = door.Start(door.Config{Cluster: "test", Server: 1, Seeds: members, Net: network, Clock: clk, Logger: logger})
 	t.Cleanup(r.door.Close)

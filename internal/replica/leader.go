@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -67,6 +66,7 @@ func (a app) Changed(v consensus.View) {
 		old.end()
 	}
 	a.announce()
+	a.pulse.fire()
 }
 
 // Propose implements consensus.App.
@@ -91,6 +91,9 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 		r.cfg.Logger.Warn("refused a bundle from a door of an earlier release: upgrade that node")
 		return fmt.Errorf("%w %d in a door's bundle", wire.ErrVersion, e.Version)
 	}
+	if e.Kind == wire.KindHeads {
+		entry = r.withoutSecrets(entry, e.Body)
+	}
 	entry = bytes.Clone(entry)
 	wire.StampEntry(entry, link, r.cfg.Clock.Wall().UnixMilli())
 	l := &r.leader
@@ -100,6 +103,29 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 		return fmt.Errorf("the leader has no room for an entry of kind %d", e.Kind)
 	}
 	return nil
+}
+
+type parsedHeads struct {
+	heads  wire.Heads
+	bundle wire.Bundle
+}
+
+var parsedHeadsPool = sync.Pool{New: func() any { return new(parsedHeads) }}
+
+// withoutSecrets checks the sessions' secrets in a KindHeads entry now, so that the log need not carry them.
+// If one is wrong, or the state is too old to tell, they stay for apply to check. It changes the entry in place.
+func (r *Replica) withoutSecrets(entry, body []byte) []byte {
+	p := parsedHeadsPool.Get().(*parsedHeads)
+	defer parsedHeadsPool.Put(p)
+	if p.heads.Parse(body) != nil || p.bundle.Parse(p.heads.Bundle) != nil {
+		return entry
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.machine == nil || !r.machine.Vouches(p.bundle.Appends) {
+		return entry
+	}
+	return wire.DropSecrets(entry, &p.heads, &p.bundle)
 }
 
 // submit commits a command of the server's own, if it still leads in the term of s, in which it decided on the
@@ -159,14 +185,8 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome) {
 
 	switch door := r.doors.get(e.Link); {
 	case door == nil:
-	case e.Kind != wire.KindAppends:
+	case e.Kind != wire.KindAppends && e.Kind != wire.KindHeads:
 		door.out.SendCall(wire.TypeResults, e.Number, &pb.Responses{Responses: out.Responses})
-	case e.Number&wire.Unchanging == 0 && slices.Contains(out.Statuses, wire.Repeated):
-		statuses := slices.Clone(out.Statuses)
-		r.tasks.Go(func() {
-			r.compareRepeats(applied.Index, e.Body, statuses)
-			door.sendStatuses(e.Number, statuses)
-		})
 	default:
 		door.sendStatuses(e.Number, out.Statuses)
 	}

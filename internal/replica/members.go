@@ -43,7 +43,10 @@ func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error
 	case pb.MemberRequest_ACTION_ADD:
 		return r.node.AddMember(ctx, req.GetMember())
 	case pb.MemberRequest_ACTION_REMOVE:
-		return r.node.RemoveMember(ctx, req.GetMember().GetId())
+		if err := r.node.RemoveMember(ctx, req.GetMember().GetId()); err != nil {
+			return err
+		}
+		return r.awaitLeaving(ctx, req.GetMember().GetId())
 	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
 		return r.node.Transfer(ctx, req.GetMember().GetId())
 	}

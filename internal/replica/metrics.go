@@ -64,11 +64,11 @@ func (r *Replica) knownTotals() (totals state.Stats, known bool) {
 // Metrics reports on the server. The state machine's figures are the cluster's, and the same on each.
 func (r *Replica) Metrics() metrics.Collector {
 	return func(m metrics.Sink) {
-		node, stored := r.node.Status(), r.store.Stats()
+		node, stored := r.node.Status(), r.stored()
 		m.Flag("leader", "1 on the leader.", node.Leading)
 		m.Flag("has_leader", "1 if the server knows of a leader.", node.Leader != 0)
 		m.Flag("sure", "1 if the server trusts its disk, and so votes.", node.Sure)
-		m.Flag("problem", "1 if `driftproof status` names a problem of this server.", node.Problem != "" || stored.Problem != "")
+		m.Flag("problem", "1 if `driftproof status` names a problem of this server.", node.Problem != "" || stored.problem != "")
 		m.Counter("terms_total", "The Raft term, which rises with each election.", node.Term)
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
 		m.Gauge("unapplied_entries", "Entries that are committed and wait to be applied.", float64(node.Commit-min(node.Applied, node.Commit)))
@@ -79,11 +79,11 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("voter", "1 if the server is a member and not a learner.", slices.ContainsFunc(voters, func(v *pb.Member) bool { return v.Id == r.cfg.ID }))
 		m.Durations("log_sync_seconds", "Time to write and sync one batch of the log.", &r.node.Writes)
 		m.Counter("backups_total", "Backups that this process has sent in full.", r.backups.Load())
-		m.Gauge("sealed_bytes", "Size of the sealed history.", float64(stored.SealedBytes))
-		m.Gauge("sealed_events", "Events in the sealed history.", float64(stored.SealedEvents))
-		m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(stored.ArchivedBytes))
-		m.Gauge("runs", "Files that the sealed history is in.", float64(stored.Runs))
-		m.Gauge("unsealed_windows", "Full windows of the log that wait to be sealed. At 6, applying the log waits.", float64(stored.Unsealed))
+		m.Gauge("sealed_bytes", "Size of the sealed history.", float64(stored.bytes))
+		m.Gauge("sealed_events", "Events in the sealed history.", float64(stored.events))
+		m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(stored.archivedBytes))
+		m.Gauge("runs", "Files that the sealed history is in.", float64(stored.runs))
+		m.Gauge("unsealed_windows", "Windows that are cut and have no run here yet. At 8 in a set's majority, its appends are refused.", float64(stored.unsorted))
 
 		free, untilFull := float64(r.free.Load()), math.Inf(1)
 		if rate := r.fillRate.Load(); rate > 0 || r.diskFull() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -9,7 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func appendNumber(b []byte, n protowire.Number, v uint64) []byte {
 }
 
 // appendEvent appends a pb.Event as field n.
-func appendEvent(b []byte, n protowire.Number, e store.Event) []byte {
+func appendEvent(b []byte, n protowire.Number, e storage.Event) []byte {
 	var room [48]byte
 	head := appendNumber(room[:0], eventSeq, uint64(e.Seq))
 	head = appendNumber(head, eventToken, uint64(e.Token))
@@ -95,6 +96,7 @@ func (a asked) sendPage(id uint64, n protowire.Number, fill func(context.Context
 			p := newPage()
 			defer pages.Put(p)
 			ready, err := fill(ctx, p)
+			err = cmp.Or(err, ctx.Err()) // a withdrawal ends a wait too, and must not pass for its end
 			if sent = ready && err == nil; sent {
 				a.door.Send(wire.TypeReply, func(b []byte) []byte { return appendBytes(wire.AppendID(b, id), n, p.body) })
 			}

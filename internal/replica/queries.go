@@ -29,6 +29,7 @@ type asked struct {
 	key, caller uint64
 	door        *wire.Outbox
 	pageBytes   int
+	local       bool // only this server's own copy of a set may answer
 }
 
 // serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
@@ -59,7 +60,7 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 		go func() {
 			defer withdraw()
 			defer running.CompareAndDelete(id, &withdraw)
-			asked{Replica: r, ctx: wanted, key: req.GetKeyId(), caller: req.GetCaller(), door: out,
+			asked{Replica: r, ctx: wanted, key: req.GetKeyId(), caller: req.GetCaller(), door: out, local: req.GetLocal(),
 				pageBytes: int(min(cmp.Or(req.GetPageBytes(), pageBytes), pageBytes))}.reply(id, req)
 		}()
 	}
@@ -126,6 +127,8 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 		return nil, err
 	}
 	switch body := req.GetBody().(type) {
+	case *pb.Request_Compare:
+		return a.compare(body.Compare)
 	case *pb.Request_Settle:
 		return a.settle(body.Settle)
 	case *pb.Request_Describe:
@@ -280,20 +283,22 @@ func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
 		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
 		var ended, older bool
 		var end wire.Seq
-		index, err := a.view(func(m *state.Machine) error {
+		var s stream
+		_, err := a.view(func(m *state.Machine) error {
 			if int(id) >= m.Shards() {
 				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
 			}
-			ended, end, older = m.Settle(id, token)
+			if ended, end, older = m.Settle(id, token); older {
+				s = streamOf(m, id)
+			}
 			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
 		})
 		if err == nil && older {
-			if err = a.store.WaitVisible(a.ctx, index); err == nil {
-				err = a.inTurn(0, func(ctx context.Context) (err error) {
-					end, err = a.store.Ended(ctx, id, token)
-					return err
-				})
-			}
+			a.awaitOwn(a.ctx, s.sources[0])
+			err = a.inTurn(0, func(ctx context.Context) (err error) {
+				end, err = a.endOf(ctx, s, token)
+				return err
+			})
 		}
 		if err != nil {
 			return nil, err

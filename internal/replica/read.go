@@ -5,24 +5,15 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-// stream is a shard's stream as of one log index. A name that was never acquired has an empty one.
-type stream struct {
-	id         wire.ShardID
-	exists     bool
-	first, end wire.Seq
-	index      uint64 // of its last append
-}
 
 func (a asked) lookUp(name string) (s stream, err error) {
 	s.first, s.end = 1, 1
 	_, err = a.view(func(m *state.Machine) error {
-		if s.id, s.exists = m.Lookup(name); s.exists {
-			s.first, s.end = m.Bounds(s.id)
-			s.index = m.LastAppend(s.id)
+		if id, exists := m.Lookup(name); exists {
+			s = streamOf(m, id)
 		}
 		return m.Authorize(a.key, pb.Role_ROLE_READ, name)
 	})
@@ -99,12 +90,10 @@ func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 	case req.GetLast() != 0:
 		return s.end - min(wire.Seq(req.GetLast()), s.end-s.first), nil
 	case req.GetSinceUnixMs() != 0 && s.first < s.end:
-		if err := a.store.WaitVisible(a.ctx, s.index); err != nil {
-			return 0, err
-		}
 		var from wire.Seq
+		a.awaitOwn(a.ctx, s.sources[0])
 		err := a.inTurn(responseRead, func(ctx context.Context) (err error) {
-			from, err = a.store.Seek(ctx, s.id, s.first, s.end, req.GetSinceUnixMs())
+			from, err = a.seek(ctx, s, req.GetSinceUnixMs())
 			return err
 		})
 		return from, err
@@ -124,7 +113,7 @@ func (a asked) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
 			return []topic{{shard: req.GetShard()}}
 		})
 	}
-	return s.exists && a.store.WaitEvent(ctx, s.id, seq) == nil
+	return s.exists && a.awaitEvent(ctx, s.id, seq)
 }
 
 func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error {
@@ -139,11 +128,9 @@ func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) erro
 	if limit > 0 {
 		end = min(end, from+wire.Seq(limit))
 	}
-	if err := a.store.WaitVisible(a.ctx, s.index); err != nil {
-		return err
-	}
+	a.awaitOwn(a.ctx, s.sources[0])
 	_, err := a.sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
-		err := a.store.Read(ctx, s.id, from, end, func(e store.Event) bool {
+		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
 			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
 			return len(p.body) < a.pageBytes
 		})

@@ -103,7 +103,6 @@ func TestFeedsWorkOnlyInTurnsAndNeverHoldUpAppends(t *testing.T) {
 	r.until("the feed has come", func() bool { return r.feeds.Load() == 1 })
 	r.append(l, 1, "stored while every turn is taken")
 	r.call(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{Shard: "a", From: 2}}})
-	must(0, r.store.WaitVisible(r.ctx, must(asked{Replica: r.Replica, key: r.root.GetId()}.lookUp("a")).index))
 	close(release)
 	if got := (<-page).GetFeed().GetStreams(); len(got) != 1 {
 		t.Errorf("the feed did not wait for its turn: it has %v", got)

@@ -70,7 +70,7 @@ func TestAReplayingLeaderTrimsNothing(t *testing.T) {
 	r.call(&pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}})
 	cut := serviceTime()
 	r.until("the events are sealed and too old", func() bool {
-		return r.store.Stats().SealedEvents == 10 && serviceTime() > cut+int64(2*wire.TickCap)
+		return r.stored().events == 10 && serviceTime() > cut+int64(2*wire.TickCap)
 	})
 	r.expire()
 	if first, _ := r.bounds(0); first != 1 {

@@ -1,5 +1,5 @@
-// Package replica is one server's copy of the service. It applies the log to the state machine and
-// the store, takes bundles from doors while it leads, and answers their queries.
+// Package replica is one server's copy of the service. It applies the log to the state machine, feeds
+// storage nodes the verdicts, takes doors' entries while it leads, and answers their queries.
 package replica
 
 import (
@@ -13,13 +13,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/blob"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -37,14 +38,18 @@ type Config struct {
 	Net         *transport.Network
 	Clock       clock.Clock
 	Logger      *slog.Logger
-	Store       store.Options
+	Store       storage.Options
 	Limits      Limits
+
+	wrap func(storage.Host) storage.Host // lets a test come between the replica and its own node
 }
 
 // Limits are thresholds that tests make small, so that a little load reaches them. Zero means the default.
 type Limits struct {
 	// SnapshotBytes is the growth of the log at which a snapshot is due.
 	SnapshotBytes int64
+	// WindowBytes is the weight at which a set's window is cut.
+	WindowBytes int
 	// Cores is how many cores the replica sizes its background work for.
 	Cores int
 	Log   consensus.Limits
@@ -58,8 +63,9 @@ type Replica struct {
 	tasks   sync.WaitGroup
 	started chan struct{} // closed once node is set
 	node    *consensus.Node
-	store   *store.Store
-	repeats *repeats
+	storage *storage.Node
+	blobs   *blob.Exchange
+	nodes   storageNodes
 	// incarnation is random, and so tells this process from every other that has had the server's id.
 	incarnation     uint64
 	changingMembers chan struct{} // one slot, so that member requests are acted on in the order of their turns
@@ -72,6 +78,15 @@ type Replica struct {
 	sample  sample
 	taking  *taking // nil unless a backup is under way
 	applied signal  // index rose
+	grew    signal  // a ledger did
+	// pulse fires at each beat and when the sets change. news rings when a node has reported.
+	pulse     signal
+	news      chan struct{}
+	followers followers
+	layout    atomic.Pointer[pb.Layout]  // the machine's
+	health    atomic.Pointer[setsHealth] // nil unless it leads
+	// While keepTrimmed is above zero, this server lets no trimmed event be dropped.
+	keepTrimmed atomic.Int32
 
 	watchers watchers
 	reading  *turns.Scheduler[flow] // gives a turn to each read that is working, not waiting
@@ -103,30 +118,30 @@ func Start(cfg Config) (*Replica, error) {
 	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes
 	r.doors.passSecret = datagram.NewSecret()
-	r.space.recheck = make(chan struct{}, 1)
+	r.space.recheck, r.news = make(chan struct{}, 1), make(chan struct{}, 1)
 
 	var err error
-	r.store, err = store.Open(store.Config{Cluster: cfg.Cluster, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net,
-		Peers: r.peers, Leading: func() bool { return r.standing.Load().Leading }, Term: func() uint64 { return r.standing.Load().Term },
-		Bounds: r.bounds, LastAppend: r.lastAppend, LastTrim: r.lastTrim.Load, LastTrimOf: r.lastTrimOf, Options: cfg.Store})
+	r.blobs = blob.New(cfg.Net, cfg.Clock)
+	context.AfterFunc(r.ctx, r.blobs.Close)
+	r.storage, err = storage.Open(storage.Config{ID: cfg.ID, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Blobs: r.blobs, Options: cfg.Store})
 	if err != nil {
 		r.fail(err)
 		return nil, err
 	}
+	r.nodes.own, r.nodes.remote = &storageNode{Host: r.storage, id: cfg.ID, ctx: r.ctx}, map[uint64]*storageNode{}
+	if cfg.wrap != nil {
+		r.nodes.own.Host = cfg.wrap(r.storage)
+	}
+	r.nodes.fed.Store(&[]*storageNode{r.nodes.own})
 	r.checkDisk()
-	r.repeats = newRepeats(r)
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
-		Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log})
+		Net: cfg.Net, Blobs: r.blobs, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log})
 	if err != nil {
 		r.fail(err)
-		_ = r.store.Close()
+		_ = r.storage.Close()
 		return nil, err
 	}
 	r.replayed.Store(r.node.Status().Commit)
-	if err := r.reconcile(); err != nil {
-		r.fail(err)
-		return nil, errors.Join(err, r.Stop())
-	}
 	close(r.started)
 	cfg.Net.Handle(transport.Link, r.serveLink)
 	cfg.Net.Handle(transport.Query, r.serveQueries)
@@ -134,38 +149,23 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() {
 		clock.Every(r.ctx, cfg.Clock, beat, func() {
 			r.beats.Add(1)
-			r.space.checkSoon()
+			ring(r.space.recheck)
+			r.pulse.fire()
+			r.feedLedgers(true)
 			r.dropSilentDoors()
 		})
 	})
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, fillEvery, r.fillMeter()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
-	r.startUpkeep()
+	r.tasks.Go(r.steward)
+	r.sweep(r.ctx, r.expire)
+	r.startUpkeep(r.ctx, r.nodes.own)
 	r.watchSpace()
 	r.tasks.Go(func() {
 		<-r.node.Done()
 		r.fail(r.node.Err())
 	})
 	return r, nil
-}
-
-// reconcile has the store give up the runs that the log has lost. Nothing is applied before it returns.
-func (r *Replica) reconcile() error {
-	var at store.StateAt
-	r.mu.RLock()
-	m := r.machine // the snapshot's state, and not the cluster's present one that view would give
-	r.mu.RUnlock()
-	if m != nil {
-		at = func(id wire.ShardID) (wire.Token, wire.Seq) {
-			if int(id) >= m.Shards() {
-				return 0, 1
-			}
-			_, next := m.Bounds(id)
-			return m.Token(id), next
-		}
-	}
-	log := r.node.Status()
-	return r.store.Reconcile(store.LogEnd{Commit: log.Commit, Last: log.Last, Term: log.Term}, at)
 }
 
 // Done is closed when the replica has stopped or failed.
@@ -181,14 +181,9 @@ func (r *Replica) Err() error {
 
 // Stop hands over leadership, if the replica has it, and closes its files.
 func (r *Replica) Stop() error {
-	// The node waits for the apply goroutine, and on a full disk that waits for the store.
-	closed := make(chan error, 1)
-	go func() { closed <- r.store.Close() }()
 	err := r.node.Stop()
 	r.fail(nil)
-	if closing := <-closed; err == nil {
-		err = closing
-	}
+	err = errors.Join(err, r.storage.Close())
 	r.tasks.Wait()
 	return err
 }
@@ -204,20 +199,4 @@ func (r *Replica) bounds(id wire.ShardID) (first, next wire.Seq) {
 		return 1, 1
 	}
 	return r.machine.Bounds(id)
-}
-
-func (r *Replica) lastAppend(id wire.ShardID) uint64 {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.machine.LastAppend(id)
-}
-
-func (r *Replica) peers() []*pb.Member {
-	var peers []*pb.Member
-	for _, m := range r.standing.Load().Members {
-		if m.GetId() != r.cfg.ID {
-			peers = append(peers, m)
-		}
-	}
-	return peers
 }

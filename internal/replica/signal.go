@@ -26,3 +26,21 @@ func (s *signal) fire() {
 		s.next = nil
 	}
 }
+
+// fired reports whether a channel from wait has been closed.
+func fired(next <-chan struct{}) bool {
+	select {
+	case <-next:
+		return true
+	default:
+		return false
+	}
+}
+
+// ring wakes the one goroutine that waits on a channel with one slot. Rings that it has not heard yet count as one.
+func ring(bell chan struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
+	}
+}

@@ -13,11 +13,13 @@ import (
 
 // A snapshot is due once the log has grown by this much, and by snapshotRatio times the last
 // snapshot, which keeps snapshots a small part of all writing. Each entry counts for entryCost
-// more than its size, so that an idle cluster's ticks are cut off too.
+// more than its size, so that an idle cluster's ticks are cut off too, and each append for appendCost
+// more, so that a restart has a second or two of them to apply.
 const (
 	snapshotEvery = 256 << 20
 	snapshotRatio = 10
 	entryCost     = 640
+	appendCost    = 16
 	// Applying is slower while a snapshot is open. So when the log grows fast, snapshots are kept this
 	// far apart in service time, for up to snapshotStretch times the bytes.
 	snapshotGap     = 6 * time.Second
@@ -42,17 +44,17 @@ func (s *snapshots) due(now time.Duration) bool {
 	return s.logged >= enough && now-s.began >= snapshotGap || s.logged >= snapshotStretch*enough
 }
 
-// maybeSnapshot starts a snapshot at e if one is due and the store ends a run there. A restart
-// rebuilds the store's tail by applying the log again, so the log may go only as far as it is sealed.
-func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration, runEnds bool) {
+// maybeSnapshot starts a snapshot at e if one is due.
+func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
 	s := &r.snapshots
-	s.logged += int64(len(e.Data)) + entryCost
+	s.logged += int64(len(e.Data) + entryCost + appendCost*len(r.outcome.Statuses))
 	if len(r.outcome.Statuses) > 0 {
-		r.space.noteAppends(len(e.Data))
+		r.space.noteAppends(len(e.Data), r.outcome.Weight)
 	}
-	if !runEnds || !s.due(now) && !r.snapshotFreesSpace() || !s.writing.CompareAndSwap(false, true) {
+	if !s.due(now) && !r.space.freeLog.Load() || !s.writing.CompareAndSwap(false, true) {
 		return
 	}
+	r.space.freeLog.Store(false)
 	s.logged, s.began = 0, now
 	covered := r.space.appended.Swap(0)
 	r.mu.Lock()
@@ -63,11 +65,10 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration, runEnds bo
 		defer r.abort(snapshot)
 		err := r.node.SaveSnapshot(e.Index, func(w io.Writer) error {
 			size, err := r.stream(snapshot, w)
-			if err != nil {
-				return err
+			if err == nil {
+				s.size.Store(size)
 			}
-			s.size.Store(size)
-			return r.store.WaitSealed(r.ctx, e.Index)
+			return err
 		})
 		if err != nil && r.ctx.Err() == nil {
 			r.space.appended.Add(covered)

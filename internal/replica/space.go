@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +20,8 @@ const (
 	// The log is cut short only if that frees this much, and as much as the snapshot takes.
 	worthFreeing = 16 << 20
 	freeEvery    = 500 * time.Millisecond
-	// The leader is not told of the others' disks. But when those are full, appends stop. So it also
-	// cuts the log short after this many times freeEvery with no append.
+	// A server is not told of the others' disks, for which it keeps its log. But when those are full, appends
+	// stop. So it also cuts the log short after this many times freeEvery with no append.
 	quietRounds = 10
 )
 
@@ -28,19 +29,27 @@ const (
 type space struct {
 	recheck  chan struct{}
 	appended atomic.Int64 // bytes of appends in the log since the last snapshot
+	stored   int          // the apply goroutine's count toward recheckBytes
+	freeLog  atomic.Bool  // a snapshot is wanted before it is due
 }
 
-func (s *space) checkSoon() {
-	select {
-	case s.recheck <- struct{}{}:
-	default:
+func (s *space) noteAppends(logged, weight int) {
+	s.appended.Add(int64(logged))
+	if s.stored += logged + weight; s.stored >= recheckBytes {
+		s.stored = 0
+		ring(s.recheck)
 	}
 }
 
-func (s *space) noteAppends(bytes int) {
-	if now := s.appended.Add(int64(bytes)); now/recheckBytes != (now-int64(bytes))/recheckBytes {
-		s.checkSoon()
+var lacksReserve = fmt.Sprintf("has less than its reserve of %d MiB free on its disk", diskReserve>>20)
+
+// unclaimed returns a node's free space, less what the events in its bundle log will take in runs.
+func unclaimed(report *pb.NodeReport) uint64 {
+	free := report.GetFreeBytes()
+	for _, set := range report.GetSets() {
+		free -= min(free, set.GetUnsortedBytes())
 	}
+	return free
 }
 
 func (r *Replica) diskFull() bool { return r.free.Load() < diskReserve }
@@ -72,29 +81,19 @@ func (r *Replica) checkDisk() {
 	r.leader.mu.Lock()
 	owed := 2 * uint64(r.leader.lanes.Unapplied())
 	r.leader.mu.Unlock()
-	owed += uint64(r.store.Unwritten())
-	free, err := r.cfg.FS.Free()
+	report, err := r.storage.Report(r.ctx)
 	if err != nil {
 		r.cfg.Logger.Warn("cannot measure the free disk space", "error", err)
 		return
 	}
-	was := r.diskFull()
+	was, free := r.diskFull(), unclaimed(report)
 	if r.free.Store(free - min(owed, free)); r.diskFull() != was {
 		r.announce()
 	}
 }
 
-func (r *Replica) logWorthFreeing() bool {
-	return r.space.appended.Load() >= max(worthFreeing, r.snapshots.size.Load())
-}
-
-// snapshotFreesSpace reports whether the cut just applied calls for a snapshot before one is due.
-func (r *Replica) snapshotFreesSpace() bool {
-	return r.outcome.FreeLog || r.diskFull() && r.logWorthFreeing()
-}
-
-// logCutter returns what runs every freeEvery, to have the leader ask for a cut. The log goes only
-// up to a snapshot, which needs a cut, and on a full disk no append comes to make one.
+// logCutter returns what runs every freeEvery, to ask for a snapshot. The log goes only up to one,
+// and on a full disk no append comes to make it due.
 func (r *Replica) logCutter() func() {
 	var last int64
 	quiet := 0
@@ -102,10 +101,8 @@ func (r *Replica) logCutter() func() {
 		if quiet++; r.space.appended.Load() != last {
 			last, quiet = r.space.appended.Load(), 0
 		}
-		s := r.standing.Load()
-		if s.Leading && r.logWorthFreeing() && !r.snapshots.writing.Load() && (quiet >= quietRounds || quiet > 0 && r.diskFull()) {
-			_ = r.submit(s.ctx, s, &pb.Request{Body: &pb.Request_FreeLog{FreeLog: &pb.FreeLog{}}}) // or else the next round does
-			quiet = 0
+		if last >= max(worthFreeing, r.snapshots.size.Load()) && (quiet >= quietRounds || r.diskFull()) {
+			r.space.freeLog.Store(true)
 		}
 	}
 }

@@ -42,10 +42,9 @@ func TestAFullDiskGetsBackTheSpaceOfTheLogAndOfUnsealedEvents(t *testing.T) {
 	r := startAlone(t)
 	l := r.acquire("a")
 	next := r.fillDisk(l, worthFreeing>>20+1)
-	files := len(must(r.cfg.FS.List("log")))
 	r.low.Store(true)
-	r.until("the events are sealed", func() bool { return r.store.Stats().SealedEvents == uint64(next-1) })
-	r.until("the log has given files back", func() bool { return len(must(r.cfg.FS.List("log"))) < files-1 })
+	r.until("the events are sealed", func() bool { return r.stored().events == uint64(next-1) })
+	r.until("the bundle log has been dropped", func() bool { return must(r.storage.Report(r.ctx)).GetSets()[0].GetLogBytes() < 1<<20 })
 	r.call(trim("a", uint64(next)))
 	r.until("the runs are empty", func() bool { return r.bytesIn("runs") < 1<<10 })
 }

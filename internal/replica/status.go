@@ -2,9 +2,9 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -21,20 +21,50 @@ func (r *Replica) status() *pb.Response {
 	case s.Leading && s.serving():
 		freshness = pb.TotalsCurrent
 	}
-	node, stored := r.node.Status(), r.store.Stats()
+	node, stored := r.node.Status(), r.stored()
 	own := &pb.MemberStatus{
 		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,
-		Problem: cmp.Or(node.Problem, stored.Problem), DiskFreeBytes: r.free.Load(),
-		SealedBytes: stored.SealedBytes, SealedEvents: stored.SealedEvents, Version: version.String(),
+		Problem: cmp.Or(node.Problem, stored.problem), DiskFreeBytes: r.free.Load(),
+		SealedBytes: stored.bytes, SealedEvents: stored.events, Version: version.String(),
 	}
 	if r.diskFull() {
-		own.Problem = fmt.Sprintf("has less than its reserve of %d MiB free on its disk", diskReserve>>20)
+		own.Problem = lacksReserve
+	}
+	var reasons []string
+	if health := r.health.Load(); health != nil {
+		reasons = health.reasons
+	} else if node.Leading {
+		reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
-		Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
+		Reasons: reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
 		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness,
 	}}}
+}
+
+// storedHistory sums up the sets on this server's own disk.
+type storedHistory struct {
+	runs, bytes, events, archivedBytes, unsorted uint64
+	problem                                      string
+}
+
+func (r *Replica) stored() (sum storedHistory) {
+	s := r.standing.Load()
+	views, _ := r.viewSets(s) // before the report, so that what is due was due by then
+	report, _ := r.storage.Report(r.ctx)
+	sum.problem = report.GetProblem()
+	for _, set := range report.GetSets() {
+		sum.runs, sum.bytes, sum.events = sum.runs+set.GetRuns(), sum.bytes+set.GetRunBytes(), sum.events+set.GetRunEvents()
+		sum.archivedBytes, sum.unsorted = sum.archivedBytes+set.GetArchivedBytes(), sum.unsorted+uint64(set.GetUnsortedWindows())
+		sum.problem = cmp.Or(sum.problem, set.GetProblem())
+	}
+	for _, v := range views {
+		if own := sets.Find(sets.Nodes(v), r.cfg.ID); own != nil && s.Leader != 0 {
+			sum.problem = cmp.Or(sum.problem, v.Trouble(own, sets.Report{NodeReport: report}))
+		}
+	}
+	return sum
 }

@@ -3,12 +3,13 @@ package replica
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -22,23 +23,67 @@ const (
 	trimBatch = 2048
 )
 
-// startUpkeep starts the work on history that needs the state machine or the log. The store reports
-// each job's failures in its status, and the next round tries again.
-func (r *Replica) startUpkeep() {
-	r.sweepForEver(r.expire)
-	r.sweepForEver(func() { _ = r.store.Reclaim(r.ctx, r.standing.Load().Leading) })
-	r.tasks.Go(func() {
-		clock.Every(r.ctx, r.cfg.Clock, upkeepPause, func() {
-			for r.archive() {
-				continue
+// startUpkeep starts the work on a node's history that needs the state machine or the log. The node reports
+// each job's failures, and the next round tries again.
+func (r *Replica) startUpkeep(ctx context.Context, n *storageNode) {
+	r.sweep(ctx, func() {
+		r.eachSet(n, func(_ *standing, set wire.SetID, lead bool) {
+			trims := storage.Trims{First: r.firstToKeep, Lead: lead}
+			if r.keepTrimmed.Load() == 0 {
+				trims.Last = r.lastTrim.Load()
 			}
+			_ = n.Set(set).Tidy(ctx, trims)
+		})
+	})
+	r.tasks.Go(func() {
+		clock.Every(ctx, r.cfg.Clock, upkeepPause, func() {
+			r.eachSet(n, func(s *standing, set wire.SetID, lead bool) {
+				for r.archive(ctx, s, n, set, lead) {
+					continue
+				}
+			})
 		})
 	})
 }
 
-func (r *Replica) sweepForEver(sweep func()) {
+// eachSet calls work for each set that lists a node, and says whether the node leads that set's work on object storage.
+// The leader picks its own node, or else the first that is well.
+func (r *Replica) eachSet(n *storageNode, work func(_ *standing, _ wire.SetID, lead bool)) {
+	s := r.standing.Load()
+	views, _ := r.viewSets(s)
+	for _, v := range views {
+		if !lists(v, n.id) {
+			continue
+		}
+		lead := s.Leading && n == r.nodes.own
+		if s.Leading && !lists(v, r.cfg.ID) {
+			i := slices.IndexFunc(v.GetMembers(), func(m *pb.SetMember) bool {
+				report := r.storageNode(m).report.Load()
+				return report != nil && report.Of(v.ID).GetComplete() >= v.Due
+			})
+			lead = i >= 0 && v.GetMembers()[i].GetId() == n.id
+		}
+		work(s, v.ID, lead)
+	}
+}
+
+// holdTrimmed keeps the events that are trimmed from now on, until release is called. The caller holds r.mu.
+func (r *Replica) holdTrimmed() (release func()) {
+	r.keepTrimmed.Add(1)
+	return func() { r.keepTrimmed.Add(-1) }
+}
+
+// firstToKeep reads the count last, so that it sees every hold that began before the trim.
+func (r *Replica) firstToKeep(id wire.ShardID) wire.Seq {
+	if first := r.firstKept(id); r.keepTrimmed.Load() == 0 {
+		return first
+	}
+	return 1
+}
+
+func (r *Replica) sweep(ctx context.Context, sweep func()) {
 	r.tasks.Go(func() {
-		for pause := upkeepPause; clock.Sleep(r.ctx, r.cfg.Clock, pause) == nil; {
+		for pause := upkeepPause; clock.Sleep(ctx, r.cfg.Clock, pause) == nil; {
 			began := r.cfg.Clock.Now()
 			sweep()
 			pause = min(max(upkeepPause, upkeepRest*r.cfg.Clock.Now().Sub(began)), maxUpkeepPause)
@@ -46,8 +91,8 @@ func (r *Replica) sweepForEver(sweep func()) {
 	})
 }
 
-func limitOf(rule *pb.RetentionRule) store.Limit {
-	limit := store.Limit{Bytes: rule.GetMaxBytes()}
+func limitOf(rule *pb.RetentionRule) storage.Limit {
+	limit := storage.Limit{Bytes: rule.GetMaxBytes()}
 	if ms := rule.GetMaxAgeMs(); ms > 0 {
 		// An event's service time is that of the tick before it, which makes it seem older than it is.
 		limit.Age = time.Duration(min(ms, math.MaxInt64/2/uint64(time.Millisecond)))*time.Millisecond + wire.TickCap
@@ -58,13 +103,15 @@ func limitOf(rule *pb.RetentionRule) store.Limit {
 // expire commits, if this server leads, the trims that the retention rules call for.
 func (r *Replica) expire() {
 	s := r.standing.Load()
-	var rules store.Retention
+	var rules storage.Retention
 	var applied []*pb.RetentionRule
 	var version uint64
+	var sources []source
 	if _, err := r.viewAs(s, func(m *state.Machine) error {
 		if s.Leading {
 			applied, version = m.Rules()
 		}
+		sources, rules.Now, rules.First = allSources(m), m.ServiceTime(), r.firstKept
 		return nil
 	}); err != nil {
 		return
@@ -75,9 +122,12 @@ func (r *Replica) expire() {
 			rules.MinAge = limit.Age
 		}
 	}
-	rules.Limit = func(id wire.ShardID) store.Limit {
+	rules.Limit = func(id wire.ShardID) storage.Limit {
 		r.mu.RLock()
 		defer r.mu.RUnlock()
+		if int(id) >= r.machine.Shards() {
+			return storage.Limit{}
+		}
 		return limitOf(r.machine.Retention(id))
 	}
 	batch := new(pb.TrimMany)
@@ -102,38 +152,27 @@ func (r *Replica) expire() {
 		}
 		return commit()
 	}
-	_ = r.store.Expire(s.ctx, rules)
+	for _, src := range sources {
+		if len(applied) > 0 || holds(src.state, r.cfg.ID) { // with no rules, that only clears the own node's last failure
+			_ = r.ask(s.ctx, src, len(applied) == 0, func(h storage.History) error { return h.Expire(s.ctx, src.at, rules) })
+		}
+	}
 	if s.ctx.Err() == nil {
 		_ = commit()
 	}
 }
 
-// archive does a round of the work for object storage, and reports whether there may be more.
-func (r *Replica) archive() (more bool) {
-	s := r.standing.Load()
-	var ledger store.Ledger
-	if _, err := r.viewAs(s, func(m *state.Machine) error {
-		ledger.Runs = archivedRuns(m)
-		return nil
-	}); err != nil {
+// archive does a round of a node's work for object storage, and reports whether there may be more.
+func (r *Replica) archive(ctx context.Context, s *standing, n *storageNode, set wire.SetID, lead bool) (more bool) {
+	change, _ := n.Set(set).Archive(ctx, lead)
+	if change == nil {
 		return false
 	}
-	if s.Leading {
-		ledger.Commit = func(ctx context.Context, add, remove []string) error {
-			change := &pb.ArchiveChange{Remove: remove}
-			for _, name := range add {
-				change.Add = append(change.Add, &pb.ArchivedRun{Name: name})
-			}
-			return r.submit(ctx, s, &pb.Request{Body: &pb.Request_Archive{Archive: change}})
-		}
+	change.Set = uint32(set)
+	for _, run := range change.GetAdd() {
+		run.Set = change.Set
 	}
-	more, _ = r.store.Archive(r.ctx, ledger)
-	return more
-}
-
-func archivedRuns(m *state.Machine) (names []string) {
-	for _, run := range m.Archived() {
-		names = append(names, run.GetName())
-	}
-	return names
+	err := r.submit(ctx, s, &pb.Request{Body: &pb.Request_Archive{Archive: change}})
+	r.feedNode(n, false)
+	return err == nil
 }

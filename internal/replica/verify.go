@@ -3,12 +3,15 @@ package replica
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -42,11 +45,21 @@ func (r *Replica) beginVerification() {
 	if old := r.verifying.Swap(v); old != nil {
 		old.cancel()
 	}
-	release := r.store.KeepTrimmed()
-	at, snapshot := store.Checkpoint{Index: r.index, Archived: archivedRuns(r.machine)}, r.machine.BeginSnapshot()
-	shards := r.machine.Shards()
-	snapshot.OnShard = func(token wire.Token, first wire.Seq) {
-		at.Streams = append(at.Streams, store.StreamState{Token: token, First: first})
+	release, snapshot, sources := r.holdTrimmed(), r.machine.BeginSnapshot(), allSources(r.machine)
+	type streamState struct {
+		token wire.Token
+		first wire.Seq
+	}
+	var streams []streamState
+	snapshot.OnShard = func(token wire.Token, first wire.Seq) { streams = append(streams, streamState{token, first}) }
+	checkpoints := make([]storage.Checkpoint, len(sources))
+	for i, src := range sources {
+		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: archivedRuns(r.machine, src.set), Stream: func(id wire.ShardID) (wire.Token, wire.Seq) {
+			if int(id) >= len(streams) {
+				return 0, 0
+			}
+			return streams[id].token, streams[id].first
+		}}
 	}
 	r.tasks.Go(func() {
 		defer close(v.done)
@@ -60,16 +73,52 @@ func (r *Replica) beginVerification() {
 			v.err = ctx.Err()
 			return
 		}
-		at.Streams = make([]store.StreamState, 0, shards)
 		state := sha256.New()
 		if _, v.err = r.stream(snapshot, state); v.err != nil {
 			return
 		}
-		var d store.Digest
-		if d, v.err = r.store.Digest(ctx, at); v.err == nil {
-			v.digest = &pb.Digest{Index: at.Index, State: state.Sum(nil), Archived: d.Archived, Events: d.Events, Stretches: d.Stretches[:], EndedRanges: d.Ended}
+		var d storage.Digest
+		for i := 0; i < len(sources) && v.err == nil; i++ {
+			v.err = r.addDigest(ctx, &d, sources[i], checkpoints[i])
+		}
+		if v.err == nil {
+			v.digest = &pb.Digest{Index: v.index, State: state.Sum(nil), Archived: d.Archived, Events: d.Events, Stretches: d.Stretches[:], EndedRanges: d.Ended}
 		}
 	})
+}
+
+// addDigest adds a set's history to the sum. It reads this server's own copy. The copies of a set that is not
+// on the servers are shared out among them, so that comparing the servers' sums compares every node.
+func (r *Replica) addDigest(ctx context.Context, sum *storage.Digest, src source, at storage.Checkpoint) error {
+	nodes := []*storageNode{r.nodes.own}
+	if !holds(src.state, r.cfg.ID) {
+		servers, members := r.standing.Load().Members, sets.Nodes(src.state)
+		own := max(slices.IndexFunc(servers, func(m *pb.Member) bool { return m.GetId() == r.cfg.ID }), 0)
+		nodes = nil
+		for i := own % len(members); i < len(members); i += len(servers) {
+			nodes = append(nodes, r.storageNode(members[i]))
+		}
+	}
+	var first storage.Digest
+	for i, n := range nodes {
+		d, err := n.Set(src.set).Digest(ctx, src.at, at)
+		switch {
+		case err != nil && n != r.nodes.own:
+			return fmt.Errorf("storage node %d: %w", n.id, err)
+		case err != nil:
+			return err
+		case i > 0 && d != first:
+			return fmt.Errorf("storage nodes %d and %d differ in the history of set %d", nodes[0].id, n.id, src.set)
+		}
+		first = d
+	}
+	if sum.Events, sum.Ended = sum.Events+first.Events, sum.Ended+first.Ended; src.set == 0 {
+		sum.Archived = first.Archived
+	}
+	for i, stretch := range first.Stretches {
+		sum.Stretches[i] += stretch
+	}
+	return nil
 }
 
 func (a asked) digest(index uint64) (*pb.Response, error) {

@@ -16,7 +16,6 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
-	"github.com/driftproof/driftproof/internal/store/catalog"
 )
 
 // A data folder holds an empty file named "driftproof.<format>.<cluster>.<server id>". With the
@@ -138,7 +137,7 @@ type Founding struct {
 func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
 	b := c.Backup
 	if b == nil {
-		return state.New(c.Genesis), catalog.Origin, nil
+		return state.New(c.Genesis), state.Origin, nil
 	}
 	for _, k := range c.Genesis.GetKeys() {
 		if err := b.State.RestoreKey(k); err != nil {
@@ -179,7 +178,7 @@ func Found(dir string, c Founding) error {
 		return err
 	})
 	if err == nil && c.Backup != nil {
-		err = f.writeInventory()
+		err = f.writeInventory(machine.SetCount())
 	}
 	if err != nil {
 		return err

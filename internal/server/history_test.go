@@ -16,8 +16,9 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/server"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/store/archive"
 )
 
@@ -26,7 +27,7 @@ type historyCluster struct {
 	t       *testing.T
 	ctx     context.Context
 	layout  *local.Cluster
-	options store.Options
+	options storage.Options
 	clock   *steppedClock
 	running map[*local.Node]*server.Server
 	client  *driftproof.Client
@@ -51,7 +52,7 @@ func scan(shard string, seq driftproof.Seq) []byte {
 
 func startHistoryCluster(t *testing.T, bucket archive.Bucket) *historyCluster {
 	t.Parallel()
-	c := &historyCluster{t: t, options: store.Options{WindowBytes: 32 << 10, FanIn: 3, Bucket: bucket, ScrubPause: time.Hour},
+	c := &historyCluster{t: t, options: storage.Options{FanIn: 3, Bucket: bucket, ScrubPause: time.Hour},
 		clock: new(steppedClock), running: map[*local.Node]*server.Server{}}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
@@ -94,11 +95,11 @@ func (c *historyCluster) until(what string, reached func() bool) {
 }
 
 func (c *historyCluster) start(n *local.Node) {
-	node := server.Node{Cluster: c.layout.ID, Clock: c.clock, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)}
+	node := server.Node{Cluster: c.layout.ID, Clock: c.clock, RidingBytes: 2 << 10, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)}
 	for _, s := range c.layout.Servers {
 		node.Members = append(node.Members, s.Member())
 	}
-	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Store: c.options})
+	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Store: c.options, Limits: replica.Limits{WindowBytes: 32 << 10}})
 	c.check(err)
 	c.running[n] = s
 }

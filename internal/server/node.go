@@ -41,6 +41,8 @@ type Node struct {
 	Logger *slog.Logger
 	// Sockets is TCP by default.
 	Sockets socket.Network
+	// RidingBytes is as in door.Config.
+	RidingBytes int
 }
 
 var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
@@ -136,7 +138,7 @@ func (n *Node) openDoor(network *transport.Network, server uint64, addr string, 
 		config = n.TLS.DoorTLS()
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}
-	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network,
+	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network, RidingBytes: n.RidingBytes,
 		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		TLS:       config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
 	site := web.Start(web.Config{Cluster: n.Cluster, Door: d, Backup: backup, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A restored folder is copied to its server by hand, so it carries an inventory of its files. The first
@@ -53,10 +55,13 @@ func (f *folder) sizesIn(sub string, sizes map[string]int64) error {
 	return err
 }
 
-func (f *folder) writeInventory() error {
+func (f *folder) writeInventory(sets int) error {
 	names, err := f.fs.List(".")
 	if err != nil {
 		return err
+	}
+	for set := 1; set < sets; set++ {
+		names = append(names, storage.RunsDir(wire.SetID(set)))
 	}
 	list := inventory{Version: inventoryVersion, Sizes: map[string]int64{}}
 	for _, name := range names {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/replica"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/wal"
 )
@@ -21,7 +21,7 @@ type Config struct {
 	Dir string
 	// WitnessDir is a folder in memory, outside Dir. It defaults to one under /dev/shm.
 	WitnessDir string
-	Store      store.Options
+	Store      storage.Options
 	// FS and Witness, if set, take the place of Dir and WitnessDir. The caller gives them to one server at a time.
 	FS, Witness disk.FS
 	Limits      replica.Limits
@@ -94,7 +94,7 @@ func Start(c Config) (_ *Server, err error) {
 		return nil, err
 	}
 
-	files, err := disk.Recycle(disk.CopyOnWrite(c.Faults.FS(folder.fs)), catalog.Dir, wal.SnapshotDir)
+	files, err := c.files(folder)
 	if err != nil {
 		return nil, err
 	}
@@ -124,3 +124,8 @@ func (s *Server) Done() <-chan struct{} { return s.replica.Done() }
 
 // Err returns why the server failed, or nil.
 func (s *Server) Err() error { return s.replica.Err() }
+
+// files returns the folder as the log and the storage node use it.
+func (n *Node) files(f *folder) (disk.FS, error) {
+	return disk.Recycle(disk.CopyOnWrite(n.Faults.FS(f.fs)), catalog.Dir, wal.SnapshotDir)
+}

@@ -12,8 +12,6 @@ const (
 	Slots = 256
 	// Max is the most sets that a cluster can have had, so that each has a few slots.
 	Max = Slots / 4
-	// stretch is how many shards of consecutive ids share a slot, unless they are a pool's.
-	stretch = 16
 )
 
 // Extent is Count shards of a pool, from the id First on, of which the first has the pool's index Index.
@@ -29,7 +27,7 @@ func (e Extent) Slot(id wire.ShardID) int {
 }
 
 // NamedSlot returns the slot of a shard that is in no pool.
-func NamedSlot(id wire.ShardID) int { return int(id / stretch % Slots) }
+func NamedSlot(id wire.ShardID) int { return int(id % Slots) }
 
 // Placement says which set takes each shard's appends. The zero value gives them all to set 0.
 type Placement struct {

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -17,17 +18,71 @@ func (w writer) sends(version uint8) wire.Secret {
 	return w.bound
 }
 
-// applyBundle fences and numbers a bundle's appends.
+// applyRiding takes a bundle of set 0 whose events are in the log entry. They stay in the verdict until it is sealed.
+func (m *Machine) applyRiding(e wire.Entry) {
+	b, l := &m.out.Bundle, m.ledgers[0]
+	switch {
+	case b.Parse(e.Body) != nil || !b.HasEvents() || !b.HasSecrets():
+		*b = wire.Bundle{}
+	case !l.hasRoom():
+		m.refuseBundle()
+	default:
+		m.applyBundle(e.Version, 0)
+		if v := m.recordAppends(l, b.EventBytes()); v != nil {
+			v.Body = e.Body
+		}
+	}
+}
+
+// applyHeads takes a bundle that a set has stored. It gets numbers only if the nodes that have it are, as they now
+// run, a majority, and if none of them may have dropped it.
+func (m *Machine) applyHeads(e wire.Entry) {
+	h := &m.heads
+	if h.Parse(e.Body) != nil || m.out.Bundle.Parse(h.Bundle) != nil {
+		m.out.Bundle = wire.Bundle{}
+		return
+	}
+	l := m.ledger(uint32(h.Set))
+	if l == nil || !l.quorum.Met(h.Receipts) || !sets.Accepts(h.Name.Window, l.window()) || !l.hasRoom() {
+		m.refuseBundle()
+		return
+	}
+	m.applyBundle(e.Version, h.Set)
+	if v := m.recordAppends(l, h.EventBytes); v != nil {
+		v.Name, v.Sum = h.Name.AppendTo(make([]byte, 0, wire.BundleNameSize)), h.Sum
+	}
+}
+
+func (m *Machine) refuseBundle() {
+	for range m.out.Bundle.Appends {
+		m.out.Statuses = append(m.out.Statuses, wire.Busy)
+	}
+}
+
+// Vouches reports whether apply can do without the appends' secrets: each is that of its token's holder, or its
+// token has ended. Neither can ever change, so it does not matter how far the log has moved on by then.
+func (m *Machine) Vouches(appends []wire.Append) bool {
+	known := 0
+	for i := range appends { // only loads, as in applyBundle
+		known += one(m.shard(appends[i].Shard).token >= appends[i].Token)
+	}
+	for i := range appends {
+		a := &appends[i]
+		if sh := m.shard(a.Shard); sh.token == a.Token && m.live(sh) && m.writers[sh.holder].bound != a.Secret {
+			return false
+		}
+	}
+	return known == len(appends)
+}
+
+// applyBundle fences and numbers the appends of a set's bundle.
 //
 // Nearly every append misses the cache on its shard's record. The first loop does nothing but that
 // load and has no branch on its result, so the processor has many misses in flight at once, and the
 // second finds the records at hand. Appends change no token, so comparing them all first is sound.
-func (m *Machine) applyBundle(version uint8, body []byte) {
+func (m *Machine) applyBundle(version uint8, set wire.SetID) {
 	out := m.out
-	if out.Bundle.Parse(body) != nil {
-		out.Bundle = wire.Bundle{}
-		return
-	}
+	vouched := !out.Bundle.HasSecrets()
 	appends := out.Bundle.Appends
 	statuses := slices.Grow(out.Statuses, len(appends))[:len(appends)]
 	for i := range appends {
@@ -39,11 +94,14 @@ func (m *Machine) applyBundle(version uint8, body []byte) {
 	}
 	for i := range appends {
 		a := &appends[i]
-		if sh := m.shard(a.Shard); statuses[i] == wire.Stored && m.live(sh) && m.writers[sh.holder].sends(version) == a.Secret {
-			statuses[i] = m.number(a, sh)
-		} else {
+		switch sh := m.shard(a.Shard); {
+		case statuses[i] != wire.Stored || !m.live(sh) || !vouched && m.writers[sh.holder].sends(version) != a.Secret:
 			statuses[i] = wire.Fenced
 			m.totals.Fenced++
+		case m.setOf(a.Shard) != set:
+			statuses[i] = wire.Busy // the door has yet to hear that the slot has moved
+		default:
+			statuses[i] = m.number(a, sh)
 		}
 	}
 	out.Statuses = statuses

@@ -24,7 +24,7 @@ func (f *fleet) randomBundle(n int) []byte {
 	return bundleEntry(appends...)
 }
 
-func TestAppendsDoNotAllocate(t *testing.T) {
+func TestABundleAllocatesOnlyItsVerdict(t *testing.T) {
 	if size := unsafe.Sizeof(shard{}); size != 64 {
 		t.Errorf("a shard takes %d bytes", size)
 	}
@@ -37,7 +37,7 @@ func TestAppendsDoNotAllocate(t *testing.T) {
 		f.apply(bundles[len(bundles)-1])
 	}
 	allocs := testing.AllocsPerRun(100, func() { _, bundles = m.Apply(1, bundles[0], out), bundles[1:] })
-	if stored := m.Stats().Appends; allocs != 0 || stored != 101*100 {
+	if stored := m.Stats().Appends; allocs != 1 || stored != 101*100 {
 		t.Errorf("%v allocations a bundle; %d stored", allocs, stored)
 	}
 }

@@ -108,7 +108,7 @@ func one(b bool) int {
 func (m *Machine) grant(h *holding, id wire.ShardID) {
 	sh := m.setPhase(h, id, held)
 	if sh.last > sh.before {
-		m.out.Ended = append(m.out.Ended, wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1})
+		m.recordEnded(wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1})
 	}
 	if m.upgraded != 0 && sh.token > m.floor {
 		sh.earlier = sh.earlier.add(sh.last > sh.before)

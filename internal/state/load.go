@@ -24,6 +24,7 @@ func Load(r io.Reader) (*Machine, error) {
 	d.item()
 	n := m.readHead(d)
 	m.loadMessages(d, n)
+	m.loadSets(d)
 	m.loadShards(d)
 	m.loadSessions(d, n.slots)
 	if d.require(len(d.rest) == 0, "bytes follow the last session") {

@@ -64,6 +64,11 @@ type Machine struct {
 	// upgraded is the index of the first entry of version 2, or 0. See recordedTrim.
 	upgraded uint64
 
+	ledgers      []*ledger        // by set
+	owners       []*pb.SlotOwners // oldest first; the messages are immutable
+	windowWeight uint64
+	released     *pb.SetsRecord_ReleasedWindow // nil unless the log is still of version 1
+
 	snapshots []*Snapshot
 	hasWork   bool
 
@@ -72,15 +77,20 @@ type Machine struct {
 	pageRoom int        // changes that its responses may still carry
 	edited   []*session // to be indexed again
 	noticed  []*session // to be sent a notice
+	judged   []*ledger  // with a pending verdict
+	heads    wire.Heads
+	scratch  []byte
 }
 
 // Outcome is what one entry did. Apply reuses its buffers, except Responses.
 type Outcome struct {
 	// Quiet is an input: nobody waits for Responses or Notices, so they are not built.
 	Quiet bool
-	// Bundle and Statuses are a KindAppends entry's appends and their answers.
+	// Bundle and Statuses are a KindAppends or KindHeads entry's appends and their answers.
 	Bundle   wire.Bundle
 	Statuses []wire.Status
+	// Weight is what those that counted add to their set's window.
+	Weight int
 	// Responses answer the requests of a KindRenewals or KindCommands entry.
 	Responses []*pb.Response
 	// Notices has one for each session whose version rose or that ended.
@@ -98,8 +108,8 @@ type Outcome struct {
 	Verify bool
 	// Cuts has the mark of each request for a run to end at this index.
 	Cuts []uint64
-	// FreeLog says that the leader wants a run to end here, and a snapshot taken.
-	FreeLog bool
+	// Verdicts says that some ledger grew, and Sets that the result of Layout, SetState or Archived changed.
+	Verdicts, Sets bool
 }
 
 const (
@@ -129,6 +139,8 @@ func New(g *pb.Genesis) *Machine {
 		ended:     heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
 		keys:      keyring{byHash: map[string]uint64{}},
 	}
+	m.ledgers, m.windowWeight = []*ledger{newLedger(Origin, nil)}, defaultWindowWeight
+	m.ledgers[0].OnServers = true
 	if ppm := g.GetDriftPpm(); ppm != 0 {
 		m.drift = int64(min(ppm, maxDriftPPM))
 	}
@@ -152,9 +164,13 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	if m.upgraded == 0 && e.Version > wire.FirstEntryVersion {
 		m.upgraded = index
 	}
+	defer m.closeVerdicts(e, len(entry))
 	switch e.Kind {
 	case wire.KindAppends:
-		m.applyBundle(e.Version, e.Body)
+		m.applyRiding(e)
+		return nil
+	case wire.KindHeads:
+		m.applyHeads(e)
 		return nil
 	case wire.KindRenewals, wire.KindCommands:
 		m.applyCommands(e.Body)
@@ -162,6 +178,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 		if d, err := wire.ParseTick(e.Body); err == nil {
 			m.clock.tick(d, m.fleetIsSilent())
 			m.runAgenda(stepBudget)
+			m.cutIdle()
 		}
 	case wire.KindDeal:
 		m.work()
@@ -221,12 +238,14 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return m.counted(key, b.JoinPool, func(s *session) error { return m.joinPool(s, b.JoinPool) })
 	case *pb.Request_TakeStamp:
 		return m.takeStamp(key)
-	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_Trim, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey:
+	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_Trim, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey,
+		*pb.Request_ChangeSet:
 		return m.administer(r)
 	case *pb.Request_Cut:
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
 		if err == nil {
 			m.out.Cuts = append(m.out.Cuts, b.Cut.GetMark())
+			m.cutAll()
 		}
 		return nil, err
 	case *pb.Request_Verify:
@@ -236,8 +255,8 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	// Doors refuse the rest from clients (see wire.Lane), and only the first acts for one.
 	case *pb.Request_MemberTurn:
 		return nil, m.memberTurn(key, r.GetStamp(), b.MemberTurn.GetOver())
-	case *pb.Request_FreeLog:
-		m.out.FreeLog = true
+	case *pb.Request_SetSteps:
+		m.takeSteps(b.SetSteps)
 		return nil, nil
 	case *pb.Request_TrimMany:
 		return nil, m.trimMany(b.TrimMany)

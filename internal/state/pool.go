@@ -194,7 +194,7 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 	p.delay = cmp.Or(time.Duration(spec.GetRebalanceDelayMs())*time.Millisecond, defaultRebalanceDelay)
 	if size := p.size; spec.GetShards() > size {
 		m.addExtent(p, wire.ShardID(m.shardCount), spec.GetShards()-size)
-		m.shardCount += int(p.size - size)
+		m.shardCount, m.out.Sets = m.shardCount+int(p.size-size), true
 		m.recall(p, size/p.block) // a short last block has gained vacant shards
 	}
 	if p.maxPerWorker != spec.GetMaxPerWorker() {

@@ -143,3 +143,24 @@ func (m *Machine) listPools(key uint64, name string) (*pb.Response, error) {
 func poolsResponse(infos []*pb.PoolInfo) *pb.Response {
 	return &pb.Response{Body: &pb.Response_Pools{Pools: &pb.ListPoolsResponse{Pools: infos}}}
 }
+
+// Ranges returns ascending pairs of a first and an end id, which hold every shard whose name has a prefix, or nil for no prefix.
+func (m *Machine) Ranges(prefix string) []wire.ShardID {
+	if prefix == "" {
+		return nil
+	}
+	ranges, first := []wire.ShardID{}, wire.ShardID(0)
+	endAt := func(end wire.ShardID) {
+		if first < end {
+			ranges = append(ranges, first, end)
+		}
+	}
+	for _, e := range m.extents {
+		if !strings.HasPrefix(e.pool.name, prefix) && !strings.HasPrefix(prefix, e.pool.name) {
+			endAt(e.id)
+			first = e.id + wire.ShardID(e.count)
+		}
+	}
+	endAt(wire.ShardID(m.shardCount))
+	return ranges
+}

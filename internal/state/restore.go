@@ -26,13 +26,14 @@ func (m *Machine) HighestToken() wire.Token {
 }
 
 // Restored makes the state of a backup that of a new cluster. It ends every session, puts every later
-// token above floor, and forgets the old cluster's object storage.
+// token above floor, and forgets the old cluster's object storage and storage nodes.
 func (m *Machine) Restored(floor wire.Token) error {
 	floor = max(floor, m.floor)
 	if floor >= tokenLimit-tokenSpan {
 		return fmt.Errorf("a token floor of %d leaves no room for tokens below 2^53", floor)
 	}
 	m.floor, m.archive, m.out = floor, nil, &Outcome{Quiet: true}
+	m.restoreSets()
 	for _, s := range m.sessions {
 		if s != nil && !s.ended {
 			m.endSession(s)

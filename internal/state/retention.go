@@ -162,12 +162,17 @@ func (m *Machine) listRetention(key uint64) (*pb.Response, error) {
 	return &pb.Response{Body: &pb.Response_Retention{Retention: list}}, nil
 }
 
-func compareRuns(a, b *pb.ArchivedRun) int { return strings.Compare(a.GetName(), b.GetName()) }
+func compareRuns(a, b *pb.ArchivedRun) int {
+	return cmp.Or(cmp.Compare(a.GetSet(), b.GetSet()), strings.Compare(a.GetName(), b.GetName()))
+}
 
 // changeArchive removes and then adds. Adding a name again replaces its run.
 func (m *Machine) changeArchive(c *pb.ArchiveChange) {
+	if l := m.ledger(c.GetSet()); l != nil {
+		m.editState(l, func(*pb.SetState) {}) // so that its nodes are told
+	}
 	for _, name := range c.GetRemove() {
-		i, found := slices.BinarySearchFunc(m.archive, &pb.ArchivedRun{Name: name}, compareRuns)
+		i, found := slices.BinarySearchFunc(m.archive, &pb.ArchivedRun{Name: name, Set: c.GetSet()}, compareRuns)
 		m.archive = slices.Delete(m.archive, i, i+one(found))
 	}
 	for _, run := range c.GetAdd() {
@@ -176,5 +181,5 @@ func (m *Machine) changeArchive(c *pb.ArchiveChange) {
 	}
 }
 
-// Archived returns the runs in object storage, sorted by name. The caller must not change them.
+// Archived returns the runs in object storage, sorted by set and name. The caller must not change them.
 func (m *Machine) Archived() []*pb.ArchivedRun { return slices.Clone(m.archive) }

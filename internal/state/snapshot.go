@@ -11,8 +11,8 @@ import (
 )
 
 // A snapshot is its magic and version, then blocks: length u32, CRC-32C u32, whole items. The items
-// are the head; the keys, retention rules, archived runs and stamps; the shards by id, a chunk to an
-// item; and the sessions by slot. records.go has their layouts. Version 1 has no stamps, and no indexes of trims.
+// are the head; the keys, retention rules, archived runs and stamps; the sets and their verdicts; the shards by id, a chunk to an
+// item; and the sessions by slot. records.go has their layouts. Version 1 has no stamps, no sets and no indexes of trims.
 const (
 	snapshotMagic   = "DPSTATE"
 	snapshotVersion = 2
@@ -48,11 +48,17 @@ type savedChunk struct {
 }
 
 // BeginSnapshot opens a snapshot. Call Next until it is done, or else Abort. Several may be open.
-func (m *Machine) BeginSnapshot() *Snapshot {
+func (m *Machine) BeginSnapshot() *Snapshot { return m.beginSnapshot(false) }
+
+// BeginBackup is BeginSnapshot just after a cut of every set, for one who also takes the runs through it.
+func (m *Machine) BeginBackup() *Snapshot { return m.beginSnapshot(true) }
+
+func (m *Machine) beginSnapshot(backup bool) *Snapshot {
 	s := &Snapshot{m: m, head: m.appendHead(nil),
 		shards: m.shardCount, savedShards: make([]*savedChunk, m.shardCount/chunkSize+1),
 		slots: slot(len(m.sessions)), nextSlot: 1, savedSessions: map[slot][]byte{}}
 	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys.all), m.rules), m.archive), m.stamps.latest)
+	s.messages = append(s.messages, m.setsMessages(backup)...)
 	m.snapshots = append(m.snapshots, s)
 	return s
 }

@@ -31,6 +31,9 @@ func TestSnapshotIgnoresLaterEntries(t *testing.T) {
 			snapshots = append(snapshots, &open{Snapshot: f.m.BeginSnapshot(), want: snapshotOf(f.m)})
 		}
 		f.disturb(step)
+		if step%10 == 0 {
+			f.sealAll()
+		}
 		snapshots = slices.DeleteFunc(snapshots, func(s *open) bool {
 			chunk, done := s.Next(nil)
 			if s.got = append(s.got, chunk...); done {

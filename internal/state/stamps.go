@@ -131,6 +131,10 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_CreateKey:
 		c = adminCommand{kind: "create-key", name: b.CreateKey.GetPrefix() + "\x00" + b.CreateKey.GetName(),
 			run: func() (*pb.Response, error) { return m.createKey(key, b.CreateKey) }}
+	case *pb.Request_ChangeSet:
+		c = adminCommand{kind: "set", name: b.ChangeSet.GetSet(),
+			run:     func() (*pb.Response, error) { return nil, m.changeSet(key, b.ChangeSet) },
+			confirm: func() (*pb.Response, error) { return nil, m.Authorize(key, pb.Role_ROLE_ADMIN, "") }}
 	case *pb.Request_RevokeKey:
 		c = adminCommand{kind: "revoke-key", name: b.RevokeKey.GetId(), repeatable: true,
 			run: func() (*pb.Response, error) { return nil, m.revokeKey(key, b.RevokeKey.GetId()) }}

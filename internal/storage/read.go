@@ -230,8 +230,12 @@ func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, end wir
 	}
 	defer b.Release()
 	for a := range b.Appends {
-		if a.Shard == id && a.Seq+wire.Seq(a.Count) == end {
+		switch ends := a.Seq + wire.Seq(a.Count); {
+		case a.Shard != id || end <= a.Seq || end > ends:
+		case end == ends || len(a.Cursor) == 0:
 			return slices.Clone(a.Cursor), true, nil
+		default:
+			return nil, false, pb.Errorf(pb.Code_CODE_CONFLICT, "the append with a cursor that holds event %d goes on past it", end-1)
 		}
 	}
 	return nil, false, nil

@@ -65,7 +65,7 @@ func (l *Log) findSnapshot() error {
 }
 
 // openSnapshot returns a reader that reports what it finds wrong to Damage as well.
-func (l *Log) openSnapshot(copyTo io.Writer) (*chunkReader, io.Closer, error) {
+func (l *Log) openSnapshot(copyTo io.Writer) (*chunkReader, disk.File, error) {
 	l.installing.Lock()
 	defer l.installing.Unlock()
 	s := l.Snapshot()
@@ -116,11 +116,25 @@ func (l *Log) ReadSnapshot() (Snapshot, io.ReadCloser, error) {
 	}{r, file}, nil
 }
 
-// SendSnapshot copies the newest snapshot's file for another server's ReceiveSnapshot, verifying it
-// on the way.
-func (l *Log) SendSnapshot(to io.Writer) error {
-	_, err := l.copySnapshot(to)
-	return err
+// OpenSnapshotFile verifies the newest snapshot's file, and opens it for another server's ReceiveSnapshot.
+// It can still be read when a newer snapshot has replaced it.
+func (l *Log) OpenSnapshotFile() (*io.SectionReader, io.Closer, error) {
+	var size byteCount
+	r, file, err := l.openSnapshot(&size)
+	if err != nil {
+		return nil, nil, err
+	}
+	if _, err := r.all(); err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return io.NewSectionReader(file, 0, int64(size)), file, nil
+}
+
+type byteCount int64
+
+func (c *byteCount) Write(b []byte) (int, error) {
+	*c += byteCount(len(b))
+	return len(b), nil
 }
 
 // SaveSnapshot writes and installs a snapshot. It does not compact the log.
@@ -132,7 +146,7 @@ func (l *Log) SaveSnapshot(s Snapshot, state func(io.Writer) error) error {
 	return r.Install()
 }
 
-// ReceiveSnapshot verifies and stores what SendSnapshot sent, and reads no further.
+// ReceiveSnapshot verifies and stores what OpenSnapshotFile gave, and reads no further.
 func (l *Log) ReceiveSnapshot(from io.Reader) (*Received, error) {
 	return l.stage(func(w io.Writer) (Snapshot, error) {
 		r := &chunkReader{from: from, copyTo: w, bad: func(offset int64) error {

@@ -23,7 +23,7 @@ func readSnapshot(l *Log) (Snapshot, []byte, error) {
 func sent(t testing.TB, index uint64) []byte {
 	l := open(t, newDisk(1), tiny)
 	var raw bytes.Buffer
-	check(t, errors.Join(saveSnapshot(l, index, 1), l.SendSnapshot(&raw)))
+	check(t, errors.Join(saveSnapshot(l, index, 1), sendSnapshot(l, &raw)))
 	return raw.Bytes()
 }
 
@@ -35,7 +35,7 @@ func TestASnapshotTravels(t *testing.T) {
 		from := open(t, newDisk(1), tiny)
 		check(t, from.SaveSnapshot(want, func(w io.Writer) error { _, err := w.Write(state); return err }))
 		var link bytes.Buffer
-		check(t, from.SendSnapshot(&link))
+		check(t, sendSnapshot(from, &link))
 		link.WriteString("next message")
 
 		mem := newDisk(2)
@@ -72,7 +72,7 @@ func TestADamagedSnapshot(t *testing.T) {
 		} else {
 			check(t, mem.Corrupt(l.Snapshot().name(), int64(offset), 1))
 		}
-		if d := new(Damage); !errors.As(l.SendSnapshot(io.Discard), &d) || len(l.Damage()) != 1 {
+		if d := new(Damage); !errors.As(sendSnapshot(l, io.Discard), &d) || len(l.Damage()) != 1 {
 			t.Fatalf("byte %d: a damaged snapshot was sent", offset)
 		}
 		l = open(t, mem, tiny)
@@ -108,9 +108,18 @@ func FuzzSnapshot(f *testing.F) {
 			return
 		}
 		var again bytes.Buffer
-		check(t, errors.Join(received.Install(), l.SendSnapshot(&again)))
+		check(t, errors.Join(received.Install(), sendSnapshot(l, &again)))
 		if !bytes.HasPrefix(raw, again.Bytes()) {
 			t.Fatal("the snapshot changed on the way")
 		}
 	})
+}
+
+func sendSnapshot(l *Log, to io.Writer) error {
+	bytes, file, err := l.OpenSnapshotFile()
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, bytes)
+	return errors.Join(err, file.Close())
 }

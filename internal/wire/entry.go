@@ -46,10 +46,6 @@ type Entry struct {
 	Body      []byte
 }
 
-// Unchanging is set in a bundle's number if all its appends are from Go clients, which bind each
-// batch to its numbers for good. A repeat then needs no comparing with the stored bytes.
-const Unchanging = 1 << 63
-
 // BeginEntry starts an entry at the end of b. Append the body to it.
 func BeginEntry(b []byte, kind Kind, number uint64) []byte {
 	b = append(b, EntryVersion, byte(kind), 0, 0, 0, 0)
@@ -99,7 +95,7 @@ func Lane(r *pb.Request) Kind {
 		return KindRenewals
 	case *pb.Request_Acquire, *pb.Request_Release, *pb.Request_JoinPool, *pb.Request_Revoke, *pb.Request_PutPool,
 		*pb.Request_Trim, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_Cut, *pb.Request_Verify,
-		*pb.Request_TakeStamp:
+		*pb.Request_TakeStamp, *pb.Request_ChangeSet:
 		return KindCommands
 	}
 	return 0

@@ -1,0 +1,25 @@
+package door
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// compare asks a server whether an append whose numbers were taken already is the one that took them. Go clients
+// need no such check, since they bind each batch to its numbers for good. The answer is Busy if no server can tell now.
+func (d *Door) compare(ctx context.Context, key *pb.Key, a *wire.Append, events [][]byte) (wire.Status, error) {
+	question := &pb.CompareRequest{Shard: uint32(a.Shard), Seq: uint64(a.Seq), Cursor: a.Cursor, Sums: make([]uint64, len(events))}
+	for i, e := range events {
+		question.Sums[i] = xxhash.Sum64(e)
+	}
+	req := &pb.Request{KeyId: key.GetId(), Body: &pb.Request_Compare{Compare: question}}
+	resp, err := d.await(ctx, func(reply replyFunc) { d.queries.add(req, route{}, reply) })
+	if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE && ctx.Err() == nil {
+		return wire.Busy, nil
+	}
+	return wire.Status(resp.GetCompared()), err
+}

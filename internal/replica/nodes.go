@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// shunBeats is how long a node that failed a query is asked last.
+const shunBeats = 10
+
+// storageNodes are the storage nodes that this server deals with.
+type storageNodes struct {
+	own  *storageNode
+	turn atomic.Uint64 // spreads queries over a set
+	// fed are those that this server feeds the ledger: its own, and as the leader those that are not servers.
+	fed atomic.Pointer[[]*storageNode]
+
+	mu     sync.Mutex
+	remote map[uint64]*storageNode
+}
+
+type storageNode struct {
+	storage.Host
+	id   uint64
+	addr string
+	ctx  context.Context // ends when no set lists it any more
+	drop context.CancelFunc
+
+	shunnedUntil atomic.Int64
+	feeder       feeder
+	watched      uint64                      // the last term in which this server began to watch it; the steward's
+	report       atomic.Pointer[sets.Report] // the latest, while it does
+}
+
+// storageNode returns a set's member, and dials it if need be.
+func (r *Replica) storageNode(m *pb.SetMember) *storageNode {
+	ns := &r.nodes
+	if m.GetId() == r.cfg.ID {
+		return ns.own
+	}
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	n := ns.remote[m.GetId()]
+	if n != nil && n.addr == m.GetPeerAddr() {
+		return n
+	} else if n != nil {
+		n.drop()
+	}
+	remote := storage.Dial(r.cfg.Net, r.cfg.Clock, m)
+	n = &storageNode{Host: remote, id: m.GetId(), addr: m.GetPeerAddr()}
+	n.ctx, n.drop = context.WithCancel(r.ctx)
+	context.AfterFunc(n.ctx, func() { remote.Close() })
+	ns.remote[n.id] = n
+	return n
+}
+
+// keepOnly hangs up on the nodes that no set lists.
+func (ns *storageNodes) keepOnly(views []sets.View) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	for id, n := range ns.remote {
+		if !slices.ContainsFunc(views, func(v sets.View) bool { return lists(v, id) }) {
+			n.drop()
+			delete(ns.remote, id)
+		}
+	}
+}
+
+func lists(set sets.Membership, id uint64) bool {
+	return sets.Find(set.GetMembers(), id) != nil || sets.Find(set.GetNext(), id) != nil
+}
+
+// source is a set as of one state: whom to ask, and how far they must have come.
+type source struct {
+	set   wire.SetID
+	state *pb.SetState
+	at    storage.At
+}
+
+func sourceOf(m *state.Machine, set wire.SetID) source {
+	return source{set, m.SetState(set), storage.At(m.Latest(set))}
+}
+
+func allSources(m *state.Machine) (all []source) {
+	for set := range wire.SetID(m.SetCount()) {
+		all = append(all, sourceOf(m, set))
+	}
+	return all
+}
+
+// sourcesOf returns the sets that may hold a stream's history, the present one first.
+func sourcesOf(m *state.Machine, id wire.ShardID) (all []source) {
+	for _, set := range m.Holders(id) {
+		all = append(all, sourceOf(m, set))
+	}
+	return all
+}
+
+// holds reports whether a node has a set's history or is to copy it. Before set 0 has members, every founder has it.
+func holds(set sets.Membership, id uint64) bool { return len(set.GetMembers()) == 0 || lists(set, id) }
+
+// awaitOwn waits for the server's own node to reach a source, before a reader takes its turn. Only a few may
+// wait during their turns, and every follower of a stream comes just ahead of the node.
+func (r *Replica) awaitOwn(ctx context.Context, s source) {
+	own := r.nodes.own
+	if holds(s.state, r.cfg.ID) && own.shunnedUntil.Load() <= r.beats.Load() && own.Set(s.set).Await(ctx, s.at) != nil && ctx.Err() == nil {
+		own.shunnedUntil.Store(r.beats.Load() + shunBeats)
+	}
+}
+
+// ask puts a question to a set's nodes, this server's own first, until one is able to answer. With local,
+// an own node that holds the set is the only one asked.
+func (r *Replica) ask(ctx context.Context, s source, local bool, question func(storage.History) error) error {
+	now := r.beats.Load()
+	var err error
+	var shunned []*storageNode
+	answers := func(n *storageNode) bool {
+		if err = question(n.Set(s.set)); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || ctx.Err() != nil {
+			return true
+		}
+		n.shunnedUntil.Store(r.beats.Load() + shunBeats)
+		return false
+	}
+	answersFirst := func(n *storageNode) bool {
+		if n.shunnedUntil.Load() > now {
+			shunned = append(shunned, n)
+			return false
+		}
+		return answers(n)
+	}
+	if holds(s.state, r.cfg.ID) {
+		if local {
+			return question(r.nodes.own.Set(s.set))
+		} else if answersFirst(r.nodes.own) {
+			return err
+		}
+	}
+	members, turn := sets.Nodes(s.state), r.nodes.turn.Add(1)
+	for i := range uint64(len(members)) {
+		if m := members[(turn+i)%uint64(len(members))]; m.GetId() != r.cfg.ID && answersFirst(r.storageNode(m)) {
+			return err
+		}
+	}
+	_ = slices.ContainsFunc(shunned, answers)
+	return err
+}

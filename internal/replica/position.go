@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// position is where a feed is. It is coded field by field: its head, a place for each set, and a CRC-32.
+type position struct {
+	positionHead
+	places []place
+}
+
+// positionHead says which streams a position is for. The feed has passed over the events of all others.
+type positionHead struct {
+	Version uint8
+	Cluster uint32 // the CRC-32 of its id
+	// Began is the log index at which the feed began. What was trimmed by then, it never missed.
+	Began  uint64
+	Prefix [8]byte // the start of its SHA-256
+	// Share is InBlocks if the position descends from one of version 1.
+	Share storage.Share
+}
+
+// place is a pb.FeedPlace of a fixed size.
+type place struct {
+	After   uint64
+	Milli   int64
+	Through uint64
+	Shard   wire.ShardID
+	Seq     wire.Seq
+}
+
+// firstPosition is version 1, which has a place in set 0 and does not say which streams it is for.
+type firstPosition struct {
+	Version uint8
+	Cluster uint32
+	Place   place
+	_       uint8 // whether the feed had delivered nothing
+	Began   uint64
+}
+
+const positionVersion = 2
+
+func (p place) message() *pb.FeedPlace {
+	return &pb.FeedPlace{After: p.After, Milli: p.Milli, Through: p.Through, Shard: uint32(p.Shard), Seq: uint64(p.Seq)}
+}
+
+func placeOf(p *pb.FeedPlace) place {
+	return place{p.GetAfter(), p.GetMilli(), p.GetThrough(), wire.ShardID(p.GetShard()), wire.Seq(p.GetSeq())}
+}
+
+// newPosition returns a position that has no places yet.
+func newPosition(cluster string, req *pb.FeedRequest) position {
+	prefix := sha256.Sum256([]byte(req.GetPrefix()))
+	return position{positionHead: positionHead{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)),
+		Prefix: [8]byte(prefix[:]), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1)}}}
+}
+
+func (p *position) encode() []byte {
+	b, _ := binary.Append(nil, binary.LittleEndian, &p.positionHead) // values of a fixed size cannot fail
+	b, _ = binary.Append(b, binary.LittleEndian, p.places)
+	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
+
+// parsePosition reads a request's position. It binds one of version 1 to the request's streams.
+func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
+	b, want := req.GetPosition(), newPosition(cluster, req)
+	p, size := want, len(b)-crc32.Size
+	if size < 1 || binary.LittleEndian.Uint32(b[size:]) != crc32.ChecksumIEEE(b[:size]) {
+		return p, errNoPosition
+	}
+	if b[0] < 1 || b[0] > positionVersion {
+		return p, pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "the feed's position has version %d, and this server reads versions 1 to %d", b[0], positionVersion)
+	}
+	switch {
+	case !p.decode(b[:size]):
+		return p, errNoPosition
+	case p.Cluster != want.Cluster:
+		return p, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s: start the feed again", cluster)
+	case p.Prefix != want.Prefix:
+		return p, pb.Errorf(pb.Code_CODE_INVALID,
+			"the feed's position is for another prefix than %q, and would skip events: give the prefix that it was saved with, or start a new feed", req.GetPrefix())
+	case p.Share.Number != want.Share.Number || p.Share.Of != want.Share.Of:
+		return p, pb.Errorf(pb.Code_CODE_INVALID,
+			"the feed's position is for share %d of %d, and would skip events of share %d of %d: give the share that it was saved with, or start a new feed",
+			p.Share.Number, p.Share.Of, want.Share.Number, want.Share.Of)
+	}
+	return p, nil
+}
+
+func (p *position) decode(b []byte) bool {
+	whole := func(b []byte, fields any) bool {
+		n, err := binary.Decode(b, binary.LittleEndian, fields)
+		return err == nil && n == len(b)
+	}
+	if b[0] == 1 {
+		var first firstPosition
+		if !whole(b, &first) {
+			return false
+		}
+		p.Cluster, p.Began, p.Share.InBlocks, p.places = first.Cluster, first.Began, true, []place{first.Place}
+	} else {
+		head := min(binary.Size(&p.positionHead), len(b))
+		p.places = make([]place, (len(b)-head)/binary.Size(place{}))
+		if len(p.places) == 0 || !whole(b[:head], &p.positionHead) || !whole(b[head:], p.places) {
+			return false
+		}
+	}
+	for _, at := range p.places {
+		if at.After < state.Origin || at.Through != 0 && at.Through <= at.After {
+			return false
+		}
+	}
+	return true
+}

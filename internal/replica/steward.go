@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/state"
+)
+
+// The steward is the leader's care for the sets: it polls every storage node, feeds those that are not servers,
+// and commits what sets.Decide makes of their reports.
+
+const reportTimeout = time.Second
+
+// setsHealth is what the steward last found.
+type setsHealth struct {
+	full    []uint32 // the sets with no majority that has disk space
+	reasons []string // about sets, and about nodes that are not servers
+}
+
+func (r *Replica) steward() {
+	for {
+		pulse := r.pulse.wait()
+		r.tendSets(r.standing.Load())
+		select {
+		case <-pulse:
+		case <-r.news:
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Replica) viewSets(s *standing) (views []sets.View, err error) {
+	_, err = r.viewAs(s, func(m *state.Machine) error {
+		views = m.Sets()
+		return nil
+	})
+	return views, err
+}
+
+func votersOf(s *standing) (voters []*pb.SetMember) {
+	for _, m := range s.Members {
+		if !m.GetLearner() && s.MembersIndex != 0 {
+			voters = append(voters, &pb.SetMember{Id: m.GetId(), PeerAddr: m.GetPeerAddr()})
+		}
+	}
+	return voters
+}
+
+func (r *Replica) tendSets(s *standing) {
+	views, err := r.viewSets(s)
+	if err == nil {
+		r.nodes.keepOnly(views)
+	}
+	fed, reports := []*storageNode{r.nodes.own}, map[uint64]sets.Report{}
+	if err != nil || !s.Leading {
+		r.nodes.fed.Store(&fed)
+		r.health.Store(nil)
+		return
+	}
+	for _, v := range views {
+		for _, m := range sets.Nodes(v) {
+			n, isServer := r.storageNode(m), lists(views[0], m.GetId())
+			if n.watched != s.Term {
+				r.watchNode(s, n, isServer)
+			}
+			if !isServer && !slices.Contains(fed, n) {
+				fed = append(fed, n)
+			}
+			if report := n.report.Load(); report != nil {
+				reports[n.id] = *report
+			}
+		}
+	}
+	r.nodes.fed.Store(&fed)
+	health := judgeSets(views, votersOf(s), reports)
+	if old := r.health.Swap(health); old == nil && len(health.full) > 0 || old != nil && !slices.Equal(old.full, health.full) {
+		r.announce()
+	}
+	if steps := sets.Decide(views, votersOf(s), reports); steps != nil {
+		steps.WindowBytes = uint64(r.cfg.Limits.WindowBytes)
+		_ = r.submit(s.ctx, s, &pb.Request{Body: &pb.Request_SetSteps{SetSteps: steps}}) // or else the next round does
+	}
+}
+
+// watchNode polls a node for as long as this server leads. A server sees to its own node's upkeep.
+func (r *Replica) watchNode(s *standing, n *storageNode, isServer bool) {
+	n.watched = s.Term
+	n.report.Store(nil)
+	ctx, cancel := context.WithCancel(s.ctx)
+	stop := context.AfterFunc(n.ctx, cancel)
+	if !isServer {
+		n.feeder.reset()
+		r.startUpkeep(ctx, n)
+	}
+	r.tasks.Go(func() {
+		defer cancel()
+		defer stop()
+		for ctx.Err() == nil {
+			pulse := r.pulse.wait()
+			r.poll(ctx, s, n)
+			select {
+			case <-pulse:
+			case <-ctx.Done():
+			}
+		}
+	})
+}
+
+func (r *Replica) poll(leading context.Context, s *standing, n *storageNode) {
+	var report sets.Report
+	if _, err := r.viewAs(s, func(m *state.Machine) error {
+		report.Asked, report.AskedAt = m.Incarnation(n.id), r.index
+		return nil
+	}); err != nil {
+		return
+	}
+	ctx, cancel := clock.WithTimeout(leading, r.cfg.Clock, reportTimeout)
+	defer cancel()
+	report.NodeReport, _ = n.Report(ctx) // status says that it does not answer
+	if leading.Err() == nil {
+		n.report.Store(&report)
+		ring(r.news)
+	}
+}
+
+func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]sets.Report) *setsHealth {
+	h := new(setsHealth)
+	for _, v := range views {
+		if len(v.GetNext()) > 0 || v.OnServers && !sets.SameNodes(v.GetMembers(), voters) {
+			h.reasons = append(h.reasons, fmt.Sprintf("set %d: its members are changing", v.ID))
+		}
+		var answering, roomy []*pb.SetMember
+		for _, m := range sets.Nodes(v) {
+			report := reports[m.GetId()]
+			trouble, full := v.Trouble(m, report), report.NodeReport != nil && unclaimed(report.NodeReport) < diskReserve
+			if report.NodeReport != nil {
+				answering = append(answering, m)
+			}
+			if full {
+				trouble = lacksReserve
+			} else {
+				roomy = append(roomy, m)
+			}
+			if trouble != "" && !lists(views[0], m.GetId()) {
+				h.reasons = append(h.reasons, fmt.Sprintf("storage node %d of set %d: %s", m.GetId(), v.ID, trouble))
+			}
+		}
+		if q := sets.QuorumOf(v); !v.OnServers && !q.Met(sets.Receipts(answering)) {
+			h.reasons = append(h.reasons, fmt.Sprintf("set %d: it has no majority, so its shards take no appends", v.ID))
+		} else if !v.OnServers && !q.Met(sets.Receipts(roomy)) {
+			h.full = append(h.full, uint32(v.ID))
+		}
+	}
+	return h
+}
+
+// awaitLeaving waits until no set lists a server that has been removed, so that its disk is no longer needed.
+func (r *Replica) awaitLeaving(ctx context.Context, id uint64) error {
+	for {
+		pulse := r.pulse.wait()
+		views, err := r.viewSets(r.standing.Load())
+		if err != nil || !slices.ContainsFunc(views, func(v sets.View) bool { return v.OnServers && lists(v, id) }) {
+			return err
+		}
+		select {
+		case <-pulse:
+		case <-ctx.Done():
+			return r.unavailable(fmt.Sprintf("has removed server %d as a voter, but the others are still copying its events: keep it running, and ask again", id))
+		}
+	}
+}

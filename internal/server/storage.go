@@ -1,0 +1,78 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+// StorageConfig describes a storage node in a process of its own.
+type StorageConfig struct {
+	Node
+	// ID is no server's and no other storage node's. PeerAddr is where other nodes reach it.
+	ID       uint64
+	PeerAddr string
+	Dir      string
+	Store    storage.Options
+	// FS, if set, takes the place of Dir.
+	FS disk.FS
+}
+
+// Storage is a running storage node. It holds nothing until a set lists it.
+type Storage struct{ stop func() error }
+
+// StartStorage runs a storage node.
+func StartStorage(c StorageConfig) (_ *Storage, err error) {
+	var undo teardown
+	defer func() {
+		if err != nil {
+			_ = undo.run()
+		}
+	}()
+	if err := c.complete(); err != nil {
+		return nil, err
+	}
+	if _, err := findMember(c.Members, c.ID); err == nil || c.ID == 0 {
+		return nil, fmt.Errorf("a storage node needs an id above 0 that no server has, and %d is not that", c.ID)
+	}
+	if c.PeerAddr == "" {
+		return nil, errors.New("a storage node needs an address at which other nodes reach it")
+	}
+	folder, err := openFolder(c.Dir, c.FS, c.Cluster, c.ID)
+	if err != nil {
+		return nil, err
+	}
+	undo.add(folder.close)
+	peers, err := c.listen(cmp.Or(c.PeerListen, c.PeerAddr))
+	if err != nil {
+		return nil, err
+	}
+	undo.add(peers.Close)
+	if folder.empty {
+		if err := folder.writeLabel(); err != nil {
+			return nil, err
+		}
+	}
+	files, err := c.files(folder)
+	if err != nil {
+		return nil, err
+	}
+	network := c.network(&pb.Member{Id: c.ID, PeerAddr: c.PeerAddr})
+	undo.addFunc(network.Close)
+	node, err := storage.Open(storage.Config{ID: c.ID, FS: files, Clock: c.Clock, Logger: c.Logger, Net: network, Options: c.Store})
+	if err != nil {
+		return nil, err
+	}
+	undo.add(node.Close)
+	network.Serve(peers)
+	c.Logger.Info("storage node started", "cluster", c.Cluster, "id", c.ID, "peers", peers.Addr().String())
+	return &Storage{stop: sync.OnceValue(undo.run)}, nil
+}
+
+// Stop shuts the node down.
+func (s *Storage) Stop() error { return s.stop() }

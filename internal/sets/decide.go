@@ -1,0 +1,109 @@
+package sets
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Mark is a place in a set's ledger: a verdict's index, and the digest of the verdicts through it.
+type Mark struct{ Index, Digest uint64 }
+
+// View is what the state machine has of a set. Nobody changes what it points to.
+type View struct {
+	ID wire.SetID
+	*pb.SetState
+	// Cuts are those that are not sealed, oldest first.
+	Cuts []Mark
+	// Added is the index at which the set was added, and ChangeBegan that at which Next was set.
+	Added, ChangeBegan uint64
+	// Due is an index that a node in good health is complete through.
+	Due                uint64
+	OnServers, Drained bool
+}
+
+// Report is a node's report as the leader got it.
+type Report struct {
+	*pb.NodeReport
+	// Asked is the incarnation that the log had for the node before the leader asked. A report from a process
+	// that has been replaced since can thus not bring its incarnation back.
+	Asked uint64
+	// AskedAt is the index of that state.
+	AskedAt uint64
+}
+
+// Of returns what the report says of a set, or nil.
+func (r Report) Of(set wire.SetID) *pb.SetReport {
+	for _, s := range r.GetSets() {
+		if s.GetSet() == uint32(set) {
+			return s
+		}
+	}
+	return nil
+}
+
+// Decide returns the steps that a leader should commit, or nil. The voters are sorted, and the reports are by node.
+func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb.SetSteps {
+	steps := new(pb.SetSteps)
+	var seen []uint64
+	for _, v := range views {
+		if v.OnServers && len(voters) > 0 && !SameNodes(Target(v), voters) {
+			steps.Voters = voters
+		}
+		for _, m := range Nodes(v) {
+			r := reports[m.GetId()]
+			if now := r.GetIncarnation(); now != 0 && now != m.GetIncarnation() && r.Asked == m.GetIncarnation() && !slices.Contains(seen, m.GetId()) {
+				steps.Restarts, seen = append(steps.Restarts, &pb.SetSteps_Restart{Node: m.GetId(), Old: r.Asked, New: now, AskedAt: r.AskedAt}), append(seen, m.GetId())
+			}
+		}
+		for _, cut := range slices.Backward(v.Cuts) {
+			step := v.reached(cut.Index, reports, func(s *pb.SetReport) bool {
+				return s.GetSealable() >= cut.Index && slices.Contains(v.Cuts, Mark{s.GetSealable(), s.GetSealableDigest()})
+			})
+			if QuorumOf(v).Met(Receipts(step.GetNodes())) {
+				steps.Sealed = append(steps.Sealed, step)
+				break
+			}
+		}
+		if len(v.GetNext()) > 0 {
+			step := v.reached(v.ChangeBegan, reports, func(s *pb.SetReport) bool { return s.GetComplete() >= v.ChangeBegan })
+			if Majority(Receipts(v.GetNext()), Receipts(step.GetNodes())) {
+				steps.Copied = append(steps.Copied, step)
+			}
+		}
+	}
+	if len(steps.Voters)+len(steps.Restarts)+len(steps.Sealed)+len(steps.Copied) == 0 {
+		return nil
+	}
+	return steps
+}
+
+// reached lists the set's nodes whose reports pass a test, each with the incarnation that reported.
+func (v View) reached(index uint64, reports map[uint64]Report, passes func(*pb.SetReport) bool) *pb.SetSteps_Reached {
+	step := &pb.SetSteps_Reached{Set: uint32(v.ID), Index: index}
+	for _, m := range Nodes(v) {
+		if r := reports[m.GetId()]; passes(r.Of(v.ID)) {
+			step.Nodes = append(step.Nodes, &pb.SetMember{Id: m.GetId(), Incarnation: r.GetIncarnation()})
+		}
+	}
+	return step
+}
+
+// Trouble says why one of a set's nodes is not a whole and working copy, or returns "".
+func (v View) Trouble(m *pb.SetMember, r Report) string {
+	switch own := r.Of(v.ID); {
+	case r.NodeReport == nil:
+		return "does not answer at " + m.GetPeerAddr()
+	case r.GetProblem() != "":
+		return r.GetProblem()
+	case own.GetProblem() != "":
+		return own.GetProblem()
+	case r.GetIncarnation() != m.GetIncarnation():
+		return "has just started, and does not count toward stored appends yet"
+	case own.GetComplete() < v.Due:
+		return fmt.Sprintf("is copying the events of set %d that it lacks", v.ID)
+	}
+	return ""
+}

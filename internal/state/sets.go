@@ -1,0 +1,367 @@
+package state
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// takeSteps applies what a leader made of the voters and the nodes' reports.
+func (m *Machine) takeSteps(steps *pb.SetSteps) {
+	m.windowWeight = min(cmp.Or(steps.GetWindowBytes(), m.windowWeight), defaultWindowWeight)
+	for _, l := range m.ledgers {
+		if l.OnServers && len(steps.GetVoters()) > 0 {
+			m.beginChange(l, steps.GetVoters())
+		}
+	}
+	for _, r := range steps.GetRestarts() {
+		if node := m.node(r.GetNode()); node != nil && node.Incarnation == r.GetOld() && (r.GetOld() != 0 || r.GetAskedAt() >= m.listedAt(node.Id)) {
+			m.restart(r.GetNode(), r.GetNew())
+		}
+	}
+	for _, r := range steps.GetSealed() {
+		if l := m.ledger(r.GetSet()); l != nil {
+			m.seal(l, r.GetIndex(), sets.Receipts(r.GetNodes()))
+		}
+	}
+	for _, r := range steps.GetCopied() {
+		// Since the change began, a majority of the next members has stored every bundle.
+		if l := m.ledger(r.GetSet()); l != nil && l.ChangeBegan == r.GetIndex() && sets.Majority(l.quorum.Next, sets.Receipts(r.GetNodes())) {
+			m.editState(l, func(s *pb.SetState) { s.Members, s.Next = s.Next, nil })
+		}
+	}
+}
+
+func (m *Machine) ledger(set uint32) *ledger {
+	if int(set) >= len(m.ledgers) {
+		return nil
+	}
+	return m.ledgers[set]
+}
+
+// node returns a storage node as the sets list it, or nil. It has one incarnation in all of them.
+func (m *Machine) node(id uint64) *pb.SetMember {
+	for _, l := range m.ledgers {
+		if node := cmp.Or(sets.Find(l.State.Next, id), sets.Find(l.State.Members, id)); node != nil {
+			return node
+		}
+	}
+	return nil
+}
+
+// listedAt returns an index at or after the last listing of a node. One that leaves and returns has incarnation 0
+// again, so a report that was asked for before then may be from a process that has ended since.
+func (m *Machine) listedAt(id uint64) (index uint64) {
+	for _, l := range m.ledgers {
+		if sets.Find(sets.Nodes(l.State), id) != nil {
+			index = max(index, l.Added, l.ChangeBegan)
+		}
+	}
+	return index
+}
+
+func (m *Machine) restart(id, incarnation uint64) {
+	restarted := func(members []*pb.SetMember) []*pb.SetMember {
+		members = slices.Clone(members)
+		for i, node := range members {
+			if node.Id == id {
+				members[i] = &pb.SetMember{Id: id, PeerAddr: node.PeerAddr, Incarnation: incarnation}
+			}
+		}
+		return members
+	}
+	for _, l := range m.ledgers {
+		if sets.Find(sets.Nodes(l.State), id) != nil {
+			l.Restarted = l.latest().Index
+			m.editState(l, func(s *pb.SetState) { s.Members, s.Next = restarted(s.Members), restarted(s.Next) })
+		}
+	}
+}
+
+// listed returns the nodes sorted, and with the incarnations that the log has for them.
+func (m *Machine) listed(nodes []*pb.SetMember) (members []*pb.SetMember) {
+	for _, n := range nodes {
+		members = append(members, &pb.SetMember{Id: n.GetId(), PeerAddr: n.GetPeerAddr(), Incarnation: m.node(n.GetId()).GetIncarnation()})
+	}
+	slices.SortFunc(members, func(a, b *pb.SetMember) int { return cmp.Compare(a.Id, b.Id) })
+	return members
+}
+
+// beginChange takes the place of any change under way. The present members have stored every bundle meanwhile.
+func (m *Machine) beginChange(l *ledger, nodes []*pb.SetMember) {
+	next := m.listed(nodes)
+	if sets.SameNodes(sets.Target(l.State), next) {
+		return
+	}
+	l.ChangeBegan = m.index
+	m.editState(l, func(s *pb.SetState) {
+		// A set has no members before its first leader, and then its history is on the founders' disks.
+		if s.Next = next; len(s.Members) == 0 || sets.SameNodes(s.Members, next) {
+			s.Members, s.Next = next, nil
+		}
+	})
+}
+
+// changeSet applies an operator's request. Each action can be repeated.
+func (m *Machine) changeSet(key uint64, r *pb.SetRequest) error {
+	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, ""); err != nil {
+		return err
+	}
+	l := m.ledger(r.GetSet())
+	if r.GetAction() == pb.SetRequest_ACTION_ADD {
+		return m.addSet(l, r)
+	} else if l == nil {
+		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no set %d: the sets are 0 to %d", r.GetSet(), len(m.ledgers)-1)
+	}
+	switch r.GetAction() {
+	case pb.SetRequest_ACTION_REPLACE:
+		if l.OnServers {
+			return invalid("the servers hold set %d: change its members with `driftproof member`", r.GetSet())
+		}
+		if err := m.checkMembers(l, r.GetMembers()); err != nil {
+			return err
+		}
+		m.beginChange(l, r.GetMembers())
+	case pb.SetRequest_ACTION_DRAIN:
+		if !slices.ContainsFunc(m.ledgers, func(other *ledger) bool { return other != l && !other.Drained }) {
+			return invalid("set %d is the only one that takes appends: add another first", r.GetSet())
+		}
+		l.Drained = true
+		m.balanceSlots()
+	case pb.SetRequest_ACTION_REMOVE:
+		if !l.Drained || r.GetSet() == 0 {
+			return invalid("only a drained set other than set 0 can be removed")
+		}
+		l.OnServers = true
+		m.beginChange(l, sets.Target(m.ledgers[0].State))
+	default:
+		return invalid("a request about a set needs an action")
+	}
+	return nil
+}
+
+func (m *Machine) addSet(existing *ledger, r *pb.SetRequest) error {
+	switch {
+	case existing != nil && !existing.OnServers && sets.SameNodes(existing.State.Members, m.listed(r.GetMembers())):
+		return nil
+	case int(r.GetSet()) != len(m.ledgers):
+		return invalid("the next set is number %d, not %d", len(m.ledgers), r.GetSet())
+	case len(m.ledgers) == sets.Max:
+		return invalid("the cluster has had its limit of %d sets", sets.Max)
+	case len(m.ledgers[0].State.Members) == 0:
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the cluster is still starting")
+	}
+	if err := m.checkMembers(nil, r.GetMembers()); err != nil {
+		return err
+	}
+	m.ledgers = append(m.ledgers, newLedger(m.index, m.listed(r.GetMembers())))
+	m.balanceSlots()
+	return nil
+}
+
+// checkMembers says why the nodes cannot be the members of a set, which is nil if it is new.
+func (m *Machine) checkMembers(own *ledger, nodes []*pb.SetMember) error {
+	if len(nodes) != 3 && len(nodes) != 5 {
+		return invalid("a set has 3 or 5 storage nodes, not %d", len(nodes))
+	}
+	for i, n := range nodes {
+		if _, _, err := net.SplitHostPort(n.GetPeerAddr()); err != nil || len(n.GetPeerAddr()) > wire.MaxNameBytes {
+			return invalid("storage node %d needs an address of the form host:port", n.GetId())
+		}
+		if n.GetId() == 0 || sets.Find(nodes[:i], n.GetId()) != nil {
+			return invalid("each storage node needs its own id above 0, and %d is not that", n.GetId())
+		}
+		for set, l := range m.ledgers {
+			if l != own && sets.Find(sets.Nodes(l.State), n.GetId()) != nil {
+				return invalid("the id %d belongs to a node of set %d", n.GetId(), set)
+			}
+		}
+	}
+	return nil
+}
+
+// balanceSlots shares the slots among the sets that are not drained, from the next entry on.
+func (m *Machine) balanceSlots() {
+	var among []wire.SetID
+	for set, l := range m.ledgers {
+		if !l.Drained {
+			among = append(among, wire.SetID(set))
+		}
+	}
+	next := &pb.SlotOwners{Index: m.index, Shards: uint32(m.shardCount)}
+	for _, set := range sets.Balance(sets.Owners(m.slotOwners()), among) {
+		next.Sets = append(next.Sets, byte(set))
+	}
+	if !slices.Equal(next.Sets, m.slotOwners()) {
+		m.owners, m.out.Sets = append(m.owners, next), true
+	}
+}
+
+// slotOwners is nil while there has only ever been one set.
+func (m *Machine) slotOwners() []byte {
+	if len(m.owners) == 0 {
+		return nil
+	}
+	return m.owners[len(m.owners)-1].Sets
+}
+
+func (e *extent) placed() sets.Extent {
+	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.number), ShardsABlock: e.pool.block}
+}
+
+func (m *Machine) slotOf(id wire.ShardID) int {
+	if e := m.extentOf(id); e != nil {
+		return e.placed().Slot(id)
+	}
+	return sets.NamedSlot(id)
+}
+
+func (m *Machine) setOf(id wire.ShardID) wire.SetID {
+	if len(m.owners) == 0 {
+		return 0
+	}
+	return wire.SetID(m.slotOwners()[m.slotOf(id)])
+}
+
+// Holders returns the sets that may hold some of a stream's history, the present one first.
+func (m *Machine) Holders(id wire.ShardID) (holders []wire.SetID) {
+	add := func(set wire.SetID) []wire.SetID {
+		if !slices.Contains(holders, set) {
+			holders = append(holders, set)
+		}
+		return holders
+	}
+	for _, o := range slices.Backward(m.owners) {
+		if add(wire.SetID(o.Sets[m.slotOf(id)])); uint32(id) >= o.Shards {
+			return holders
+		}
+	}
+	return add(0)
+}
+
+// Moves returns the indexes at which slots moved, ascending.
+func (m *Machine) Moves() (indexes []uint64) {
+	for _, o := range m.owners {
+		indexes = append(indexes, o.Index)
+	}
+	return indexes
+}
+
+// SetCount returns the number of sets. Their ids are the numbers below it.
+func (m *Machine) SetCount() int { return len(m.ledgers) }
+
+// SetState returns a set's members and how far it is sealed. The same pointer means the same state.
+func (m *Machine) SetState(set wire.SetID) *pb.SetState { return m.ledgers[set].State }
+
+// Sets describes every set.
+func (m *Machine) Sets() []sets.View {
+	views := make([]sets.View, len(m.ledgers))
+	for set, l := range m.ledgers {
+		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: l.State.Sealed, OnServers: l.OnServers, Drained: l.Drained}
+		due, _ := slices.BinarySearchFunc(l.verdicts, (m.clock.now - dueAfter).Milliseconds(), func(v *pb.Verdict, ms int64) int { return cmp.Compare(v.ServiceMs, ms) })
+		if due > 0 {
+			v.Due = l.verdicts[due-1].Index
+		}
+		v.Due = max(v.Due, l.Restarted)
+		// Only the cuts of a log of version 1, which have no digest and come first, are not among the windows.
+		for _, verdict := range l.verdicts {
+			if verdict.Digest != 0 {
+				break
+			} else if verdict.Cut {
+				v.Cuts = append(v.Cuts, sets.Mark{Index: verdict.Index})
+			}
+		}
+		for _, w := range l.Windows[:len(l.Windows)-1] {
+			v.Cuts = append(v.Cuts, sets.Mark{Index: w.Cut, Digest: l.after(w.Cut - 1)[0].Digest})
+		}
+		views[set] = v
+	}
+	return views
+}
+
+// Layout returns what doors need to store bundles.
+func (m *Machine) Layout() *pb.Layout {
+	layout := &pb.Layout{Owners: m.slotOwners()}
+	for _, l := range m.ledgers {
+		layout.Sets = append(layout.Sets, &pb.Layout_Set{Members: l.State.Members, Next: l.State.Next, Window: l.window()})
+	}
+	for i := 0; i < len(m.extents) && len(m.owners) > 0; i++ {
+		e := m.extents[i].placed()
+		layout.Extents = append(layout.Extents, &pb.Layout_Extent{First: uint32(e.First), Count: e.Count, Index: e.Index, Pool: e.Pool, Block: e.ShardsABlock})
+	}
+	return layout
+}
+
+// setsMessages returns the sets' items of a snapshot. A backup's has no verdicts, since its runs hold them all.
+func (m *Machine) setsMessages(backup bool) []proto.Message {
+	all := &pb.SetsRecord{Owners: slices.Clip(m.owners), WindowBytes: m.windowWeight, Released: proto.CloneOf(m.released)}
+	messages := []proto.Message{all}
+	for _, l := range m.ledgers {
+		if backup {
+			l = l.sealedAt(l.latest())
+		}
+		record := proto.CloneOf(l.SetRecord)
+		record.Verdicts = uint64(len(l.verdicts))
+		all.Sets, messages = append(all.Sets, record), appendMessages(messages, l.verdicts)
+	}
+	return messages
+}
+
+// sealedAt returns the set as a cluster begins with it whose servers have its runs through a cut.
+func (l *ledger) sealedAt(cut sets.Mark) *ledger {
+	sealed := newLedger(l.Added, nil)
+	sealed.State.Sealed, sealed.State.SealedDigest, sealed.OnServers, sealed.Drained = cut.Index, cut.Digest, true, l.Drained
+	return sealed
+}
+
+// loadSets reads what setsMessages gave. A snapshot of version 1 was taken at a cut, once its runs were synced.
+func (m *Machine) loadSets(d *decoder) {
+	if d.version == 1 {
+		m.ledgers[0], m.released = m.ledgers[0].sealedAt(sets.Mark{Index: max(m.index, Origin)}), new(pb.SetsRecord_ReleasedWindow)
+		return
+	}
+	records := readMessages[pb.SetsRecord](d, 1)
+	if !d.ok() || !d.require(len(records[0].Sets) > 0 && len(records[0].Sets) <= sets.Max, "the count of sets is out of range") {
+		return
+	}
+	all := records[0]
+	m.ledgers, m.owners, m.windowWeight, m.released = nil, all.Owners, all.WindowBytes, all.Released
+	for _, o := range m.owners {
+		d.require(len(o.Sets) == sets.Slots && int(slices.Max(o.Sets)) < len(all.Sets), "a slot belongs to no set")
+	}
+	for _, record := range all.Sets {
+		l := &ledger{SetRecord: record, verdicts: readMessages[pb.Verdict](d, record.Verdicts), quorum: sets.QuorumOf(record.State)}
+		if d.require(l.wellFormed(), "a set's ledger is not valid") {
+			m.ledgers = append(m.ledgers, l)
+		}
+	}
+}
+
+func (l *ledger) wellFormed() bool {
+	return l.State != nil && len(l.Windows) > 0 && l.open().Cut == 0 &&
+		ascending(l.verdicts, func(a, b *pb.Verdict) int { return cmp.Compare(a.Index, b.Index) }) &&
+		!slices.ContainsFunc(l.Windows[:len(l.Windows)-1], func(w *pb.SetRecord_Window) bool { return w.Cut == 0 || len(l.after(w.Cut-1)) == 0 })
+}
+
+// restoreSets puts every set on the new cluster's servers, and gives set 0 all the slots.
+func (m *Machine) restoreSets() {
+	for set, l := range m.ledgers {
+		m.ledgers[set] = l.sealedAt(l.latest())
+		m.ledgers[set].Drained = set > 0
+	}
+	if m.released = nil; len(m.owners) > 0 {
+		m.balanceSlots()
+	}
+}
+
+// Incarnation returns a storage node's, or 0.
+func (m *Machine) Incarnation(node uint64) uint64 { return m.node(node).GetIncarnation() }
+
+// Added returns the index at which a set was added. It has no verdict through there.
+func (m *Machine) Added(set wire.SetID) uint64 { return m.ledgers[set].Added }
