@@ -1,4 +1,0 @@
-package tail
-
-// askForHugePages does nothing, since macOS takes no such advice.
-func askForHugePages([]byte) {}
