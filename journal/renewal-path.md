@@ -66,4 +66,4 @@ That door warned and went on without datagrams, as it should. The reservation no
 ## Left
 
 Where UDP does not pass, the left column applies. The same sealed packet could go over a plain TCP connection with no handshake, at the price of a dial for each renewal.
-Renewals still share the Raft log with up to 16 MiB of appends, and the door's scheduler with its other goroutines.
+Renewals still share the Raft log with the entries of appends, 16 MiB at most, and the door's scheduler with its other goroutines.
