@@ -11,19 +11,19 @@ import "go.etcd.io/raft/v3/raftpb"
 //
 // So after a confirmed change, any majority includes a server that knows of it, and all learn from that one.
 
-// receipt is an empty entry that a leader proposed after a change had taken effect. Every append that
+// barrier is an empty entry that a leader proposed after a change had taken effect. Every append that
 // carries it also says that the change is committed, and a server syncs the two together.
-type receipt struct {
+type barrier struct {
 	change, index uint64
 }
 
-// membersRecorded is rule 1. It needs membersSettled, and reports false until the receipt is committed.
+// membersRecorded is rule 1. It needs membersSettled, and reports false until the barrier is committed.
 func (c *Core) membersRecorded() bool {
-	if c.receipt.change != c.members.Index {
+	if c.barrier.change != c.members.Index {
 		c.proposeEntries(&raftpb.Entry{})
-		c.receipt = receipt{c.members.Index, c.log.last().index}
+		c.barrier = barrier{c.members.Index, c.log.last().index}
 	}
-	return c.state.Commit >= c.receipt.index
+	return c.state.Commit >= c.barrier.index
 }
 
 // announceMembers is the sender's half of rule 2: a report that nobody asked for.

@@ -23,20 +23,19 @@ type applier struct {
 	busy    bool
 }
 
-func (c *Core) startApply() {
-	a := &c.applier
+func (a *applier) start(c *Core) {
 	var job Apply
 	switch {
 	case a.busy:
 		return
 	case a.applied < c.snapshot.index:
-		if c.snapshotDamaged() {
+		if c.repair.snapshotDamaged() {
 			return
 		}
 	case a.applied < c.log.base.index: // its snapshot is being installed or fetched
 		return
 	default:
-		through := min(c.settled, c.readableAfter(a.applied))
+		through := min(c.settled, c.repair.readableAfter(c, a.applied))
 		if through <= a.applied {
 			return
 		}

@@ -43,39 +43,36 @@ type census struct {
 	obstacleAt time.Duration
 }
 
-func (c *Core) censusRuns() bool { return c.doubting() && c.leader == 0 }
+func (s *census) runs(c *Core) bool { return c.trust.doubting() && c.leader == 0 }
 
-func (c *Core) tickCensus() {
-	s := &c.census
+func (s *census) tick(c *Core) {
 	switch {
-	case !c.censusRuns():
+	case !s.runs(c):
 		s.reports, s.source, s.obstacle = nil, 0, ""
 	case s.source != 0:
-		if c.since(s.askedAt) >= copyLimit && !c.snapshot.busy {
-			c.beginRound()
+		if c.time.since(s.askedAt) >= copyLimit && !c.snapshot.busy {
+			s.beginRound(c)
 		}
-	case c.since(s.askedAt) < censusEvery:
+	case c.time.since(s.askedAt) < censusEvery:
 	case s.reports == nil:
-		c.beginRound()
+		s.beginRound(c)
 	default:
-		c.ask()
+		s.ask(c)
 	}
 }
 
-func (c *Core) beginRound() {
-	s := &c.census
+func (s *census) beginRound(c *Core) {
 	s.round++
 	s.reports, s.source, s.announced = map[uint64]Message{}, 0, c.lineage.of(c.id)
-	c.ask()
-	c.judge()
+	s.ask(c)
+	s.decide(c)
 }
 
 // ask asks all whom this server's log names, or a fresher one. Those who have answered are asked
 // again, which tells them what they are waiting for.
-func (c *Core) ask() {
-	s := &c.census
+func (s *census) ask(c *Core) {
 	s.askedAt = c.time.age
-	for _, m := range union(c.knownMembers(), c.freshest().Members) {
+	for _, m := range union(c.knownMembers(), s.freshest(c).Members) {
 		if m.Id != c.id {
 			c.send(Message{Kind: KindCensus, To: m.Id, Echo: c.nonce, Round: s.round})
 		}
@@ -103,25 +100,25 @@ func (c *Core) answerCensus(m *Message) {
 	}
 }
 
-func (c *Core) takeReport(m *Message) {
-	switch s := &c.census; {
-	case !c.censusRuns() || s.reports == nil || s.source != 0 || m.Echo != c.nonce || m.Round != s.round:
+func (s *census) takeReport(c *Core, m *Message) {
+	switch {
+	case !s.runs(c) || s.reports == nil || s.source != 0 || m.Echo != c.nonce || m.Round != s.round:
 	case m.Reject:
 		s.obstacle, s.obstacleAt = fmt.Sprintf("server %d leads, and says that it is not a member: add it to the cluster, or stop it", m.From), c.time.age
 	default:
 		// No report's term may be forgotten: its sender could lose it before the next round.
 		c.adoptTerm(m.Term)
 		s.reports[m.From] = *m
-		c.meet(m.Members)
-		c.judge()
+		c.noteAddresses(m.Members)
+		s.decide(c)
 	}
 }
 
 // freshest returns the report of the freshest log so far. This server's own wins a tie.
-func (c *Core) freshest() Message {
+func (s *census) freshest(c *Core) Message {
 	best := c.report()
-	for _, id := range slices.Sorted(maps.Keys(c.census.reports)) {
-		r := c.census.reports[id]
+	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
+		r := s.reports[id]
 		if r.position().fresherThan(best.position()) {
 			r.Members, best.Members = orElse(r.Members, best.Members), nil
 			best = r
@@ -131,15 +128,15 @@ func (c *Core) freshest() Message {
 	return best
 }
 
-// detour returns whom to copy from while a snapshot cannot be had, or zero. The freshest log may begin
+// otherSource returns whom to copy from while a snapshot cannot be had, or zero. The freshest log may begin
 // at a damaged one, and a log that is only fresher than this server's can bring it that far.
-func (c *Core) detour() (id uint64) {
-	if !c.lacksSnapshot() {
+func (s *census) otherSource(c *Core) (id uint64) {
+	if !c.snapshot.lacking(c) {
 		return 0
 	}
 	best := c.log.last()
-	for _, from := range slices.Sorted(maps.Keys(c.census.reports)) {
-		if r := c.census.reports[from]; !r.Sick && r.position().fresherThan(best) {
+	for _, from := range slices.Sorted(maps.Keys(s.reports)) {
+		if r := s.reports[from]; !r.Sick && r.position().fresherThan(best) {
 			id, best = from, r.position()
 		}
 	}
@@ -147,21 +144,21 @@ func (c *Core) detour() (id uint64) {
 }
 
 // unheard returns the voters whom the census still waits for.
-func (c *Core) unheard() (ids []uint64) {
-	for _, m := range orElse(c.freshest().Members, c.seeds) {
-		if _, answered := c.census.reports[m.Id]; !answered && m.Id != c.id {
+func (s *census) unheard(c *Core) (ids []uint64) {
+	for _, m := range orElse(s.freshest(c).Members, c.seeds) {
+		if _, answered := s.reports[m.Id]; !answered && m.Id != c.id {
 			ids = append(ids, m.Id)
 		}
 	}
 	return ids
 }
 
-// judge acts on a round once it is complete.
-func (c *Core) judge() {
-	if len(c.unheard()) > 0 {
+// decide acts on a round once it is complete.
+func (s *census) decide(c *Core) {
+	if len(s.unheard(c)) > 0 {
 		return
 	}
-	s, best, detour := &c.census, c.freshest(), c.detour()
+	best, other := s.freshest(c), s.otherSource(c)
 	deciding, allLost := true, c.state.Lost
 	for _, m := range best.Members {
 		if r := s.reports[m.Id]; m.Id != c.id {
@@ -180,47 +177,45 @@ func (c *Core) judge() {
 		s.obstacle = "no server has any data, and an empty folder never founds a cluster: found one, or restore a backup"
 	case find(best.Members, c.id) == nil:
 		s.obstacle = "it is not a voter, so only a leader can admit it"
-	case !c.entered():
-		c.enterSelf()
-		c.beginRound()
+	case !c.lineage.entered(c):
+		c.lineage.enterSelf(c)
+		s.beginRound(c)
 	case !deciding || s.announced != c.lineage.of(c.id):
-		c.beginRound()
+		s.beginRound(c)
 	case allLost:
 		s.obstacle = "every voter knows that its disk has lost writes" + remedy
 	case best.Index < c.state.FloorIndex:
 		s.obstacle = fmt.Sprintf("entry %d was committed, and the freshest log ends at %d", c.state.FloorIndex, best.Index) + remedy
 	case best.From != c.id:
-		s.source, s.copied = cmp.Or(detour, best.From), c.state.Commit
-		c.copyNext()
+		s.source, s.copied = cmp.Or(other, best.From), c.state.Commit
+		s.copyNext(c)
 	case s.synced != s.announced:
 		s.obstacle = "waits for a majority of the voters to write to their disks that it has started"
 	case !syncedBefore:
-		c.beginRound()
+		s.beginRound(c)
 	default:
-		c.trustDisk("nobody leads, every voter has answered, and none has a fresher log")
+		c.trust.begin(c, "nobody leads, every voter has answered, and none has a fresher log")
 	}
 }
 
-func (c *Core) copyNext() {
-	s := &c.census
+func (s *census) copyNext(c *Core) {
 	s.askedAt = c.time.age
 	c.send(Message{Kind: KindWant, To: s.source, Index: s.copied, Hint: ^uint64(0), Echo: c.nonce, Round: s.round})
 }
 
 // takeCopy takes a piece of the freshest log. No leader vouches for these entries, but every prefix of
 // a valid log is valid, and what they replace is not committed, or the fresher log would hold it.
-func (c *Core) takeCopy(m *Message) {
-	s := &c.census
-	if !c.censusRuns() || m.From != s.source || m.Round != s.round || m.Index != s.copied {
+func (s *census) takeCopy(c *Core, m *Message) {
+	if !s.runs(c) || m.From != s.source || m.Round != s.round || m.Index != s.copied {
 		return
 	}
 	c.adoptTerm(m.Term) // or an older leader could be told of a commit that it does not have
 	switch {
 	case m.Reject && m.Matched > s.copied && c.log.holds(position{m.Matched, m.LogTerm}):
 		s.copied = m.Matched // the logs are the same up to there, so this needs no snapshot, and the source's may be damaged
-		c.copyNext()
+		s.copyNext(c)
 	case m.Reject:
-		c.fetchSnapshot(m.From, m.Index+1)
+		c.snapshot.startFetch(c, m.From, m.Index+1)
 		s.askedAt = never
 	case len(m.Entries) == 0 || !c.log.holds(m.position()) || c.log.weightAfter(c.writer.synced) > maxBacklog:
 		s.source = 0 // the next round shows what is left
@@ -228,7 +223,7 @@ func (c *Core) takeCopy(m *Message) {
 		m.Kind = KindAppend
 		c.stepFromPeer(m.toRaft())
 		s.copied += uint64(len(m.Entries))
-		c.copyNext()
+		s.copyNext(c)
 	}
 }
 

@@ -16,9 +16,9 @@ const (
 // of those on, each doubles the silence that this server tolerates. A leader that dies or stays away
 // counts for nothing, and a closed connection is never waited for.
 type churn struct {
-	// suspect led in suspectTerm, and was given up for its silence at suspectAt. Zero if nobody was.
-	suspect, suspectTerm uint64
-	suspectAt            time.Duration
+	// deposed led in deposedTerm, and was given up for its silence at deposedAt. Zero if nobody was.
+	deposed, deposedTerm uint64
+	deposedAt            time.Duration
 
 	needless  int
 	changedAt time.Duration // of needless
@@ -28,33 +28,29 @@ type churn struct {
 }
 
 // tolerate returns what a limit on silence has grown to, by needless elections or by the stalls seen lately.
-func (c *Core) tolerate(limit time.Duration) time.Duration {
-	stretched := limit * (stallMargin * c.churn.silences.longest(c.time.age) / time.Millisecond) / (silenceLimit / time.Millisecond)
-	return min(max(limit<<max(c.churn.needless-1, 0), stretched), limit<<maxTolerance)
+func (h *churn) tolerate(limit, age time.Duration) time.Duration {
+	stretched := limit * (stallMargin * h.silences.longest(age) / time.Millisecond) / (silenceLimit / time.Millisecond)
+	return min(max(limit<<max(h.needless-1, 0), stretched), limit<<maxTolerance)
 }
 
-func (c *Core) suspect(leader, term uint64) {
-	c.churn.suspect, c.churn.suspectTerm, c.churn.suspectAt = leader, term, c.time.age
+func (h *churn) noteDeposed(leader, term uint64, age time.Duration) {
+	h.deposed, h.deposedTerm, h.deposedAt = leader, term, age
 }
 
-// acquit follows any message from a server.
-func (c *Core) acquit(id uint64) {
-	h := &c.churn
-	if id != h.suspect || c.state.Term == h.suspectTerm {
-		return
+// heard follows any message from a server. It reports whether that shows one more of several needless elections.
+func (h *churn) heard(id, term uint64, age time.Duration) (repeated bool) {
+	if id != h.deposed || term == h.deposedTerm {
+		return false
 	}
-	if h.suspect = 0; c.since(h.suspectAt) >= silenceLimit<<maxTolerance {
-		return
+	if h.deposed = 0; age-h.deposedAt >= silenceLimit<<maxTolerance {
+		return false
 	}
-	h.needless, h.changedAt = min(h.needless+1, maxTolerance+1), c.time.age
-	if h.needless > 1 {
-		c.logger.Warn("leaders keep falling silent and coming back: the servers or their network may be overloaded",
-			"tolerated", c.tolerate(silenceLimit))
-	}
+	h.needless, h.changedAt = min(h.needless+1, maxTolerance+1), age
+	return h.needless > 1
 }
 
-func (c *Core) calmDown() {
-	if h := &c.churn; h.needless > 0 && c.since(h.changedAt) >= forgetAfter {
-		h.needless, h.changedAt = h.needless-1, c.time.age
+func (h *churn) forget(age time.Duration) {
+	if h.needless > 0 && age-h.changedAt >= forgetAfter {
+		h.needless, h.changedAt = h.needless-1, age
 	}
 }

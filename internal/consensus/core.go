@@ -48,7 +48,7 @@ type Core struct {
 	writer   writer
 	applier  applier
 	lag      lag
-	pursuit  pursuit
+	catchUp  catchUp
 	snapshot snapshots
 	election election
 	churn    churn
@@ -57,7 +57,7 @@ type Core struct {
 	census   census
 	repair   repair
 	reads    reads
-	receipt  receipt
+	barrier  barrier
 	// commitBefore is the leader's commit index one round of chores ago.
 	commitBefore uint64
 
@@ -83,20 +83,23 @@ type Output struct {
 	Err error
 }
 
-// ghost is the id of no server. Raft hears from it what does not come from a leader, and messages
+// dummyID is the id of no server. Raft hears from it what does not come from a leader, and messages
 // to it are dropped. Real ids are lower.
-const ghost = 1 << 63
+const dummyID = 1 << 63
 
 // Step takes a message from another server. It ignores one that is meant for a third.
 func (c *Core) Step(m Message, now clock.Instant) {
-	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= ghost || m.To != c.id || !c.recognize(&m) {
+	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id || !c.lineage.recognize(c, &m) {
 		return
 	}
-	c.borrowTime(&m, now)
+	c.time.borrow(c, &m, now)
 	if m.Kind != KindHello {
 		p := c.peer(m.From)
 		p.heardAt, p.unsure, p.sick = c.time.age, m.Nonce != 0, m.Sick
-		c.acquit(m.From)
+		if c.churn.heard(m.From, c.state.Term, c.time.age) {
+			c.logger.Warn("leaders keep falling silent and coming back: the servers or their network may be overloaded",
+				"tolerated", c.churn.tolerate(silenceLimit, c.time.age))
+		}
 	}
 	switch m.Kind {
 	case KindAppend, KindHeartbeat:
@@ -104,9 +107,9 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	case KindAppended, KindHeartbeatReply:
 		c.fromFollower(&m)
 	case KindPreVote, KindVote:
-		c.fromCandidate(&m)
+		c.election.fromCandidate(c, &m)
 	case KindPreVoteReply, KindVoteReply:
-		c.fromVoter(&m)
+		c.election.fromVoter(c, &m)
 	case KindTimeoutNow:
 		if m.From == c.leader && c.mayCampaign() {
 			c.step(m.toRaft())
@@ -116,7 +119,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	case KindReadReply:
 		c.step(m.toRaft())
 	case KindHello:
-		c.meet(m.Members)
+		c.noteAddresses(m.Members)
 	case KindNudge:
 		if c.leading() {
 			c.local(raftpb.MsgBeat)
@@ -129,11 +132,11 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.answerCensus(&m)
 	case KindReport:
 		c.learnCommit(&m)
-		c.takeReport(&m)
+		c.census.takeReport(c, &m)
 	case KindWant:
 		c.supply(&m)
 	case KindSupply:
-		c.takeSupply(&m)
+		c.repair.takeSupply(c, &m)
 	}
 }
 
@@ -148,9 +151,9 @@ func (c *Core) Advance(now clock.Instant) Output {
 	c.time.pulsed = false
 	c.publishView()
 	c.propose(now)
-	c.startWrite()
-	c.startRead()
-	c.startApply()
+	c.writer.start(c)
+	c.reads.start(c)
+	c.applier.start(c)
 	c.evict()
 	c.publishView()
 	out := c.out
@@ -168,7 +171,7 @@ func (c *Core) leading() bool { return c.role == raft.StateLeader }
 
 // send stamps a message with how this server stands now, and queues it.
 func (c *Core) send(m Message) {
-	if m.To == ghost {
+	if m.To == dummyID {
 		return
 	}
 	m.From, m.Sick, m.Lost, m.Frozen = c.id, c.sick(), c.state.Lost, c.time.frozen
@@ -209,7 +212,7 @@ func (c *Core) stepFromPeer(m *raftpb.Message) {
 		c.step(m)
 		return
 	}
-	*m.From = ghost
+	*m.From = dummyID
 	_ = c.raft.Step(m)
 	c.local(raftpb.MsgForgetLeader)
 }
@@ -241,7 +244,7 @@ func (c *Core) drain() {
 			}
 		}
 		for _, r := range rd.ReadStates {
-			c.finishRead(r)
+			c.reads.finish(c, r)
 		}
 	}
 	if term != c.state.Term || vote != c.state.Vote || role != c.role || leader != c.leader {
@@ -253,7 +256,7 @@ func (c *Core) route(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgStorageAppend:
 		for _, r := range m.Responses {
-			c.afterWrite(r)
+			c.writer.sendAfter(r)
 		}
 	case raftpb.MsgStorageApply:
 		// To Raft, "applied" only means that changes of membership have taken effect. Saying so at
@@ -263,7 +266,7 @@ func (c *Core) route(m *raftpb.Message) {
 	case raftpb.MsgVote:
 		// Raft would ask for votes before its own term is on disk, and could win on the others' votes
 		// alone, crash, and win the same term again.
-		c.afterWrite(m)
+		c.writer.sendAfter(m)
 	case raftpb.MsgSnap:
 		c.offerSnapshot(m.GetTo())
 	case raftpb.MsgApp:
@@ -283,8 +286,8 @@ func (c *Core) changed(term uint64, role raft.StateType, leader uint64) {
 	if leader != c.leader || term != c.state.Term {
 		c.reads.askedAt = never
 	}
-	c.endVouch()
-	c.retimeElection(term, leader)
+	c.lineage.endVouch(c)
+	c.election.retime(c, term, leader)
 	switch {
 	case c.leading() && role != raft.StateLeader:
 		c.beginLeading()
@@ -307,8 +310,8 @@ func (c *Core) fromLeader(m *Message) {
 		}
 		c.step(m.toRaft())
 		c.matched, c.snapshot.others = m.Matched, span{m.Snapshot, m.Hint}
-		c.checkNonce(m)
-		c.pursue(m)
+		c.trust.checkNonce(c, m)
+		c.catchUp.takeHeartbeat(m)
 	case m.From == c.election.gone && m.Term == c.state.Term:
 		return // left over on the bulk connection, and would only delay the election
 	case c.contradicts(m):
@@ -316,12 +319,12 @@ func (c *Core) fromLeader(m *Message) {
 			"keep a copy of this server's data folder, then empty it and start the server again", m.From))
 		return
 	case m.Reject && m.Index > c.state.Commit && !c.log.holds(m.position()):
-		c.fetchSnapshot(m.From, m.Index)
+		c.snapshot.startFetch(c, m.From, m.Index)
 	default:
 		c.step(m.toRaft())
 	}
 	if m.From == c.leader {
-		c.heardLeader(m)
+		c.election.heardLeader(c, m)
 	}
 }
 

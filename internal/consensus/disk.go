@@ -58,7 +58,7 @@ func (d *Disk) Write(w *Write) error {
 		w.damage = d.log.Damage()
 	}
 	if w.save && w.witnessed {
-		return d.witness.record(testimony{Mark: d.log.Mark(), commit: w.state.Commit})
+		return d.witness.record(witnessRecord{Mark: d.log.Mark(), commit: w.state.Commit})
 	}
 	return nil
 }

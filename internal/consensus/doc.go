@@ -4,11 +4,15 @@
 // A Disk performs the jobs that a Core hands out, synchronously. A Node runs the two with
 // goroutines and connections. A simulation drives the first two directly.
 //
-// The Core adds to Raft what a service needs when its servers fall ill:
+// The Core itself passes messages to Raft, leads, and changes the members. Each other job has a type that
+// owns its state, and is given the Core where it needs the log or the network. These add to Raft what a
+// service needs when its servers fail:
 //
 //	trust.go, census.go, witness.go   a server whose disk may have gone back neither votes nor counts
+//	incarnation.go                    of two machines that have run as one server, only the later counts
 //	repair.go                         damaged entries and snapshots are fetched from a peer
 //	election.go                       staggered elections, at once when the leader's connection closes
+//	churn.go                          an overloaded cluster tolerates longer silences
 //	handover.go                       a leader with a hung or full disk, or a stopped clock, hands over
 //	time.go                           timers that survive pauses, steps and frozen clocks
 //	membership.go                     members join as learners, and their addresses travel in the log

@@ -40,7 +40,7 @@ type election struct {
 	lastLeader uint64
 	gone       uint64 // the leader whose connection closed, until it is heard again
 	lostAt     time.Duration
-	terms      int // begun since lostAt
+	attempts   int // terms begun since lostAt
 	campaignAt time.Duration
 	yielded    bool // this server's own pre-vote no longer counts
 	// early is a pre-vote that came just before this server, too, noticed that the leader was gone.
@@ -57,15 +57,14 @@ func (c *Core) Disconnected(id uint64) {
 	case c.out.Err != nil || id == c.id:
 	case id == c.leader:
 		c.election.gone = id
-		c.loseLeader()
+		c.election.loseLeader(c)
 	case id == c.handover.to:
-		c.abortHandover()
+		c.handover.abort(c)
 	}
 }
 
-func (c *Core) heardLeader(m *Message) {
-	e := &c.election
-	c.churn.silences.note(c.since(e.heardAt), c.time.age)
+func (e *election) heardLeader(c *Core, m *Message) {
+	c.churn.silences.note(c.time.since(e.heardAt), c.time.age)
 	e.heardAt = c.time.age
 	if m.Kind != KindHeartbeat {
 		return
@@ -75,39 +74,36 @@ func (c *Core) heardLeader(m *Message) {
 	}
 }
 
-func (c *Core) tickElection() {
-	e := &c.election
+func (e *election) tick(c *Core) {
 	switch {
 	case c.leader == 0:
-		if c.voteUnsynced() {
-			c.awaitElection()
+		if c.writer.voteUnsynced(c) {
+			e.await(c)
 		} else if c.time.age >= e.campaignAt {
-			c.campaign()
+			e.campaign(c)
 		}
-	case c.since(e.heardAt) >= c.tolerate(silenceLimit):
-		c.loseLeader()
-	case c.since(e.beatAt) >= doubtAfter && c.since(e.nudgedAt) >= beatEvery:
+	case c.time.since(e.heardAt) >= c.churn.tolerate(silenceLimit, c.time.age):
+		e.loseLeader(c)
+	case c.time.since(e.beatAt) >= doubtAfter && c.time.since(e.nudgedAt) >= beatEvery:
 		e.nudgedAt = c.time.age
 		c.send(Message{Kind: KindNudge, To: c.leader})
 	}
 }
 
-func (c *Core) loseLeader() {
-	e := &c.election
+func (e *election) loseLeader(c *Core) {
 	c.local(raftpb.MsgForgetLeader)
-	if early := e.early; early != nil && c.since(e.earlyAt) < preVoteEvery {
-		c.fromCandidate(early)
+	if early := e.early; early != nil && c.time.since(e.earlyAt) < preVoteEvery {
+		e.fromCandidate(c, early)
 	}
 	if e.early = nil; c.role == raft.StateFollower && c.time.age >= e.campaignAt {
-		c.campaign()
+		e.campaign(c)
 	}
 }
 
-// retimeElection follows a change of term, vote or leader, given the old term and leader.
-func (c *Core) retimeElection(term, leader uint64) {
-	e := &c.election
-	if leader != 0 && leader != c.id && leader != c.leader && leader != e.gone && c.since(e.heardAt) >= doubtAfter {
-		c.suspect(leader, term)
+// retime follows a change of term, vote or leader, given the old term and leader.
+func (e *election) retime(c *Core, term, leader uint64) {
+	if leader != 0 && leader != c.id && leader != c.leader && leader != e.gone && c.time.since(e.heardAt) >= doubtAfter {
+		c.churn.noteDeposed(leader, term, c.time.age)
 	}
 	if c.leader != 0 {
 		if leader != c.leader || term != c.state.Term {
@@ -116,29 +112,28 @@ func (c *Core) retimeElection(term, leader uint64) {
 		return
 	}
 	if leader != 0 {
-		e.lostAt, e.terms = c.time.age, 0
-		e.campaignAt = c.time.age + c.turn()
+		e.lostAt, e.attempts = c.time.age, 0
+		e.campaignAt = c.time.age + e.turn(c)
 	}
 	if term != c.state.Term {
-		e.terms++
+		e.attempts++
 	}
-	if c.voteUnsynced() {
-		c.awaitElection()
+	if c.writer.voteUnsynced(c) {
+		e.await(c)
 	}
 }
 
-// awaitElection leaves time for the election under way to finish.
-func (c *Core) awaitElection() {
-	e := &c.election
-	patience := firstPatience << min(max(e.terms-1, 0), maxDoublings)
-	e.campaignAt = max(e.campaignAt, c.time.age+patience+c.turn())
+// await leaves time for the election under way to finish.
+func (e *election) await(c *Core) {
+	patience := firstPatience << min(max(e.attempts-1, 0), maxDoublings)
+	e.campaignAt = max(e.campaignAt, c.time.age+patience+e.turn(c))
 }
 
 // turn returns how long this server lets the others go first.
-func (c *Core) turn() time.Duration {
+func (e *election) turn(c *Core) time.Duration {
 	var ahead time.Duration
 	for _, m := range c.members.GetMembers() {
-		if !m.Learner && m.Id != c.id && m.Id != c.election.lastLeader && (m.Id < c.id || c.sick()) {
+		if !m.Learner && m.Id != c.id && m.Id != e.lastLeader && (m.Id < c.id || c.sick()) {
 			ahead++
 		}
 	}
@@ -146,22 +141,20 @@ func (c *Core) turn() time.Duration {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.sure() && !c.diskStuck() && !c.handover.retiring &&
+	return c.sure() && !c.writer.stuck(c) && !c.handover.retiring &&
 		slices.ContainsFunc(c.members.GetMembers(), func(m *pb.Member) bool { return m.Id == c.id && !m.Learner })
 }
 
-func (c *Core) campaign() {
+func (e *election) campaign(c *Core) {
 	if !c.mayCampaign() {
 		return
 	}
-	e := &c.election
 	e.yielded, e.campaignAt = false, c.time.age+preVoteEvery+time.Duration(c.rand.Int64N(int64(stagger)))
 	c.local(raftpb.MsgHup)
 }
 
 // fromCandidate takes a request for a vote or a pre-vote.
-func (c *Core) fromCandidate(m *Message) {
-	e := &c.election
+func (e *election) fromCandidate(c *Core, m *Message) {
 	switch {
 	case !c.sure():
 		return
@@ -171,7 +164,7 @@ func (c *Core) fromCandidate(m *Message) {
 			c.send(Message{Kind: KindPreVoteReply, To: m.From, Term: c.state.Term, Reject: true})
 		}
 		return
-	case c.leader != 0 && !c.leading() && (m.From == c.leader && m.Term > c.state.Term || c.since(e.heardAt) >= c.tolerate(doubtAfter)):
+	case c.leader != 0 && !c.leading() && (m.From == c.leader && m.Term > c.state.Term || c.time.since(e.heardAt) >= c.churn.tolerate(doubtAfter, c.time.age)):
 		c.local(raftpb.MsgForgetLeader)
 	}
 	if m.Kind == KindVote || m.Term <= c.state.Term {
@@ -185,19 +178,19 @@ func (c *Core) fromCandidate(m *Message) {
 	c.step(m.toRaft())
 	theirs, ours := m.position(), c.log.last()
 	switch {
-	case c.since(e.lostAt) >= politeFor:
+	case c.time.since(e.lostAt) >= politeFor:
 	case ours.fresherThan(theirs):
-		if c.role == raft.StateFollower && e.terms == 0 {
-			c.campaign() // the other cannot win, so there is no turn to wait for
+		if c.role == raft.StateFollower && e.attempts == 0 {
+			e.campaign(c) // the other cannot win, so there is no turn to wait for
 		}
 	case c.role != raft.StatePreCandidate || theirs != ours || m.From < c.id:
 		e.yielded = true
-		c.awaitElection()
+		e.await(c)
 	}
 }
 
-func (c *Core) fromVoter(m *Message) {
-	if m.Kind == KindVoteReply || m.Reject || !c.election.yielded {
+func (e *election) fromVoter(c *Core, m *Message) {
+	if m.Kind == KindVoteReply || m.Reject || !e.yielded {
 		c.step(m.toRaft())
 	}
 }

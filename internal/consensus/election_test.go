@@ -229,7 +229,7 @@ func TestANewLeaderWithMuchToApplyHandsOver(t *testing.T) {
 	old, behind, other := w.leader(), w.followers()[0], w.followers()[1]
 	behind.core.applier.busy = true
 	w.entryBytes = 256 << 10
-	w.until("it has much to apply", func() bool { return behind.core.unapplied() > inheritedBacklog })
+	w.until("it has much to apply", func() bool { return behind.core.applier.backlog(behind.core) > inheritedBacklog })
 	w.entryBytes, other.cut = 100, true
 	w.run(20 * ms)
 	gap := w.gapOf(func() {

@@ -29,8 +29,8 @@ type extra struct {
 
 // codedExtra returns what the next write carries. So a start need not read the log to find the members,
 // and a server whose snapshot is damaged still knows whom to ask for another.
-func (c *Core) codedExtra() string {
-	e := &c.writer.extra
+func (w *writer) codedExtra(c *Core) string {
+	e := &w.extra
 	if !e.roster.equal(c.lineage.Roster) || e.memberships.GetBase() != c.log.base.index || !slices.Equal(e.memberships.GetChanges(), c.log.memberships) {
 		e.roster, e.memberships = c.lineage.Roster, &pb.Memberships{Changes: slices.Clone(c.log.memberships), Base: c.log.base.index}
 		e.coded = string(wire.AppendMessage(e.roster.appendTo([]byte{extraVersion}), e.memberships))

@@ -30,70 +30,70 @@ type handover struct {
 	retiring  bool
 }
 
-// unfit reports whether a leader in this state should hand over.
-func (c *Core) unfit() bool {
-	return c.diskStuck() || c.time.frozen || len(c.repair.damage) > 0 || c.behindItsTerm()
+// mustHandOver reports whether this server cannot go on leading.
+func (c *Core) mustHandOver() bool {
+	return c.writer.stuck(c) || c.time.frozen || len(c.repair.damage) > 0 || c.behindItsTerm()
 }
 
 func (c *Core) behindItsTerm() bool {
-	return c.unapplied() > inheritedBacklog && c.log.term(c.applier.applied) < c.state.Term
+	return c.applier.backlog(c) > inheritedBacklog && c.log.term(c.applier.applied) < c.state.Term
 }
 
-// unapplied returns the weight of the entries that could be applied.
-func (c *Core) unapplied() uint64 {
-	return c.log.end(max(c.settled, c.applier.applied)) - c.log.end(c.applier.applied)
+// backlog returns the weight of the entries that could be applied.
+func (a *applier) backlog(c *Core) uint64 {
+	return c.log.end(max(c.settled, a.applied)) - c.log.end(a.applied)
 }
 
 // sick reports whether others should rather lead.
 func (c *Core) sick() bool {
-	return c.unfit() || c.handover.retiring || c.since(c.writer.stuckAt) < time.Second || c.unapplied() > sickBacklog
+	return c.mustHandOver() || c.handover.retiring || c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > sickBacklog
 }
 
-func (c *Core) tickHandover() {
-	h := &c.handover
-	if h.to != 0 && c.since(h.startedAt) >= handoverLimit {
-		c.abortHandover()
+func (h *handover) tick(c *Core) {
+	if h.to != 0 && c.time.since(h.startedAt) >= handoverLimit {
+		h.abort(c)
 	}
-	if h.to != 0 || !c.unfit() || c.time.age < h.nextAt {
+	if h.to != 0 || !c.mustHandOver() || c.time.age < h.nextAt {
 		return
 	}
 	to := c.successor()
 	// A disk is only the trouble if another has synced what this one has not.
-	if to == 0 || c.diskStuck() && c.match(to) <= c.writer.synced {
+	if to == 0 || c.writer.stuck(c) && c.match(to) <= c.writer.synced {
 		return
 	}
-	if c.since(h.nextAt) > maxBackoff {
+	if c.time.since(h.nextAt) > maxBackoff {
 		h.backoff = 0
 	}
 	h.backoff = min(max(2*h.backoff, firstBackoff), maxBackoff)
 	h.nextAt = c.time.age + h.backoff
 	c.logger.Warn("handing leadership over", "to", to, "because", c.problem())
-	c.startHandover(to)
+	h.start(c, to)
 }
 
-// successor returns the healthy voter with the longest log, or zero.
+// successor returns the eligible voter with the longest log, or zero.
 func (c *Core) successor() (best uint64) {
 	var longest uint64
 	for _, m := range c.members.GetMembers() {
-		if match := c.match(m.Id); !m.Learner && c.healthy(m.Id) && match > longest {
+		if match := c.match(m.Id); !m.Learner && c.eligible(m.Id) && match > longest {
 			best, longest = m.Id, match
 		}
 	}
 	return best
 }
 
-func (c *Core) healthy(id uint64) bool {
+// eligible reports whether another member is present, sure and not sick, and so could lead or be promoted.
+func (c *Core) eligible(id uint64) bool {
 	return id != c.id && c.present(id) && !c.peer(id).unsure && !c.peer(id).sick
 }
 
-func (c *Core) startHandover(to uint64) {
-	c.handover.to, c.handover.startedAt = to, c.time.age
+func (h *handover) start(c *Core, to uint64) {
+	h.to, h.startedAt = to, c.time.age
 	c.raft.TransferLeader(to)
 	c.drain()
 }
 
-func (c *Core) abortHandover() {
-	c.handover.to, c.woken = 0, true
+func (h *handover) abort(c *Core) {
+	h.to, c.woken = 0, true
 	c.raft.TransferLeader(c.id)
 	c.drain()
 }
@@ -108,10 +108,10 @@ func (c *Core) Transfer(id uint64) error {
 		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "server %d is not a member", id)
 	case m.Learner:
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is still a learner: wait until it has caught up and votes", id)
-	case c.hindrance(id) != "": // appends would wait for a handover that cannot succeed
-		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot lead now: it is %s", id, c.hindrance(id))
+	case c.whyUnreliable(id) != "": // appends would wait for a handover that cannot succeed
+		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot lead now: it is %s", id, c.whyUnreliable(id))
 	case c.handover.to != id:
-		c.startHandover(id)
+		c.handover.start(c, id)
 	}
 	return nil
 }
@@ -119,7 +119,7 @@ func (c *Core) Transfer(id uint64) error {
 // TransferEnded reports whether the handover that Transfer or Retire began is over, and who leads.
 func (c *Core) TransferEnded() (leader uint64, ended bool) {
 	h := &c.handover
-	return c.leader, h.to == 0 && (c.leader != 0 || c.since(h.startedAt) >= 2*handoverLimit)
+	return c.leader, h.to == 0 && (c.leader != 0 || c.time.since(h.startedAt) >= 2*handoverLimit)
 }
 
 // Retire prepares the server to stop: it will not campaign again, and hands over if it leads and
@@ -128,7 +128,7 @@ func (c *Core) Retire() (wait bool) {
 	c.handover.retiring = true
 	if c.leading() && c.handover.to == 0 {
 		if to := c.successor(); to != 0 {
-			c.startHandover(to)
+			c.handover.start(c, to)
 		}
 	}
 	return c.handover.to != 0

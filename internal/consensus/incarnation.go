@@ -90,70 +90,69 @@ type lineage struct {
 	vouched bool
 }
 
-// saveLineage writes to memory, and seldom, so it need not be a job.
-func (c *Core) saveLineage() {
-	if err := c.keepLineage(c.lineage); err != nil {
+// save writes to memory, and seldom, so it need not be a job.
+func (l *lineage) save(c *Core) {
+	if err := c.keepLineage(*l); err != nil {
 		c.fail(err)
 	}
 }
 
 // enter makes an incarnation the one that counts.
-func (c *Core) enter(server, name, serial uint64) {
+func (l *lineage) enter(c *Core, server, name, serial uint64) {
 	next := Incarnation{server, c.state.Term, serial, name}
-	if old := c.lineage.of(server); old.Term >= next.Term {
+	if old := l.of(server); old.Term >= next.Term {
 		next.Term, next.Serial = old.Term, max(old.Serial+1, serial)
 	}
-	c.lineage.put(next)
-	c.saveLineage()
+	l.put(next)
+	l.save(c)
 }
 
-func (c *Core) enterSelf() { c.enter(c.id, c.lineage.Self, ownSerial) }
+func (l *lineage) enterSelf(c *Core) { l.enter(c, c.id, l.Self, ownSerial) }
 
-func (c *Core) entered() bool { return c.lineage.of(c.id).Name == c.lineage.Self }
+func (l *lineage) entered(c *Core) bool { return l.of(c.id).Name == l.Self }
 
-func (c *Core) enterByVouch() {
-	c.lineage.vouched = true
-	c.enterSelf()
+func (l *lineage) enterByVouch(c *Core) {
+	l.vouched = true
+	l.enterSelf(c)
 }
 
 // endVouch enters a vouched incarnation once more, in the term of its first leader.
-func (c *Core) endVouch() {
-	if c.lineage.vouched && c.leader != 0 {
-		c.lineage.vouched = false
-		c.enterSelf()
+func (l *lineage) endVouch(c *Core) {
+	if l.vouched && c.leader != 0 {
+		l.vouched = false
+		l.enterSelf(c)
 	}
 }
 
-// renewRoster enters the members again in a new leader's term. An entry that no majority synced can be
+// renew enters the members again in a new leader's term. An entry that no majority synced can be
 // forgotten, and could otherwise come back in a late message and outrank a newer one.
-func (c *Core) renewRoster() {
+func (l *lineage) renew(c *Core) {
 	for _, m := range c.members.GetMembers() {
-		if name := c.lineage.of(m.Id).Name; name != 0 {
-			c.enter(m.Id, name, leaderSerial)
+		if name := l.of(m.Id).Name; name != 0 {
+			l.enter(c, m.Id, name, leaderSerial)
 		}
 	}
 }
 
 // admit is the leader entering an unsure member's incarnation. That must have seen the present entry,
 // or a late message from a run that has ended could replace a live one.
-func (c *Core) admit(m *Message) bool {
-	current := c.lineage.of(m.From)
+func (l *lineage) admit(c *Core, m *Message) bool {
+	current := l.of(m.From)
 	if current.Name == m.Roster.Self {
 		return true
 	}
 	if m.Roster.of(m.From) != current {
 		return false
 	}
-	c.enter(m.From, m.Roster.Self, leaderSerial)
+	l.enter(c, m.From, m.Roster.Self, leaderSerial)
 	return true
 }
 
 // recognize takes in a message's roster, and reports whether the rest of the message may be used.
-func (c *Core) recognize(m *Message) bool {
-	l := &c.lineage
+func (l *lineage) recognize(c *Core, m *Message) bool {
 	outdated := l.replaced(m.From, m.Roster.Self) && l.of(m.From).outranks(m.Roster.of(m.From))
 	if !outdated && l.merge(m.Roster) {
-		c.reviewSelf()
+		l.reviewSelf(c)
 	}
 	counts := m.Nonce == 0 && m.Kind != KindHello || m.Kind == KindVoteReply
 	if counts && m.Roster.Self != 0 && l.replaced(m.From, m.Roster.Self) {
@@ -164,16 +163,15 @@ func (c *Core) recognize(m *Message) bool {
 }
 
 // reviewSelf saves a roster that has changed, and acts on what it says of this server.
-func (c *Core) reviewSelf() {
-	l := &c.lineage
+func (l *lineage) reviewSelf(c *Core) {
 	replaced := l.replaced(c.id, l.Self)
-	if replaced && l.vouched && !c.doubting() {
-		c.enterSelf()
+	if replaced && l.vouched && !c.trust.doubting() {
+		l.enterSelf(c)
 		return
 	}
 	l.lapsed = l.lapsed || replaced
-	c.saveLineage()
-	if replaced && !c.doubting() {
+	l.save(c)
+	if replaced && !c.trust.doubting() {
 		c.distrust()
 	}
 }

@@ -193,7 +193,7 @@ func TestAVouchOutbidsTheIncarnationBefore(t *testing.T) {
 		s.start()
 		w.settle()
 	}
-	other.core.enter(s.id, s.core.lineage.Self, 2*ownSerial)
+	other.core.lineage.enter(other.core, s.id, s.core.lineage.Self, 2*ownSerial)
 	w.leader().kill()
 	w.connect()
 	w.run(10 * time.Millisecond)

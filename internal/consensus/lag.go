@@ -16,40 +16,40 @@ type lag struct {
 	at, until time.Duration // when it was known to be committed, and until when the server counts as lagging
 }
 
-func (c *Core) measureLag() {
-	switch l := &c.lag; {
-	case c.applier.applied >= l.index:
-		l.index, l.at = c.state.Commit, c.time.age
-	case c.since(l.at) >= lagAfter:
-		l.until = c.time.age + lagLasts
-	}
-	if p := &c.pursuit; p.index != 0 && c.applier.applied >= p.index {
-		p.index, p.close = 0, p.close || p.heard-p.beat < behindBeats/2
+func (l *lag) measure(applied, commit uint64, age time.Duration) {
+	switch {
+	case applied >= l.index:
+		l.index, l.at = commit, age
+	case age-l.at >= lagAfter:
+		l.until = age + lagLasts
 	}
 }
-
-func (c *Core) lagging() bool { return c.time.age < c.lag.until }
 
 // The leader's beats are the measure, since they go on while a follower is paused.
 const behindBeats = uint64(time.Second / beatEvery)
 
-// pursuit does the same for the leader's commits, whose entries this server may not even have.
-type pursuit struct {
+// catchUp does the same for the leader's commits, whose entries this server may not even have.
+type catchUp struct {
 	term        uint64
 	index       uint64 // zero once it is applied
 	beat, heard uint64 // the beat that told of it, and the latest
-	close       bool
+	caughtUp    bool
 }
 
-func (c *Core) pursue(heartbeat *Message) {
-	p := &c.pursuit
-	if p.term != heartbeat.Term {
-		*p = pursuit{term: heartbeat.Term}
+func (u *catchUp) takeHeartbeat(m *Message) {
+	if u.term != m.Term {
+		*u = catchUp{term: m.Term}
 	}
-	p.heard = max(p.heard, heartbeat.Beat)
-	p.close = p.close && p.heard-p.beat < behindBeats
-	if p.index == 0 && heartbeat.Echo == 0 {
-		p.index, p.beat = heartbeat.Index, heartbeat.Beat
+	u.heard = max(u.heard, m.Beat)
+	u.caughtUp = u.caughtUp && u.heard-u.beat < behindBeats
+	if u.index == 0 && m.Echo == 0 {
+		u.index, u.beat = m.Index, m.Beat
+	}
+}
+
+func (u *catchUp) measure(applied uint64) {
+	if u.index != 0 && applied >= u.index {
+		u.index, u.caughtUp = 0, u.caughtUp || u.heard-u.beat < behindBeats/2
 	}
 }
 
@@ -57,5 +57,5 @@ func (c *Core) behind() bool {
 	if c.leading() {
 		return c.log.term(c.applier.applied) < c.state.Term
 	}
-	return !c.pursuit.close || c.pursuit.term != c.state.Term
+	return !c.catchUp.caughtUp || c.catchUp.term != c.state.Term
 }

@@ -35,12 +35,12 @@ type follower struct {
 }
 
 func (c *Core) beginLeading() {
-	c.renewRoster()
+	c.lineage.renew(c)
 	for _, p := range c.peers {
 		p.follower = follower{countedAt: c.time.age, probedAt: never}
 	}
 	c.election.beatAt, c.commitBefore, c.woken = never, c.log.last().index, true
-	c.receipt = receipt{}
+	c.barrier = barrier{}
 }
 
 // endLeading tells the others, unless this was a handover. That saves them their wait for silence,
@@ -53,7 +53,7 @@ func (c *Core) endLeading(term uint64) {
 			}
 		}
 		if c.leader == 0 {
-			c.awaitElection()
+			c.election.await(c)
 		}
 	}
 	c.handover.to = 0
@@ -64,7 +64,7 @@ func (c *Core) established() bool { return c.leading() && c.log.term(c.settled) 
 
 func (c *Core) tickLeader() {
 	if !majority(c.members.GetMembers(), func(id uint64) bool {
-		return id == c.id || c.since(c.peer(id).countedAt) < c.tolerate(quorumLimit)
+		return id == c.id || c.time.since(c.peer(id).countedAt) < c.churn.tolerate(quorumLimit, c.time.age)
 	}) {
 		c.stepDown("no majority of sure servers answers")
 		return
@@ -73,17 +73,17 @@ func (c *Core) tickLeader() {
 		c.stepDown("an entry that is not yet committed is damaged")
 		return
 	}
-	if c.since(c.election.beatAt) >= beatEvery {
+	if c.time.since(c.election.beatAt) >= beatEvery {
 		if c.election.beatAt = c.time.age; !c.time.frozen {
 			c.time.beats++
 		}
-		c.matched, c.snapshot.others = c.log.last().index, c.snapshotsBesides(c.id)
+		c.matched, c.snapshot.others = c.log.last().index, c.snapshot.besides(c, c.id)
 		for _, m := range c.members.GetMembers() {
 			c.matched = min(c.matched, c.match(m.Id))
 		}
 		c.local(raftpb.MsgBeat)
 	}
-	c.tickHandover()
+	c.handover.tick(c)
 }
 
 func (c *Core) stepDown(because string) {
@@ -92,7 +92,7 @@ func (c *Core) stepDown(because string) {
 	c.local(raftpb.MsgCheckQuorum)
 }
 
-func (c *Core) present(id uint64) bool { return c.since(c.peer(id).heardAt) < presentFor }
+func (c *Core) present(id uint64) bool { return c.time.since(c.peer(id).heardAt) < presentFor }
 
 // match returns the last index that a member is known to have synced.
 func (c *Core) match(member uint64) (match uint64) {
@@ -137,9 +137,9 @@ func (c *Core) proposeEntries(entries ...*raftpb.Entry) {
 // sendAppend leaves out repeated probes. Raft sends one, entries and all, for each heartbeat that is
 // answered, and reads cause thousands of heartbeats a second.
 func (c *Core) sendAppend(m Message) {
-	if m.To != ghost && len(m.Entries) > 0 {
+	if m.To != dummyID && len(m.Entries) > 0 {
 		p := c.peer(m.To)
-		if p.probed == m.Index && c.since(p.probedAt) < reprobeGap {
+		if p.probed == m.Index && c.time.since(p.probedAt) < reprobeGap {
 			return
 		}
 		p.probed, p.probedAt = m.Index, c.time.age
@@ -148,7 +148,7 @@ func (c *Core) sendAppend(m Message) {
 }
 
 func (c *Core) sendHeartbeat(m Message) {
-	others := c.snapshotsBesides(m.To)
+	others := c.snapshot.besides(c, m.To)
 	m.LogTerm, m.Beat, m.Matched, m.Snapshot, m.Hint = c.log.term(m.Commit), c.time.beats, c.matched, others.low, others.high
 	m.Index = c.state.Commit
 	if p := c.peer(m.To); p.unsure && p.nonceIndex <= c.state.Commit {
@@ -191,9 +191,9 @@ func (c *Core) forgetProgress(id uint64) {
 	if find(c.members.GetMembers(), id).Learner {
 		add = raftpb.ConfChangeAddLearnerNode
 	}
-	c.changeConf(raftpb.ConfChangeAddNode, ghost)
+	c.changeConf(raftpb.ConfChangeAddNode, dummyID)
 	c.changeConf(raftpb.ConfChangeRemoveNode, id)
 	c.changeConf(add, id)
-	c.changeConf(raftpb.ConfChangeRemoveNode, ghost)
+	c.changeConf(raftpb.ConfChangeRemoveNode, dummyID)
 	c.drain()
 }

@@ -94,7 +94,7 @@ func parseMembership(data []byte) (*pb.Membership, error) {
 }
 
 func checkMember(m *pb.Member) error {
-	if m.GetId() == 0 || m.Id >= ghost || m.PeerAddr == "" {
+	if m.GetId() == 0 || m.Id >= dummyID || m.PeerAddr == "" {
 		return pb.Errorf(pb.Code_CODE_INVALID, "a member needs a peer address and an id from 1 to 2^63-1")
 	}
 	if _, err := proto.Marshal(m); err != nil {
@@ -111,8 +111,8 @@ func (c *Core) Member(id uint64) *pb.Member {
 	return cmp.Or(find(c.members.GetMembers(), id), find(c.seeds, id), c.peer(id).member, &pb.Member{Id: id})
 }
 
-// meet notes the addresses of servers that a stale log may not name.
-func (c *Core) meet(members []*pb.Member) {
+// noteAddresses notes the addresses of servers that a stale log may not name.
+func (c *Core) noteAddresses(members []*pb.Member) {
 	for _, m := range members {
 		c.peer(m.Id).member = m
 	}
@@ -199,10 +199,10 @@ func (c *Core) RemoveMember(id uint64) (done bool, err error) {
 	if len(votersOf(rest)) == 0 {
 		return false, pb.Errorf(pb.Code_CODE_INVALID, "server %d is the last voter: add another first", id)
 	}
-	if !majority(rest, func(id uint64) bool { return c.hindrance(id) == "" }) {
+	if !majority(rest, func(id uint64) bool { return c.whyUnreliable(id) == "" }) {
 		var reasons []string
 		for _, m := range votersOf(rest) {
-			if why := c.hindrance(m.Id); why != "" {
+			if why := c.whyUnreliable(m.Id); why != "" {
 				reasons = append(reasons, fmt.Sprintf("server %d is %s", m.Id, why))
 			}
 		}
@@ -213,8 +213,8 @@ func (c *Core) RemoveMember(id uint64) (done bool, err error) {
 	return false, nil
 }
 
-// hindrance tells a leader why it cannot count on a voter for commits, or returns nothing.
-func (c *Core) hindrance(id uint64) string {
+// whyUnreliable tells a leader why it cannot count on a voter for commits, or returns nothing.
+func (c *Core) whyUnreliable(id uint64) string {
 	switch {
 	case id == c.id:
 	case !c.present(id) || c.peer(id).unsure:
@@ -240,7 +240,7 @@ func (c *Core) promote() {
 	target := c.commitBefore
 	c.commitBefore = c.state.Commit
 	for _, m := range c.members.Members {
-		if m.Learner && c.healthy(m.Id) && c.match(m.Id) >= max(target, c.members.Index) {
+		if m.Learner && c.eligible(m.Id) && c.match(m.Id) >= max(target, c.members.Index) {
 			c.proposeMembers(union([]*pb.Member{{Id: m.Id, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr}}, c.members.Members))
 			return
 		}

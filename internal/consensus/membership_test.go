@@ -67,7 +67,7 @@ func TestBadChangesAreRefused(t *testing.T) {
 	w.run(300 * ms)
 	_, notLeader := up.core.AddMember(member(9))
 	for want, errs := range map[pb.Code][]error{
-		pb.Code_CODE_INVALID:        {w.add(nil), w.add(member(0)), w.add(member(ghost)), w.add(&pb.Member{Id: 9, PeerAddr: "\xff"})},
+		pb.Code_CODE_INVALID:        {w.add(nil), w.add(member(0)), w.add(member(dummyID)), w.add(&pb.Member{Id: 9, PeerAddr: "\xff"})},
 		pb.Code_CODE_ALREADY_EXISTS: {w.add(&pb.Member{Id: 1, PeerAddr: "elsewhere"}), w.add(&pb.Member{Id: 9, PeerAddr: "peer-1"})},
 		pb.Code_CODE_NOT_FOUND:      {w.leader().core.Transfer(9)},
 		pb.Code_CODE_UNAVAILABLE:    {notLeader},

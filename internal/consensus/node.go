@@ -38,14 +38,14 @@ type Node struct {
 	// These hold at most one signal.
 	ticks, maintenance chan struct{}
 
-	mu      sync.Mutex
-	core    *Core
-	err     error
-	ticker  clock.Timer
-	armedAt clock.Instant
-	remotes map[uint64]*remote
-	reads   []*readRound  // by round
-	stirred chan struct{} // if not nil, closed the next time that the Core has run
+	mu       sync.Mutex
+	core     *Core
+	err      error
+	ticker   clock.Timer
+	armedAt  clock.Instant
+	remotes  map[uint64]*remote
+	reads    []*readRound  // by round
+	advanced chan struct{} // if not nil, closed the next time that the Core has run
 }
 
 type readRound struct {
@@ -115,9 +115,9 @@ func consume[T any](ctx context.Context, c <-chan T, f func(T)) {
 func (n *Node) run(input func(now clock.Instant)) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.stirred != nil {
-		close(n.stirred)
-		n.stirred = nil
+	if n.advanced != nil {
+		close(n.advanced)
+		n.advanced = nil
 	}
 	return n.runLocked(input)
 }
@@ -205,10 +205,10 @@ func (n *Node) await(ctx context.Context, try func() (done bool, err error)) err
 		var err error
 		n.mu.Lock()
 		running := n.runLocked(func(clock.Instant) { done, err = try() })
-		if n.stirred == nil {
-			n.stirred = make(chan struct{})
+		if n.advanced == nil {
+			n.advanced = make(chan struct{})
 		}
-		stirred := n.stirred
+		advanced := n.advanced
 		n.mu.Unlock()
 		if !running {
 			return errStopped
@@ -217,7 +217,7 @@ func (n *Node) await(ctx context.Context, try func() (done bool, err error)) err
 			return err
 		}
 		select {
-		case <-stirred:
+		case <-advanced:
 		case <-n.ctx.Done():
 		case <-ctx.Done():
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "not finished yet, and may still happen: %v", context.Cause(ctx))
@@ -237,7 +237,7 @@ func (n *Node) insist(ctx context.Context, try func() (done bool, err error)) er
 			began = n.core.time.age
 		}
 		done, err := try()
-		if pb.CodeOf(err) == pb.Code_CODE_REFUSED && n.core.since(began) < refusalPatience {
+		if pb.CodeOf(err) == pb.Code_CODE_REFUSED && n.core.time.since(began) < refusalPatience {
 			return false, nil
 		}
 		return done, err
@@ -338,7 +338,7 @@ func (n *Node) Transfer(ctx context.Context, id uint64) error {
 func (n *Node) Vouch() error {
 	return n.insist(n.ctx, func() (bool, error) {
 		switch c := n.core; {
-		case c.sure() || !c.diskStuck():
+		case c.sure() || !c.writer.stuck(c):
 			return c.sure(), c.Vouch()
 		case c.trust.pending:
 			return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", c.problem())

@@ -61,16 +61,16 @@ type CoreConfig struct {
 // Open reads a server's folder, and returns its Core and the Disk that does the Core's jobs. The
 // first Advance asks for the snapshot to be restored, if there is a sound one.
 func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
-	if cfg.ID == 0 || cfg.ID >= ghost || cfg.Nonce == 0 {
+	if cfg.ID == 0 || cfg.ID >= dummyID || cfg.Nonce == 0 {
 		return nil, nil, errors.New("a server needs a nonce, and an id from 1 to 2^63-1")
 	}
-	w, said, err := openWitness(cfg.Witness)
+	w, record, err := openWitness(cfg.Witness)
 	if err != nil {
 		return nil, nil, fmt.Errorf("opening the witness: %w", err)
 	}
 	options := wal.Options{MaxSegment: cfg.Limits.SegmentBytes}
-	if said != nil {
-		options.Witness = said.Mark
+	if record != nil {
+		options.Witness = record.Mark
 	}
 	l, err := wal.Open(cfg.FS, options)
 	if err != nil {
@@ -79,7 +79,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	d := &Disk{log: l, witness: w}
 	c := newCore(cfg)
 	if err = c.recover(l); err == nil {
-		c.trust.doubt, err = w.crossExamine(said, l, &c.state)
+		c.trust.doubt, err = w.checkDisk(record, l, &c.state)
 	}
 	if err == nil {
 		c.keepLineage = w.keepLineage
@@ -100,7 +100,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	c.Damaged(l.Damage())
 	c.repair.abstains = len(c.repair.damage) > 0
 	if len(c.conf.Voters) > 1 {
-		c.election.campaignAt = silenceLimit + c.turn()
+		c.election.campaignAt = silenceLimit + c.election.turn(c)
 	} else if l.Mark().Run != 0 {
 		// An old disk may date from before the cluster grew, and would need nobody for its census.
 		// A leader gets time to say otherwise.

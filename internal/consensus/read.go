@@ -30,15 +30,14 @@ func (c *Core) Read() (round uint64) {
 	return c.reads.wanted
 }
 
-func (c *Core) startRead() {
-	r := &c.reads
+func (r *reads) start(c *Core) {
 	switch {
 	case r.wanted == r.done:
 	case !c.sure() || c.leader == 0:
 		r.asked = r.wanted
-		c.endRead(ReadResult{Round: r.wanted, Err: c.unreadable()})
+		r.end(c, ReadResult{Round: r.wanted, Err: c.unreadable()})
 	case c.leading() && !c.committedInTerm():
-	case r.asked == r.done || c.since(r.askedAt) >= rereadAfter: // Raft drops requests without a word
+	case r.asked == r.done || c.time.since(r.askedAt) >= rereadAfter: // Raft drops requests without a word
 		r.asked, r.askedAt = r.wanted, c.time.age
 		c.raft.ReadIndex(readContext(c.nonce, r.asked))
 		c.drain()
@@ -55,19 +54,19 @@ func (c *Core) serveRead(m *Message) {
 	}
 }
 
-func (c *Core) finishRead(state raft.ReadState) {
+func (r *reads) finish(c *Core, state raft.ReadState) {
 	nonce, round := splitReadContext(state.RequestCtx)
 	switch {
-	case nonce != c.nonce || round <= c.reads.done || round > c.reads.asked:
-	case state.Index > c.writer.synced && c.diskStuck(): // the reader would wait for this disk
-		c.endRead(ReadResult{Round: round, Err: c.unreadable()})
+	case nonce != c.nonce || round <= r.done || round > r.asked:
+	case state.Index > c.writer.synced && c.writer.stuck(c): // the reader would wait for this disk
+		r.end(c, ReadResult{Round: round, Err: c.unreadable()})
 	default:
-		c.endRead(ReadResult{Round: round, Index: state.Index})
+		r.end(c, ReadResult{Round: round, Index: state.Index})
 	}
 }
 
-func (c *Core) endRead(result ReadResult) {
-	c.reads.done = result.Round
+func (r *reads) end(c *Core, result ReadResult) {
+	r.done = result.Round
 	c.out.Reads = append(c.out.Reads, result)
 }
 

@@ -27,7 +27,7 @@ type repair struct {
 	abstains bool
 	asked    uint64
 	askAt    time.Duration
-	// lacking holds the servers that have said, since there was last a leader, that they do not have
+	// lacking holds the servers that have record, since there was last a leader, that they do not have
 	// the first damaged entry. The value is true for one that has lost writes, and so may have had it.
 	lacking map[uint64]bool
 	// kept is the entry before those to be dropped, or nil. It is read first, since it may be damaged too.
@@ -48,21 +48,21 @@ func (c *Core) Damaged(damage []wal.Damage) {
 	}
 	clear(r.lacking)
 	r.damage, r.askAt = damage, c.time.age
-	r.abstains = r.abstains && len(damage) > 0 || c.tailDamaged()
+	r.abstains = r.abstains && len(damage) > 0 || c.repair.tailDamaged(c)
 }
 
-func (c *Core) snapshotDamaged() bool { return len(c.repair.damage) > 0 && c.repair.damage[0].Snapshot }
+func (r *repair) snapshotDamaged() bool { return len(r.damage) > 0 && r.damage[0].Snapshot }
 
 // tailDamaged reports whether an entry that is not known to be committed is damaged. No other server
 // may have it. This one then could commit nothing more as leader, nor bring a successor up to date.
-func (c *Core) tailDamaged() bool {
-	return slices.ContainsFunc(c.repair.damage, func(d wal.Damage) bool { return !d.Snapshot && d.Last > c.state.Commit })
+func (r *repair) tailDamaged(c *Core) bool {
+	return slices.ContainsFunc(r.damage, func(d wal.Damage) bool { return !d.Snapshot && d.Last > c.state.Commit })
 }
 
 // readableAfter returns how far the entries after an index can be read without meeting damage.
-func (c *Core) readableAfter(index uint64) uint64 {
+func (r *repair) readableAfter(c *Core, index uint64) uint64 {
 	last := c.log.last().index
-	for _, d := range c.repair.damage {
+	for _, d := range r.damage {
 		if !d.Snapshot && d.Last > index {
 			return min(last, max(index, d.First-1))
 		}
@@ -73,8 +73,7 @@ func (c *Core) readableAfter(index uint64) uint64 {
 // unmatched reports whether the first damaged entry is not known to be committed, and every other
 // voter says that it does not have it. It can then never be repaired. If enough of them have lost
 // writes to have committed it with this server, it also returns those.
-func (c *Core) unmatched() (ok bool, forgetful []*pb.Member) {
-	r := &c.repair
+func (r *repair) unmatched(c *Core) (ok bool, forgetful []*pb.Member) {
 	if !r.abstains || c.members == nil || r.damage[0].First <= c.state.Commit || r.damage[0].First > c.log.last().index {
 		return false, nil
 	}
@@ -99,19 +98,19 @@ func (c *Core) unmatched() (ok bool, forgetful []*pb.Member) {
 
 // orphaned reports whether the first damaged entry is one that no majority ever had. It was then
 // not committed, and no leader counts on it.
-func (c *Core) orphaned() bool {
-	ok, forgetful := c.unmatched()
+func (r *repair) orphaned(c *Core) bool {
+	ok, forgetful := r.unmatched(c)
 	return ok && len(forgetful) == 0
 }
 
 // dropOrphans ends the log before its first damaged entry. It needs an idle disk.
-func (c *Core) dropOrphans() {
-	keep := c.repair.damage[0].First - 1
+func (r *repair) dropOrphans(c *Core) {
+	keep := r.damage[0].First - 1
 	c.logger.Warn("dropping damaged entries that were never committed", "first", keep+1, "last", c.log.last().index)
 	c.writer.unsync(keep)
 	c.log.truncate(keep)
 	if keep > c.log.base.index { // an entry that is written again becomes the last
-		c.writer.next.entries, c.repair.kept = []*raftpb.Entry{c.repair.kept}, nil
+		c.writer.next.entries, r.kept = []*raftpb.Entry{r.kept}, nil
 	} else {
 		c.writer.next.reset = c.log.base
 	}
@@ -121,8 +120,7 @@ func (c *Core) dropOrphans() {
 	}
 }
 
-func (c *Core) tickRepair() {
-	r := &c.repair
+func (r *repair) tick(c *Core) {
 	if c.leader != 0 {
 		clear(r.lacking)
 	}
@@ -133,9 +131,9 @@ func (c *Core) tickRepair() {
 	if !d.Snapshot && d.First <= c.snapshot.index { // the snapshot covers it, and compact drops it
 		return
 	}
-	if c.orphaned() && c.writer.current == nil && c.writer.synced == c.log.last().index {
+	if r.orphaned(c) && c.writer.current == nil && c.writer.synced == c.log.last().index {
 		if keep := d.First - 1; keep == c.log.base.index || r.kept.GetIndex() == keep && c.log.holds(position{keep, r.kept.GetTerm()}) {
-			c.dropOrphans()
+			r.dropOrphans(c)
 		} else {
 			c.writer.next.read = c.log.entries(keep, keep+1, 0)
 		}
@@ -146,7 +144,7 @@ func (c *Core) tickRepair() {
 	}
 	r.askAt = c.time.age + repairLimit
 	if d.Snapshot {
-		c.fetchSnapshot(r.asked, c.log.base.index)
+		c.snapshot.startFetch(c, r.asked, c.log.base.index)
 	} else {
 		c.send(Message{Kind: KindWant, To: r.asked, Index: d.First - 1, Hint: d.Last, Echo: c.nonce})
 	}
@@ -176,18 +174,17 @@ func (c *Core) supply(want *Message) {
 	if m.Reject {
 		m.Matched, m.LogTerm = c.log.base.index, c.log.base.term
 	} else if m.Hint != 0 {
-		m.Entries = c.log.entries(m.Index+1, min(want.Hint, c.readableAfter(m.Index))+1, appendBytes)
+		m.Entries = c.log.entries(m.Index+1, min(want.Hint, c.repair.readableAfter(c, m.Index))+1, appendBytes)
 	}
 	c.send(m)
 }
 
-func (c *Core) takeSupply(m *Message) {
-	r := &c.repair
+func (r *repair) takeSupply(c *Core, m *Message) {
 	switch {
 	case m.Echo != c.nonce:
 		return
 	case m.Round != 0:
-		c.takeCopy(m)
+		c.census.takeCopy(c, m)
 		return
 	case len(r.damage) == 0 || r.damage[0].Snapshot || r.damage[0].First != m.Index+1:
 		return
@@ -195,7 +192,7 @@ func (c *Core) takeSupply(m *Message) {
 	r.askAt = c.time.age + repairPause
 	switch same := c.log.holds(position{m.Index + 1, m.Hint}); {
 	case m.Reject:
-		c.fetchSnapshot(m.From, m.Index+1)
+		c.snapshot.startFetch(c, m.From, m.Index+1)
 	case same && len(m.Entries) > 0:
 		c.writer.next.repairs = slices.DeleteFunc(slices.Clone(m.Entries), func(e *raftpb.Entry) bool {
 			return !c.log.holds(position{e.GetIndex(), e.GetTerm()})

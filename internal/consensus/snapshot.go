@@ -43,19 +43,19 @@ type snapshots struct {
 
 type span struct{ low, high uint64 }
 
-// snapshotsBesides tells a leader where the snapshots of all members but one are.
-func (c *Core) snapshotsBesides(id uint64) span {
-	s := span{low: math.MaxUint64}
+// besides tells a leader where the snapshots of all members but one are.
+func (s *snapshots) besides(c *Core, id uint64) span {
+	all := span{low: math.MaxUint64}
 	for _, m := range c.members.GetMembers() {
-		index := c.snapshot.index
+		index := s.index
 		if m.Id != c.id {
 			index = c.peer(m.Id).snapshot
 		}
 		if m.Id != id {
-			s = span{min(s.low, index), max(s.high, index)}
+			all = span{min(all.low, index), max(all.high, index)}
 		}
 	}
-	return span{s.low, max(s.low, s.high)} // with nobody else, there is no bound
+	return span{all.low, max(all.low, all.high)} // with nobody else, there is no bound
 }
 
 // offerSnapshot tells a follower that the log begins too late for it. The follower fetches the
@@ -67,16 +67,16 @@ func (c *Core) offerSnapshot(to uint64) {
 	c.raft.ReportSnapshot(to, raft.SnapshotFailure)
 }
 
-func (c *Core) fetchSnapshot(from, atLeast uint64) {
-	if s := &c.snapshot; !s.busy && c.time.age >= s.retryAt {
+func (s *snapshots) startFetch(c *Core, from, atLeast uint64) {
+	if !s.busy && c.time.age >= s.retryAt {
 		s.busy, s.fetch = true, &Fetch{From: c.Member(from), AtLeast: atLeast}
 		c.out.Fetch = s.fetch
 	}
 }
 
-// lacksSnapshot reports whether the last fetch failed, and nothing else has brought what it was for.
-func (c *Core) lacksSnapshot() bool {
-	return c.snapshot.failure != nil && c.state.Commit < c.snapshot.fetch.AtLeast
+// lacking reports whether the last fetch failed, and nothing else has brought what it was for.
+func (s *snapshots) lacking(c *Core) bool {
+	return s.failure != nil && c.state.Commit < s.fetch.AtLeast
 }
 
 // Fetched ends a Fetch with the first error of its steps.
@@ -115,8 +115,7 @@ func (c *Core) resetLog(snap *raftpb.Snapshot) {
 	c.settle(base.index)
 }
 
-func (c *Core) installed(index uint64) {
-	s := &c.snapshot
+func (s *snapshots) installed(c *Core, index uint64) {
 	c.logger.Info("installed a snapshot", "from", s.fetch.From.Id, "index", s.fetch.Index())
 	s.busy, s.index = false, index
 	c.log.learn(s.fetch.membership) // news only if it was damaged in our own
@@ -138,34 +137,34 @@ func (c *Core) DescribeSnapshot(index uint64) (wal.Snapshot, bool) {
 // SnapshotSaved says that a snapshot is on disk, so that the log before it may go.
 func (c *Core) SnapshotSaved(index uint64) {
 	c.snapshot.index = max(c.snapshot.index, index)
-	if c.snapshotDamaged() {
+	if c.repair.snapshotDamaged() {
 		c.Damaged(c.repair.damage[1:])
 	}
-	c.compact()
+	c.snapshot.compact(c)
 }
 
 // compact drops the entries that the snapshot covers and nobody is likely to want. It stays behind
 // another member's snapshot, and within the limits behind all, so that one of those can replace ours
 // if that is damaged.
-func (c *Core) compact() {
-	covered := min(c.snapshot.index, c.applier.applied, c.writer.synced)
-	if covered <= c.log.base.index || c.snapshotDamaged() {
+func (s *snapshots) compact(c *Core) {
+	covered := min(s.index, c.applier.applied, c.writer.synced)
+	if covered <= c.log.base.index || c.repair.snapshotDamaged() {
 		return
 	}
 	keep := c.limits.KeepBytes
-	through := max(min(c.matched, c.snapshot.others.low, c.log.before(covered, keep/16)), c.log.before(covered, keep))
+	through := max(min(c.matched, s.others.low, c.log.before(covered, keep/16)), c.log.before(covered, keep))
 	if c.leading() {
 		// A member that copies history under load must find the log that follows it still there.
 		for _, m := range c.members.GetMembers() {
-			if m.Id != c.id && c.since(c.peer(m.Id).heardAt) < quorumLimit {
+			if m.Id != c.id && c.time.since(c.peer(m.Id).heardAt) < quorumLimit {
 				through = min(through, max(c.match(m.Id), c.log.before(covered, 4*keep)))
 			}
 		}
 	}
-	if c.writer.full != nil || c.snapshot.short {
+	if c.writer.full != nil || s.short {
 		through = covered
 	}
-	through = min(through, c.snapshot.others.high)
+	through = min(through, s.others.high)
 	for _, d := range c.repair.damage {
 		if d.First <= covered {
 			through = max(through, min(d.Last, covered))

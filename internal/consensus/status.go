@@ -13,13 +13,14 @@ import (
 func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
-		Stalled: c.diskStuck() && c.state.Commit > c.writer.synced, Lagging: c.lagging(), Behind: c.behind(),
+		Stalled: c.writer.stuck(c) && c.state.Commit > c.writer.synced, Lagging: c.time.age < c.lag.until, Behind: c.behind(),
 		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(),
 	}
 }
 
 func (c *Core) publishView() {
-	c.measureLag()
+	c.lag.measure(c.applier.applied, c.state.Commit, c.time.age)
+	c.catchUp.measure(c.applier.applied)
 	v, old := c.View(), c.view
 	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure ||
 		v.Stalled != old.Stalled || v.Lagging != old.Lagging || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
@@ -54,16 +55,16 @@ func (c *Core) problem() string {
 		return "it has stopped: " + c.out.Err.Error()
 	case c.writer.full != nil:
 		return "its disk is full: it writes again as soon as there is space"
-	case c.diskStuck():
-		return fmt.Sprintf("its disk has not finished a write for %v", c.since(c.writer.startedAt).Round(TickEvery))
+	case c.writer.stuck(c):
+		return fmt.Sprintf("its disk has not finished a write for %v", c.time.since(c.writer.startedAt).Round(TickEvery))
 	case len(c.repair.damage) > 0:
-		return c.damageProblem()
+		return c.repair.problem(c)
 	case s.busy && s.failure == nil:
 		return fmt.Sprintf("it is copying a snapshot and history from server %d", s.fetch.From.Id)
-	case c.lacksSnapshot():
+	case c.snapshot.lacking(c):
 		return fmt.Sprintf("it needs a snapshot from server %d, and tries again: %v", s.fetch.From.Id, s.failure)
 	case !c.sure():
-		return "it is unsure of its disk (" + c.trust.doubt + "), " + c.trustProblem()
+		return "it is unsure of its disk (" + c.trust.doubt + "), " + c.trust.problem(c)
 	case c.members == nil:
 		return "it has no data, and waits for a leader to send some"
 	case find(c.members.Members, c.id) == nil:
@@ -73,16 +74,16 @@ func (c *Core) problem() string {
 	case c.time.frozen:
 		return "its clock stands still"
 	case c.leading() && c.behindItsTerm():
-		return fmt.Sprintf("it has yet to apply %d MiB of the log", c.unapplied()>>20)
+		return fmt.Sprintf("it has yet to apply %d MiB of the log", c.applier.backlog(c)>>20)
 	case c.behind():
 		return "it has not caught up with what is committed"
 	}
 	return ""
 }
 
-func (c *Core) damageProblem() string {
-	d := c.repair.damage[0]
-	if _, forgetful := c.unmatched(); len(forgetful) > 0 {
+func (r *repair) problem(c *Core) string {
+	d := r.damage[0]
+	if _, forgetful := r.unmatched(c); len(forgetful) > 0 {
 		var ids []uint64
 		for _, m := range forgetful {
 			ids = append(ids, m.Id)
@@ -100,19 +101,19 @@ func (c *Core) damageProblem() string {
 	return what + ". If the others are well, emptying its folder also mends it"
 }
 
-func (c *Core) trustProblem() string {
+func (t *trust) problem(c *Core) string {
 	switch s := &c.census; {
-	case c.trust.pending:
+	case t.pending:
 		return "and is recording that it can trust it again"
 	case c.leader != 0:
 		return fmt.Sprintf("and waits to catch up with an entry that server %d commits without it", c.leader)
 	case s.source != 0:
 		return fmt.Sprintf("and with no leader is copying the freshest log from server %d", s.source)
-	case s.obstacle != "" && c.since(s.obstacleAt) < time.Second:
+	case s.obstacle != "" && c.time.since(s.obstacleAt) < time.Second:
 		return "and " + s.obstacle
-	case s.reports != nil && len(c.unheard()) > 0:
+	case s.reports != nil && len(c.census.unheard(c)) > 0:
 		return fmt.Sprintf("and with no leader must hear from every voter: it waits for %s. "+
-			"If a server is gone for good, an operator can vouch for this disk", servers(c.unheard()))
+			"If a server is gone for good, an operator can vouch for this disk", servers(c.census.unheard(c)))
 	}
 	return "and is looking for a leader"
 }

@@ -37,7 +37,7 @@ type timekeeper struct {
 	choresAt time.Duration
 }
 
-func (c *Core) since(age time.Duration) time.Duration { return c.time.age - age }
+func (t *timekeeper) since(age time.Duration) time.Duration { return t.age - age }
 
 // Tick tells the Core that some time has passed.
 func (c *Core) Tick(now clock.Instant) {
@@ -50,7 +50,7 @@ func (c *Core) Tick(now clock.Instant) {
 	}
 }
 
-func (c *Core) borrowTime(m *Message, now clock.Instant) {
+func (t *timekeeper) borrow(c *Core, m *Message, now clock.Instant) {
 	var period time.Duration
 	switch {
 	case m.Frozen:
@@ -64,7 +64,6 @@ func (c *Core) borrowTime(m *Message, now clock.Instant) {
 	default:
 		return
 	}
-	t := &c.time
 	stuck := !t.pulsed && (now == t.pulsedAt || now < t.tickedAt)
 	t.pulsedAt, t.pulsed = now, true
 	if stuck {
@@ -83,15 +82,15 @@ func (c *Core) pass(d time.Duration) {
 	if c.leading() {
 		c.tickLeader()
 	} else {
-		c.tickElection()
+		c.election.tick(c)
 	}
-	c.tickCensus()
-	c.tickRepair()
-	if c.since(c.time.choresAt) >= choresEvery {
+	c.census.tick(c)
+	c.repair.tick(c)
+	if c.time.since(c.time.choresAt) >= choresEvery {
 		c.time.choresAt = c.time.age
-		c.compact()
+		c.snapshot.compact(c)
 		c.promote()
 		c.announceMembers()
-		c.calmDown()
+		c.churn.forget(c.time.age)
 	}
 }

@@ -33,25 +33,25 @@ type trust struct {
 // sure reports whether the server votes and counts.
 func (c *Core) sure() bool { return c.trust.trusted && !c.repair.abstains }
 
-func (c *Core) doubting() bool { return !c.trust.trusted && !c.trust.pending }
+func (t *trust) doubting() bool { return !t.trusted && !t.pending }
 
-func (c *Core) trustDisk(reason string) {
+func (t *trust) begin(c *Core, reason string) {
 	c.logger.Info("the disk can be trusted", "because", reason, "term", c.state.Term, "last", c.log.last().index)
 	c.state.TermFloor, c.state.FloorIndex, c.state.Lost = c.state.Term, 0, false
-	c.trust.pending, c.writer.next.trusts = true, true
+	t.pending, c.writer.next.trusts = true, true
 }
 
-func (c *Core) becameTrusted() {
-	c.trust, c.lineage.lapsed = trust{trusted: true}, false
-	c.saveLineage()
-	c.election.lostAt, c.election.terms = c.time.age, 0
-	c.election.campaignAt = c.time.age + c.turn()
+func (t *trust) finish(c *Core) {
+	*t, c.lineage.lapsed = trust{trusted: true}, false
+	c.lineage.save(c)
+	c.election.lostAt, c.election.attempts = c.time.age, 0
+	c.election.campaignAt = c.time.age + c.election.turn(c)
 }
 
 // discount is the leader's half of rule 2. It changes an unsure member's reply so that it still
 // paces the catching up, but commits nothing and confirms no read.
 func (c *Core) discount(m *Message) {
-	if p := c.peer(m.From); (p.nonce != m.Nonce || c.lineage.replaced(m.From, m.Roster.Self)) && c.canPropose() && c.admit(m) {
+	if p := c.peer(m.From); (p.nonce != m.Nonce || c.lineage.replaced(m.From, m.Roster.Self)) && c.canPropose() && c.lineage.admit(c, m) {
 		c.forgetProgress(m.From)
 		c.proposeEntries(&raftpb.Entry{})
 		p.nonce, p.nonceIndex = m.Nonce, c.log.last().index
@@ -63,9 +63,9 @@ func (c *Core) discount(m *Message) {
 }
 
 // checkNonce is the follower's half of rule 2.
-func (c *Core) checkNonce(heartbeat *Message) {
-	if c.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit && c.entered() {
-		c.trustDisk("the others committed an entry without this server, and it holds that entry")
+func (t *trust) checkNonce(c *Core, heartbeat *Message) {
+	if t.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit && c.lineage.entered(c) {
+		t.begin(c, "the others committed an entry without this server, and it holds that entry")
 	}
 }
 
@@ -76,9 +76,9 @@ func (c *Core) Vouch() error {
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which no word can mend (%s): start a server that has the data, "+
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
 	}
-	if c.doubting() {
-		c.enterByVouch()
-		c.trustDisk("an operator vouched for it")
+	if c.trust.doubting() {
+		c.lineage.enterByVouch(c)
+		c.trust.begin(c, "an operator vouched for it")
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 )
 
-// A witness is believed only if it holds exactly what recording its testimony would write.
+// A witness is believed only if it holds exactly what writing its record would give.
 func FuzzWitness(f *testing.F) {
 	f.Add(append([]byte{witnessVersion}, bytes.Repeat([]byte{7}, 32)...), true)
 	f.Add(make([]byte, witnessSize), false)
@@ -22,18 +22,18 @@ func FuzzWitness(f *testing.F) {
 		if err := disk.Replace(folder, witnessName, func(w io.Writer) error { _, err := w.Write(data); return err }); err != nil {
 			t.Fatal(err)
 		}
-		w, said, err := openWitness(folder)
+		w, record, err := openWitness(folder)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if said == nil {
+		if record == nil {
 			return
 		}
-		if err := w.record(*said); err != nil {
+		if err := w.record(*record); err != nil {
 			t.Fatal(err)
 		}
 		if again, err := disk.ReadFile(folder, witnessName); err != nil || !bytes.Equal(again, data) {
-			t.Fatalf("%x was read as %+v, which is written as %x: %v", data, *said, again, err)
+			t.Fatalf("%x was read as %+v, which is written as %x: %v", data, *record, again, err)
 		}
 	})
 }

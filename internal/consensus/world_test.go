@@ -65,7 +65,7 @@ type server struct {
 	err         error
 
 	cut, mute, paused, frozen bool
-	syncFails                 bool // one was set to, which excuses one failed start
+	syncFails                 bool // one was set to, so one start may fail
 	delay, syncTime           time.Duration
 	fetchTime                 time.Duration
 	clock                     clock.Instant

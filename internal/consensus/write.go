@@ -14,8 +14,8 @@ import (
 
 const (
 	// A write that takes longer than this is a hung disk, not a hiccup.
-	hungAfter = 300 * time.Millisecond
-	fullPause = 100 * time.Millisecond
+	stuckAfter = 300 * time.Millisecond
+	fullPause  = 100 * time.Millisecond
 )
 
 // Write is a job for Disk.Write, which does its parts in this order. Then call Core.Written.
@@ -58,13 +58,12 @@ type writer struct {
 
 const notDue = -never
 
-func (c *Core) diskStuck() bool {
-	w := &c.writer
-	return w.current != nil && (w.full != nil || c.since(w.startedAt) >= max(hungAfter, stallMargin*c.churn.writes.longest(c.time.age)))
+func (w *writer) stuck(c *Core) bool {
+	return w.current != nil && (w.full != nil || c.time.since(w.startedAt) >= max(stuckAfter, stallMargin*c.churn.writes.longest(c.time.age)))
 }
 
-func (c *Core) voteUnsynced() bool {
-	return c.state.Term != c.writer.saved.Term || c.state.Vote != c.writer.saved.Vote
+func (w *writer) voteUnsynced(c *Core) bool {
+	return c.state.Term != w.saved.Term || c.state.Vote != w.saved.Vote
 }
 
 // unsync notes that the entries after an index are being replaced.
@@ -84,10 +83,10 @@ func (c *Core) appendLog(entries []*raftpb.Entry) {
 	c.log.append(entries)
 }
 
-// afterWrite holds a message back until all that precedes it is synced. It supersedes an earlier
+// sendAfter holds a message back until all that precedes it is synced. It supersedes an earlier
 // one of its sort, which saves messages and bounds what a hung disk piles up.
-func (c *Core) afterWrite(m *raftpb.Message) {
-	next := &c.writer.next
+func (w *writer) sendAfter(m *raftpb.Message) {
+	next := &w.next
 	i := slices.IndexFunc(next.responses, func(old *raftpb.Message) bool {
 		return old.GetType() == m.GetType() && old.GetTo() == m.GetTo() && old.GetTerm() == m.GetTerm() &&
 			old.GetReject() == m.GetReject() && old.Snapshot == nil
@@ -100,8 +99,7 @@ func (c *Core) afterWrite(m *raftpb.Message) {
 	}
 }
 
-func (c *Core) startWrite() {
-	w := &c.writer
+func (w *writer) start(c *Core) {
 	if w.current != nil {
 		if c.time.age >= w.retryAt {
 			w.current.compact = max(w.current.compact, w.next.compact)
@@ -112,7 +110,7 @@ func (c *Core) startWrite() {
 	for {
 		next := &w.next
 		// A new commit index alone is not worth a write. It rides with the next.
-		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || c.voteUnsynced() || c.state.Lost != w.saved.Lost ||
+		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || w.voteUnsynced(c) || c.state.Lost != w.saved.Lost ||
 			!slices.Equal(c.lineage.Known, w.savedRoster.Known)
 		if next.save || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
 			break
@@ -127,7 +125,7 @@ func (c *Core) startWrite() {
 	job := w.next
 	job.state, job.last = c.state, c.log.last().index
 	job.witnessed, job.inspect = c.trust.trusted || job.trusts, len(c.repair.damage) > 0
-	job.state.Extra, job.roster = c.codedExtra(), c.lineage.Roster
+	job.state.Extra, job.roster = w.codedExtra(c), c.lineage.Roster
 	w.next, w.current, w.startedAt, w.retryAt = Write{}, &job, c.time.age, notDue
 	c.out.Write = &job
 }
@@ -148,10 +146,10 @@ func (c *Core) Written(job *Write, err error) {
 		c.fail(fmt.Errorf("writing the log: %w", err))
 		return
 	}
-	if c.diskStuck() {
+	if c.writer.stuck(c) {
 		w.stuckAt = c.time.age
 	}
-	if took := c.since(w.startedAt); took < hungAfter {
+	if took := c.time.since(w.startedAt); took < stuckAfter {
 		c.churn.writes.note(took, c.time.age)
 	}
 	w.current, w.full, w.synced = nil, nil, job.last
@@ -159,7 +157,7 @@ func (c *Core) Written(job *Write, err error) {
 		w.saved, w.savedRoster = job.state, job.roster
 	}
 	if job.installed != 0 {
-		c.installed(job.installed)
+		c.snapshot.installed(c, job.installed)
 	}
 	if len(job.read) > 0 {
 		c.repair.kept = job.read[0]
@@ -169,7 +167,7 @@ func (c *Core) Written(job *Write, err error) {
 	}
 	c.release(job.responses) // these may stem from before the floor, and so still go out as unsure
 	if job.trusts {
-		c.becameTrusted()
+		c.trust.finish(c)
 	}
 }
 
