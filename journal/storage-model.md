@@ -32,7 +32,7 @@ each while reading the code to model it, and Spin confirmed it.
 | --- | --- | --- |
 | Two verdicts for a bundle, two cuts, two restarts | safe, 616,000 states | any incarnation's receipt; any incarnation's report of a run; no compare-and-swap; a bundle of any age; dropping once the bundle's own window is sealed; sealing on one run; finding 2 |
 | Two changes of members, one cut, one restart | safe, 435,000 states | receipts, or runs, from the present members alone; ending a change without copying; findings 1 and 3 |
-| One change, two cuts, one restart | safe, 867,000 states | |
+| Two cuts and one restart, with one change or two | safe, 867,000 and 3.1 million states | |
 | A slot that moves any number of times in seven entries | safe, 140,000 states | counting an append in the former set; no barrier in the feed; reading only the present set; a read, or a page, from a node that is not complete |
 
 ## Wrong guesses
