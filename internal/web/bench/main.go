@@ -62,7 +62,11 @@ func run(ctx context.Context) error {
 	if out, err := exec.CommandContext(ctx, "go", "build", "-o", program, "github.com/driftproof/driftproof/cmd/driftproof").CombinedOutput(); err != nil {
 		return fmt.Errorf("building driftproof: %w\n%s", err, out)
 	}
-	cluster, err := local.Open(local.Config{Dir: filepath.Join(dir, "cluster"), Program: program})
+	config := local.Config{Dir: filepath.Join(dir, "cluster"), Program: program}
+	if *gatewayCost {
+		config.Gateways = 1
+	}
+	cluster, err := local.Open(config)
 	if err != nil {
 		return err
 	}
@@ -73,6 +77,9 @@ func run(ctx context.Context) error {
 	leader, err := findLeader(ctx, cluster)
 	if err != nil {
 		return err
+	}
+	if *gatewayCost {
+		return measureGateway(ctx, cluster.Gateways[0])
 	}
 	client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{leader}, NoDiscovery: true, IgnoreEnv: true})
 	if err != nil {
