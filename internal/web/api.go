@@ -22,7 +22,7 @@ const (
 func newAPI(s service) http.Handler {
 	s.pages = new(pageBudget)
 	handler := func(maxBytes int) http.Handler {
-		_, api := pbconnect.NewDriftproofHandler(s, strictJSON(), connect.WithInterceptors(connect.UnaryInterceptorFunc(requireSession), connect.UnaryInterceptorFunc(readStamp)),
+		_, api := pbconnect.NewDriftproofHandler(s, strictJSON(), connect.WithCodec(binaryCodec{}), connect.WithInterceptors(connect.UnaryInterceptorFunc(requireSession), connect.UnaryInterceptorFunc(readStamp)),
 			connect.WithReadMaxBytes(maxBytes), connect.WithCompressMinBytes(maxRequestBytes))
 		return api
 	}
@@ -58,6 +58,8 @@ func checkCall(r *http.Request) error {
 		return connectError(pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "there is no call %q: this node has %v", name, names))
 	case r.Method != http.MethodPost || kind == "" || kind == "application/x-www-form-urlencoded" || kind == "text/plain":
 		return invalid("a call is a POST with Content-Type: application/json, as from curl --json '{}'")
+	case method.IsStreamingClient() && kind == "application/json":
+		return invalid("%s streams, which takes a gRPC or Connect client: with plain JSON, call AppendMany", name)
 	case method.IsStreamingServer() && kind == "application/json":
 		return invalid("%s streams, which takes a gRPC or Connect client: with plain JSON, call Read with from and waitMs in a loop", name)
 	case r.ContentLength > maxRequestBytes:

@@ -40,7 +40,7 @@ func (s service) startAppends(ctx context.Context, req *pb.AppendManyRequest) (*
 		return nil, invalid("the request needs the session that OpenSession returned, with both secret and opened")
 	}
 	if len(req.GetBatches()) > maxBatches {
-		return nil, invalid("a request holds at most %d batches, and this one has %d", maxBatches, len(req.GetBatches()))
+		return nil, invalid("a request holds at most %d batches", maxBatches)
 	}
 	a := &startedAppends{batches: make([]door.Batch, len(req.GetBatches()))}
 	for i, b := range req.GetBatches() {

@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +38,7 @@ func TestAppendManyAnswersEachBatchByItself(t *testing.T) {
 			"2 stored, 1 CODE_CONFLICT, 2 CODE_OUT_OF_ORDER, 3 CODE_FENCED, 4 CODE_INVALID, 5 CODE_INVALID")
 		apiEqual(t, "the stream", apiText(apiMust(c, c.Read, &pb.ReadRequest{Shard: a.GetShard()}).GetEvents()), "a b c d")
 		apiRefused(c, pb.Code_CODE_INVALID, c.AppendMany, &pb.AppendManyRequest{Batches: []*pb.Batch{a.item(5, "e")}})
+		apiRefused(c, pb.Code_CODE_INVALID, c.AppendMany, &pb.AppendManyRequest{Session: a.session, Batches: slices.Repeat([]*pb.Batch{a.item(5, "e")}, 16385)})
 	}
 }
 

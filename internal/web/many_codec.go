@@ -1,0 +1,110 @@
+package web
+
+import (
+	"bytes"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// binaryCodec is Connect's own, but for requests of many batches. The library allocates four times for each batch
+// and once for each event, which is a third of what a gateway spends on them.
+type binaryCodec struct{}
+
+func (binaryCodec) Name() string { return "proto" }
+
+func (c binaryCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
+
+func (binaryCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(b, m.(proto.Message))
+}
+
+func (binaryCodec) Unmarshal(data []byte, m any) error {
+	if req, ok := m.(*pb.AppendManyRequest); ok && parseMany(bytes.Clone(data), req) {
+		return nil
+	}
+	return proto.Unmarshal(data, m.(proto.Message))
+}
+
+// The tags of AppendManyRequest's and Batch's fields, each of which is one byte.
+const (
+	sessionTag = 1<<3 | byte(protowire.BytesType)
+	batchTag   = 2<<3 | byte(protowire.BytesType)
+
+	shardTag  = 1<<3 | byte(protowire.VarintType)
+	tokenTag  = 2<<3 | byte(protowire.VarintType)
+	seqTag    = 3<<3 | byte(protowire.VarintType)
+	eventTag  = 4<<3 | byte(protowire.BytesType)
+	cursorTag = 5<<3 | byte(protowire.BytesType)
+)
+
+// nextField splits off a field that is a number or bytes. The tag is 0 if the field is cut short.
+func nextField(b []byte) (tag byte, number uint64, value, rest []byte) {
+	var n int
+	if tag = b[0]; protowire.Type(tag&7) == protowire.VarintType {
+		number, n = protowire.ConsumeVarint(b[1:])
+	} else {
+		value, n = protowire.ConsumeBytes(b[1:])
+	}
+	if n < 0 {
+		return 0, 0, nil, nil
+	}
+	return tag, number, value, b[1+n:]
+}
+
+// parseMany fills req with parts of data. It leaves whatever is unusual or wrong to the library, by returning false.
+func parseMany(data []byte, req *pb.AppendManyRequest) bool {
+	count := 0
+	for rest := data; len(rest) > 0; {
+		var tag byte
+		var value []byte
+		switch tag, _, value, rest = nextField(rest); {
+		case tag == batchTag:
+			count++
+		case tag == sessionTag && req.Session == nil:
+			if req.Session = new(pb.Session); proto.Unmarshal(value, req.Session) != nil {
+				return false
+			}
+		default:
+			return false
+		}
+	}
+	if count > maxBatches { // the library would take a hundred times the request's size for a million empty ones
+		req.Batches = make([]*pb.Batch, maxBatches+1)
+		return true
+	}
+	batches, shards, events := make([]pb.Batch, count), make([]uint32, count), make([][]byte, 0, count)
+	req.Batches = make([]*pb.Batch, 0, count)
+	for len(data) > 0 {
+		var tag byte
+		var fields []byte
+		if tag, _, fields, data = nextField(data); tag != batchTag {
+			continue
+		}
+		i, first := len(req.Batches), len(events)
+		b := &batches[i]
+		for len(fields) > 0 {
+			var number uint64
+			var value []byte
+			switch tag, number, value, fields = nextField(fields); tag {
+			case shardTag:
+				shards[i], b.ShardId = uint32(number&math.MaxUint32), &shards[i]
+			case tokenTag:
+				b.Token = number
+			case seqTag:
+				b.Seq = number
+			case eventTag:
+				events = append(events, value)
+			case cursorTag:
+				b.Cursor = value
+			default:
+				return false
+			}
+		}
+		b.Events, req.Batches = events[first:], append(req.Batches, b)
+	}
+	return true
+}
