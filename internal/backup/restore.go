@@ -11,8 +11,8 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/store/catalog"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/store/archive"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
 // archiveFlags set up a server's object storage.

@@ -18,7 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/store/archive"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
 const doorPort, peerPort = 7400, 7401

@@ -20,7 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/store/archive"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
 func (c cluster) backup(args ...string) (file string) {

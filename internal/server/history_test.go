@@ -19,7 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/store/archive"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
 // historyCluster is three servers whose runs are so small that a test can fill and merge many.

@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/wal"
 )
 

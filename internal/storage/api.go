@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Host is a storage node as a server sees it, in the same process or over the network.
 type Host interface {
 	// Feed takes over an update, and never blocks. After false, start again with the state, from its sealed index.
-	// A node hosts a set from the first state that lists it, and deletes the set once a current state no longer does.
+	// A node hosts a set from the first state that lists it. It keeps the files of a set that drops it, since that state may be old.
 	Feed(*pb.LedgerUpdate) bool
 	Report(context.Context) (*pb.NodeReport, error)
 	Set(wire.SetID) History

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/store/catalog"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // deleteGrace keeps a superseded object while the other nodes still read from it. It is cut to

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/driftproof/driftproof/internal/store/catalog"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // export gives add each run through a cut. Archived runs are read from object storage, and every checksum is

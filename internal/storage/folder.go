@@ -3,13 +3,12 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
-	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -41,24 +40,6 @@ func hasFiles(folder disk.FS) bool {
 		names, _ := folder.List(dir)
 		return len(names) > 0
 	})
-}
-
-func removeFiles(folder disk.FS) (err error) {
-	for _, dir := range eventDirs {
-		err = errors.Join(err, emptyDir(folder, dir))
-	}
-	return err
-}
-
-func emptyDir(folder disk.FS, dir string) error {
-	names, err := folder.List(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, name := range names {
-		err = errors.Join(err, folder.Remove(path.Join(dir, name)))
-	}
-	return errors.Join(err, folder.SyncDir(dir))
 }
 
 // subFolder is the tree below one folder of another.

@@ -15,8 +15,8 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/window"
-	"github.com/driftproof/driftproof/internal/store/catalog"
 	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -119,10 +119,14 @@ func (x *indexer) step() bool {
 	}
 	for i, w := range l.windows {
 		verdicts := w.Unindexed()
-		if len(verdicts) == 0 || w.passed.Load() {
+		if len(verdicts) == 0 {
 			continue
 		}
 		last := verdicts[len(verdicts)-1].GetIndex()
+		// A window that was left to a run is needed after all if that run turns out to be wrong.
+		if w.passed.Load() && (last <= l.chain.Sealed || l.inRuns(w)) {
+			continue
+		}
 		missing := func(v *pb.Verdict) bool {
 			written, _ := x.inLog(v)
 			return !written
@@ -131,10 +135,13 @@ func (x *indexer) step() bool {
 		if cut := i < len(l.windows)-1; cut && (l.inRuns(w) && len(verdicts) > fetchAhead || (last <= l.chain.Sealed || l.inRuns(w)) && slices.ContainsFunc(verdicts, missing)) {
 			w.passed.Store(true)
 			x.raise(w, last)
+			x.behindSince.Store(0)
 		} else if err := x.problems.report(indexing, x.index(l, w, verdicts)); err != nil {
 			x.pause(fetchRetry, func() bool { return x.layout.Load() != l })
 		} else if !verdicts[len(verdicts)-1].GetCut() {
 			return true
+		} else if len(w.Unindexed()) == 0 {
+			w.passed.Store(false)
 		}
 		x.toPlan.ring()
 		return true
@@ -277,6 +284,9 @@ func (s *set) completeThrough() uint64 {
 func (s *set) refill() {
 	var before []*pb.Verdict
 	clock.Every(s.ctx, s.cfg.Clock, 2*fetchRetry, func() {
+		if s.problems.any(logging) { // only a write shows that the disk takes writes again
+			s.log.Append(wire.BundleName{Count: uint64(s.cfg.Clock.Now())}, wire.BundleSum(nil), nil, func(error) {})
+		}
 		_, lacking := s.unsynced()
 		// What was not lacking a moment ago is probably just being synced.
 		for len(before) > 0 && len(lacking) > 0 && lacking[0].GetIndex() <= before[len(before)-1].GetIndex() {

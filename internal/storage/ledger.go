@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
-	"github.com/driftproof/driftproof/internal/store/run"
 )
 
 // A feeder of an earlier term is ignored until the later one has been silent for this long. A vouch can lower terms.
@@ -119,13 +119,6 @@ func (s *set) add(v *pb.Verdict, now clock.Instant) {
 		open.cutAt, s.chain.Cuts[v.GetIndex()] = now, s.digest
 		s.windows = append(s.windows, &held{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}})
 	}
-}
-
-// dismissed reports whether a current ledger no longer lists this node.
-func (s *set) dismissed() bool {
-	l := s.layout.Load()
-	listed := func(m *pb.SetMember) bool { return m.GetId() == s.cfg.ID }
-	return l.chain.Current && !slices.ContainsFunc(l.state.GetMembers(), listed) && !slices.ContainsFunc(l.state.GetNext(), listed)
 }
 
 func (s *set) serviceTime() (milli int64) {

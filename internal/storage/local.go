@@ -9,7 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -100,7 +100,7 @@ func (h local) long(ctx context.Context, at At, call func(context.Context, *set)
 	if err != nil {
 		return err
 	}
-	// A call that writes must be over before the set's files are closed or removed.
+	// A call that writes must be over before the set's files are closed.
 	s.calls.RLock()
 	defer s.calls.RUnlock()
 	inner, cancel := context.WithCancel(ctx)

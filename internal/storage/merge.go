@@ -8,9 +8,9 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
-	"github.com/driftproof/driftproof/internal/store/catalog"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // A merge writes every event again on every node, and filters make unmerged runs cheap to pass over. So runs are

@@ -22,8 +22,8 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/window"
-	"github.com/driftproof/driftproof/internal/store/archive"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -57,10 +57,9 @@ type Options struct {
 
 // Node is a storage node in this process. It is safe for concurrent use.
 type Node struct {
-	cfg   Config
-	ctx   context.Context
-	stop  context.CancelFunc
-	tasks sync.WaitGroup
+	cfg  Config
+	ctx  context.Context
+	stop context.CancelFunc
 
 	blobs   *blob.Exchange
 	peers   rpc.Client
@@ -73,10 +72,9 @@ type Node struct {
 	// shown is the present incarnation and the lowest log index at which a ledger has shown it, or nil.
 	shown atomic.Pointer[shownAt]
 
-	mu       sync.RWMutex
-	sets     map[wire.SetID]*set
-	removing map[wire.SetID]bool
-	problem  string // why a set could not be opened or removed
+	mu      sync.RWMutex
+	sets    map[wire.SetID]*set
+	problem string // why a set could not be opened
 }
 
 type shownAt struct{ incarnation, index uint64 }
@@ -92,7 +90,7 @@ func Open(cfg Config) (*Node, error) {
 	cfg.FanIn, cfg.ScrubPause = cmp.Or(cfg.FanIn, 16), cmp.Or(cfg.ScrubPause, 10*time.Minute)
 	n := &Node{cfg: cfg, blobs: cfg.Blobs, peers: rpc.Client{Net: cfg.Net, Clock: cfg.Clock, Service: transport.Storage}, cache: window.NewCache(),
 		readers: turns.New[uint64](cfg.Clock, max(runtime.GOMAXPROCS(0)/2, 1)), changed: newBell(),
-		sets: map[wire.SetID]*set{}, removing: map[wire.SetID]bool{}}
+		sets: map[wire.SetID]*set{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	if n.blobs == nil {
 		n.blobs = blob.New(cfg.Net, cfg.Clock)
@@ -151,7 +149,6 @@ func (n *Node) Close() error {
 	for _, s := range sets {
 		s.close()
 	}
-	n.tasks.Wait()
 	if n.peers.Close(); n.cfg.Blobs == nil {
 		n.blobs.Close()
 	}
@@ -199,16 +196,10 @@ func (n *Node) Feed(u *pb.LedgerUpdate) bool {
 	if s == nil && listed {
 		s = n.host(id)
 	}
-	if s == nil {
-		return !listed
+	if !listed && (s == nil || u.GetState() != nil) {
+		return true
 	}
-	if !s.feed(u) {
-		return false
-	}
-	if s.dismissed() {
-		n.remove(s)
-	}
-	return true
+	return s != nil && s.feed(u)
 }
 
 func membersOf(state *pb.SetState) []*pb.SetMember {
@@ -221,7 +212,7 @@ func asPeer(m *pb.SetMember) *pb.Member { return &pb.Member{Id: m.GetId(), PeerA
 func (n *Node) host(id wire.SetID) *set {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.ctx.Err() != nil || n.removing[id] || n.sets[id] != nil {
+	if n.ctx.Err() != nil || n.sets[id] != nil {
 		return n.sets[id]
 	}
 	s, err := n.openSet(id)
@@ -231,27 +222,6 @@ func (n *Node) host(id wire.SetID) *set {
 	}
 	n.sets[id], n.problem = s, ""
 	return s
-}
-
-// remove deletes a set that no longer lists this node.
-func (n *Node) remove(s *set) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.sets[s.id] != s {
-		return
-	}
-	delete(n.sets, s.id)
-	n.removing[s.id] = true
-	n.tasks.Go(func() {
-		s.close()
-		err := removeFiles(s.fs)
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if delete(n.removing, s.id); err != nil {
-			n.problem = fmt.Sprintf("cannot remove the files of set %d: %v", s.id, err)
-		}
-		n.cfg.Logger.Info("this node has left a set, and has removed its files", "set", s.id, "error", err)
-	})
 }
 
 // Report implements Host.

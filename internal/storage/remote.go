@@ -16,7 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/rpc"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/varint"

@@ -10,9 +10,9 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
-	"github.com/driftproof/driftproof/internal/store/catalog"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 const (
@@ -95,6 +95,11 @@ func (s *set) planOnce(short bool) uint64 {
 	}
 	for _, t := range p.Start {
 		s.begin(t, now)
+	}
+	if len(s.busy)+len(s.resting) == 0 { // whatever failed is no longer needed
+		for _, a := range []activity{sealing, copying, abandoning} {
+			_ = s.problems.report(a, nil)
+		}
 	}
 	s.windows = slices.Clone(s.windows[p.Forget:])
 	// Once the runs join up, they say all that the earlier cuts did.
@@ -189,9 +194,6 @@ func (s *set) begin(t plan.Task, now clock.Instant) {
 		// A peer may have merged the run or gone, and then another task takes this one's place.
 		if t.Kind == plan.Sort || t.Kind == plan.Abandon || err == nil || isLocal(err) {
 			_ = s.problems.report(kind, err)
-		}
-		if err == nil && len(s.resting) == 0 {
-			_, _ = s.problems.report(sealing, nil), s.problems.report(copying, nil)
 		}
 		s.publish()
 	})

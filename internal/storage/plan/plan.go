@@ -6,13 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/store/catalog"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 const (
 	// A node steps in after this long for each able node whose turn comes before its own.
 	stepIn = 2 * time.Second
+	// A node that cannot get rid of a wrong run holds up the others for this long.
+	disputeFor = 5 * stepIn
 	// At most so many windows are sorted or checked at once, since sorting takes a window's worth of memory.
 	maxSealing = 2
 	maxCopying = 2
@@ -205,10 +207,10 @@ func (p *planner) disputed(w Window, own catalog.Run) (disputed bool) {
 		switch {
 		case o.Run.Extent != w.Extent || own.Extent != w.Extent || o.Run.Info == own.Info:
 		case slices.Contains(p.Wrong, o.Run.Info):
-			disputed = true
-		case w.Indexed && w.Digest != 0 && !slices.Contains(p.Checked, own.Info):
+			disputed = disputed || w.Waited < disputeFor
+		case w.Digest != 0 && !slices.Contains(p.Checked, own.Info):
 			p.start(Task{Kind: Recheck, Run: own})
-			disputed = true
+			disputed = disputed || w.Waited < disputeFor
 		}
 	}
 	return disputed

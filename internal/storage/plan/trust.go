@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/store/catalog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
 // Chain is what a node knows of the history that its ledger belongs to.

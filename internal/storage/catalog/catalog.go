@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 const (

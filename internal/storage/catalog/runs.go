@@ -6,7 +6,7 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // Origin is the index that precedes the first run. A cluster is founded with a snapshot at it.

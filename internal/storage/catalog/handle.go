@@ -10,7 +10,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/store/run"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // MaxOpen bounds the runs that stay open between uses, and so the memory of their indexes' tops.

@@ -1,0 +1,174 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// world is a set whose nodes do what Decide says, while work fails, views go stale and disks are lost.
+type world struct {
+	*testing.T
+	rand    *rand.Rand
+	windows []run.Extent
+	cutAt   []int
+	sealed  int // how many windows
+	nodes   []*model
+	now     int // in tenths of a second
+	sorts   int
+	trace   []Task
+}
+
+type model struct {
+	View
+	down bool
+	held int // the first window that it holds
+}
+
+func newWorld(t *testing.T, seed uint64, size int) *world {
+	w := &world{T: t, rand: rand.New(rand.NewPCG(seed, 0))}
+	var ids []uint64
+	for id := range uint64(size) {
+		ids = append(ids, id+1)
+	}
+	for _, id := range ids {
+		w.nodes = append(w.nodes, &model{View: View{Self: id, Members: ids, Spared: 1, Chain: Chain{Cuts: map[uint64]uint64{}, Current: true}}})
+	}
+	return w
+}
+
+func (w *world) cut() {
+	after := uint64(catalog.Origin + 10*len(w.windows))
+	w.windows = append(w.windows, run.Extent{After: after, Through: after + 10, AfterDigest: after - catalog.Origin, Digest: after + 10 - catalog.Origin})
+	w.cutAt = append(w.cutAt, w.now)
+}
+
+func (w *world) sealedIndex() uint64 { return uint64(catalog.Origin + 10*w.sealed) }
+
+func (w *world) decide(n *model) Plan {
+	n.Sealed, n.Known, n.SealedWindows, n.Windows = w.sealedIndex(), uint64(catalog.Origin+10*len(w.windows)), uint64(w.sealed), nil
+	n.Cuts[n.Sealed] = n.Sealed - catalog.Origin
+	for i := n.held; i < len(w.windows); i++ {
+		n.Cuts[w.windows[i].Through] = w.windows[i].Digest
+		n.Windows = append(n.Windows, Window{w.windows[i], true, time.Duration(w.now-w.cutAt[i]) * time.Second / 10})
+	}
+	p := Decide(&n.View)
+	for _, c := range p.Learned {
+		n.Cuts[c.Index] = c.Digest
+	}
+	n.Busy, n.held, w.trace = append(n.Busy, p.Start...), n.held+p.Forget, append(w.trace, p.Start...)
+	if p.DropBelow > 0 && int(p.DropBelow) >= min(w.sealed, n.held) {
+		w.Fatalf("node %d drops the bundles below window %d, with %d sealed and %d held", n.Self, p.DropBelow, w.sealed, n.held)
+	}
+	if p.Sealable.Index > 0 && n.Runs.Reach(n.Sealed) < p.Sealable.Index {
+		w.Fatalf("node %d stands for %d with the runs %v", n.Self, p.Sealable.Index, n.Runs)
+	}
+	return p
+}
+
+func (w *world) look(n *model) {
+	n.Peers = nil
+	for _, other := range w.nodes {
+		if other != n && !other.down {
+			peer := Peer{ID: other.Self, Able: true, Runs: slices.Clone(other.Runs)}
+			for _, t := range other.Busy {
+				if t.Kind == Sort {
+					peer.Sorting = append(peer.Sorting, t.Run.Through)
+				}
+			}
+			n.Peers = append(n.Peers, peer)
+		}
+	}
+}
+
+func (w *world) finish(n *model, fail bool) {
+	t := n.Busy[0]
+	n.Busy = n.Busy[1:]
+	if t.Kind == Copy && t.Run.Through > w.sealedIndex() || t.Kind == Abandon || t.Kind == Recheck {
+		w.Fatalf("node %d does %+v with %d sealed", n.Self, t, w.sealedIndex())
+	}
+	if t.Kind == Sort {
+		w.sorts++
+	} else if from := w.nodes[t.From-1]; from.down || !slices.Contains(from.Runs, t.Run) {
+		return
+	}
+	if at := len(n.Runs) - len(n.Runs.From(t.Run.After)); !fail {
+		n.Runs = slices.Insert(n.Runs, at, t.Run)
+	}
+}
+
+// step lets each node act once. With faults, views are old and work fails.
+func (w *world) step(faults bool) {
+	var sealable []uint64
+	for _, n := range w.nodes {
+		if n.down {
+			continue
+		}
+		if !faults || w.rand.IntN(3) == 0 {
+			w.look(n)
+		}
+		if len(n.Busy) > 0 && w.rand.IntN(3) == 0 {
+			w.finish(n, faults && w.rand.IntN(4) == 0)
+		}
+		sealable = append(sealable, w.decide(n).Sealable.Index)
+	}
+	if slices.Sort(sealable); len(sealable) > len(w.nodes)/2 {
+		w.sealed = max(w.sealed, int(sealable[len(sealable)-1-len(w.nodes)/2])/10)
+	}
+	w.now++
+}
+
+func (w *world) complete() bool {
+	return w.sealed == len(w.windows) && !slices.ContainsFunc(w.nodes, func(n *model) bool { return n.Runs.Reach(catalog.Origin) < w.sealedIndex() })
+}
+
+func (w *world) calm() {
+	for steps := 0; !w.complete(); steps++ {
+		if w.step(false); steps > 2000 {
+			w.Fatalf("%d of %d windows are sealed, and a node has %v", w.sealed, len(w.windows), w.nodes[0].Runs)
+		}
+	}
+}
+
+func TestWithoutFaultsEachWindowIsSortedOnceAndNeverByTheLeader(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		w := newWorld(t, 1, size)
+		for range 20 {
+			w.cut()
+			w.calm()
+		}
+		checks := len(slices.DeleteFunc(slices.Clone(w.trace), func(t Task) bool { return t.Kind != Check }))
+		if w.sorts != 20 || checks != 20*(size/2) || slices.ContainsFunc(w.trace, func(t Task) bool { return t.Kind == Check && t.From == 1 }) {
+			t.Errorf("%d nodes sorted %d and checked %d times for 20 windows", size, w.sorts, checks)
+		}
+	}
+}
+
+func TestEveryNodeGetsEveryRunAndASeedReplaysExactly(t *testing.T) {
+	story := func(seed uint64) []Task {
+		w := newWorld(t, seed, 3+2*int(seed%2))
+		for range 5 {
+			victim := w.nodes[w.rand.IntN(len(w.nodes))]
+			victim.down, victim.Busy = true, nil
+			for range 200 {
+				if w.step(true); w.rand.IntN(20) == 0 {
+					w.cut()
+				}
+			}
+			if victim.down, victim.held = false, w.sealed; w.rand.IntN(2) == 0 {
+				victim.Runs, victim.Cuts = nil, map[uint64]uint64{}
+			}
+			w.calm()
+		}
+		return w.trace
+	}
+	for seed := range uint64(20) {
+		if !slices.Equal(story(seed), story(seed)) { //nolint:staticcheck // that is the test
+			t.Fatalf("seed %d gave two stories", seed)
+		}
+	}
+}

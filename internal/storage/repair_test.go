@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+)
+
+func fileOf(r catalog.Run) string { return path.Join(catalog.Dir, r.File()) }
+
+// sound reports whether the node has all of its sealed history, undamaged.
+func (n *node) sound() bool {
+	runs := n.runs()
+	return runs.Reach(catalog.Origin) >= n.sealed && n.problem() == "" &&
+		!slices.ContainsFunc(runs, func(r catalog.Run) bool { return n.catalog.Verify(n.t.Context(), r, nil) != nil })
+}
+
+func TestDamagedAndMissingRunsAreRepaired(t *testing.T) {
+	t.Parallel()
+	h := newHistory(3, 100)
+	h.grow(330)
+	for seed := range uint64(40) {
+		fs := newMem(seed)
+		// The peer has merged as much, or nothing.
+		nodes := newSet(t, h, small, fs, newMem(seed))
+		n, peer := nodes[0], nodes[1]
+		settle := func() {
+			if n.seal(); seed%2 == 0 {
+				n.settle()
+				return
+			}
+			n.mergeAlone()
+		}
+		settle()
+		runs := n.catalog.Runs()
+		n.shut()
+		for range 2 {
+			r := runs[h.rand.IntN(len(runs))]
+			switch f, err := fs.Open(fileOf(r)); {
+			case err != nil: // removed already
+			case seed%5 == 0:
+				must(t, fs.Remove(fileOf(r)))
+			case seed%5 == 1:
+				must(t, f.Truncate(h.rand.Int64N(r.Bytes)))
+			case seed%5 == 2:
+				must(t, fs.Corrupt(fileOf(r), r.Bytes-1-h.rand.Int64N(200), 1))
+			default:
+				must(t, fs.Corrupt(fileOf(r), h.rand.Int64N(r.Bytes), 1))
+			}
+		}
+		n.options.ScrubPause = time.Millisecond
+		n.open()
+		n.until("the runs are repaired", func() bool {
+			if err := n.readAll(); err != nil && pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+				t.Fatal(err)
+			}
+			return n.sound()
+		})
+		settle()
+		n.check()
+		if !slices.Equal(n.catalog.Runs(), runs) {
+			t.Errorf("seed %d: after the repair it has %v, and before %v", seed, n.catalog.Runs(), runs)
+		}
+		n.shut()
+		peer.shut()
+	}
+}
+
+func TestAReadStartsARepair(t *testing.T) {
+	t.Parallel()
+	h, fs := newHistory(4, 20), newMem(1)
+	h.grow(200)
+	n := newSet(t, h, small, fs, newMem(2))[0]
+	n.settle()
+	must(t, fs.Corrupt(fileOf(n.catalog.Runs()[0]), 50, 1))
+	if err := n.readAll(); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+		t.Fatalf("reading a damaged run gave %v", err)
+	}
+	eventually(t, "the run is repaired", n.sound)
+	n.check()
+}
+
+func TestWithNoPeerAHoleIsReportedAndNeverSkipped(t *testing.T) {
+	t.Parallel()
+	h, fs := newHistory(5, 10), newMem(1)
+	h.grow(400)
+	n := newNode(t, h, fs, small)
+	n.settle()
+	lost := n.catalog.Runs()[1]
+	n.shut()
+	must(t, fs.Remove(fileOf(lost)))
+	n.open()
+	h.grow(200)
+	n.send()
+	n.until("the hole is reported", func() bool { return strings.Contains(n.problem(), "is missing") })
+
+	s := h.stream(0)
+	for _, e := range s.events {
+		err := n.read(0, e.Seq, e.Seq+1)
+		if gone := lost.After < e.Index && e.Index <= lost.Through; gone != (pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE) {
+			t.Fatalf("event %d, lost: %v, gave %v", e.Seq, gone, err)
+		}
+	}
+	if err := n.read(0, 1, s.next()); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+		t.Errorf("a read across the hole gave %v", err)
+	}
+	for token, want := range s.ended {
+		if got, err := n.ended(0, token); err == nil && got != want {
+			t.Errorf("token %d ended at %d, not %d", token, want, got)
+		}
+	}
+	c := newConsumer(h)
+	var err error
+	for caughtUp := false; err == nil && !caughtUp; {
+		caughtUp, err = c.page(n)
+	}
+	if pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+		t.Errorf("a feed across the hole gave %v", err)
+	}
+}
+
+// mergeAlone merges what is due without asking the peers.
+func (n *node) mergeAlone() {
+	for !n.merged() {
+		for group := range n.runs().Groups(n.cfg.FanIn) {
+			if group[0].Level < topLevel {
+				must(n.t, n.rewrite(n.t.Context(), group, group[0].Level+1, nil))
+			}
+		}
+	}
+}
