@@ -298,7 +298,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Error struct {
@@ -855,7 +855,9 @@ type JoinPoolRequest struct {
 	Have    uint64                 `protobuf:"varint,3,opt,name=have,proto3" json:"have,omitempty"`
 	Pool    string                 `protobuf:"bytes,4,opt,name=pool,proto3" json:"pool,omitempty"`
 	// Stop being dealt shards. Those already held stay until they are released.
-	Leave         bool `protobuf:"varint,5,opt,name=leave,proto3" json:"leave,omitempty"`
+	Leave bool `protobuf:"varint,5,opt,name=leave,proto3" json:"leave,omitempty"`
+	// The worker takes whole blocks. It must be set exactly if the pool has partitions.
+	Blocks        bool `protobuf:"varint,6,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *JoinPoolRequest) GetPool() string {
 func (x *JoinPoolRequest) GetLeave() bool {
 	if x != nil {
 		return x.Leave
+	}
+	return false
+}
+
+func (x *JoinPoolRequest) GetBlocks() bool {
+	if x != nil {
+		return x.Blocks
 	}
 	return false
 }
@@ -999,9 +1008,12 @@ type Change struct {
 	// Granted: the cursor of the stream's last append.
 	Cursor []byte `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set for a pool's shard, whose name is "<pool>/<pool_index>".
-	Pool          string `protobuf:"bytes,8,opt,name=pool,proto3" json:"pool,omitempty"`
-	PoolIndex     uint32 `protobuf:"varint,9,opt,name=pool_index,json=poolIndex,proto3" json:"pool_index,omitempty"`
-	Error         *Error `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
+	Pool      string `protobuf:"bytes,8,opt,name=pool,proto3" json:"pool,omitempty"`
+	PoolIndex uint32 `protobuf:"varint,9,opt,name=pool_index,json=poolIndex,proto3" json:"pool_index,omitempty"`
+	Error     *Error `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
+	// Set for a block of a pool with partitions. pool_index is then the block's number, its name is
+	// "<pool>/block/<pool_index>", and it has this many shards, from the index pool_index * block_shards on.
+	BlockShards   uint32 `protobuf:"varint,11,opt,name=block_shards,json=blockShards,proto3" json:"block_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1118,13 @@ func (x *Change) GetError() *Error {
 	return nil
 }
 
+func (x *Change) GetBlockShards() uint32 {
+	if x != nil {
+		return x.BlockShards
+	}
+	return 0
+}
+
 // SessionUpdate answers every request about a session.
 type SessionUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1187,9 +1206,14 @@ type AppendRequest struct {
 	ShardId *uint32 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3,oneof" json:"shard_id,omitempty"`
 	Token   uint64  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// The number that the first event must get.
-	Seq           uint64   `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
-	Events        [][]byte `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
-	Cursor        []byte   `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Seq    uint64   `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Events [][]byte `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	Cursor []byte   `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// A save is a batch with a cursor and no `events`. This numbers a token's saves, from 1. `seq` is still the
+	// stream's next number, and stays so. A late copy of a save never moves the cursor back.
+	Save uint64 `protobuf:"varint,7,opt,name=save,proto3" json:"save,omitempty"`
+	// Only in a block's save: events for the block's shards, which are stored with the cursor or not at all.
+	Parts         []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1290,74 @@ func (x *AppendRequest) GetCursor() []byte {
 	return nil
 }
 
+func (x *AppendRequest) GetSave() uint64 {
+	if x != nil {
+		return x.Save
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// Part is events for one shard of a block. The service gives them that stream's next numbers.
+type Part struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required. The shard is "<pool>/<pool_index>". Several parts may name one shard.
+	PoolIndex     *uint32  `protobuf:"varint,1,opt,name=pool_index,json=poolIndex,proto3,oneof" json:"pool_index,omitempty"`
+	Events        [][]byte `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Part) GetPoolIndex() uint32 {
+	if x != nil && x.PoolIndex != nil {
+		return *x.PoolIndex
+	}
+	return 0
+}
+
+func (x *Part) GetEvents() [][]byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // AppendResponse says that the batch is durable.
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1278,7 +1370,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[14]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1382,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[14]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1395,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppendResponse) GetSeq() uint64 {
@@ -1328,13 +1420,15 @@ type Batch struct {
 	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	Events        [][]byte               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
 	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Save          uint64                 `protobuf:"varint,6,opt,name=save,proto3" json:"save,omitempty"`
+	Parts         []*Part                `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1440,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1453,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Batch) GetShardId() uint32 {
@@ -1397,6 +1491,20 @@ func (x *Batch) GetCursor() []byte {
 	return nil
 }
 
+func (x *Batch) GetSave() uint64 {
+	if x != nil {
+		return x.Save
+	}
+	return 0
+}
+
+func (x *Batch) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 type AppendManyRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1408,7 +1516,7 @@ type AppendManyRequest struct {
 
 func (x *AppendManyRequest) Reset() {
 	*x = AppendManyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1528,7 @@ func (x *AppendManyRequest) String() string {
 func (*AppendManyRequest) ProtoMessage() {}
 
 func (x *AppendManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1541,7 @@ func (x *AppendManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendManyRequest.ProtoReflect.Descriptor instead.
 func (*AppendManyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AppendManyRequest) GetSession() *Session {
@@ -1462,7 +1570,7 @@ type AppendManyResponse struct {
 
 func (x *AppendManyResponse) Reset() {
 	*x = AppendManyResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1582,7 @@ func (x *AppendManyResponse) String() string {
 func (*AppendManyResponse) ProtoMessage() {}
 
 func (x *AppendManyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1595,7 @@ func (x *AppendManyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendManyResponse.ProtoReflect.Descriptor instead.
 func (*AppendManyResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AppendManyResponse) GetStored() uint32 {
@@ -1516,7 +1624,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1636,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1649,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BatchFailure) GetIndex() uint32 {
@@ -1568,7 +1676,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1688,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1701,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SettleRequest) GetLeases() []*LeaseRef {
@@ -1607,15 +1715,17 @@ type Settlement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The token's end has committed, so `end` is final.
 	Ended bool `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
-	// One past the last number stored under the token, or 0 if it stored nothing.
-	End           uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// One past the last number stored under the token, or 0 if it stored no event and no save.
+	End uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The number of its last save. A save counts as stored if its number is at most this, or its seq is below `end`.
+	Saves         uint64 `protobuf:"varint,3,opt,name=saves,proto3" json:"saves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1737,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1750,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Settlement) GetEnded() bool {
@@ -1657,6 +1767,13 @@ func (x *Settlement) GetEnd() uint64 {
 	return 0
 }
 
+func (x *Settlement) GetSaves() uint64 {
+	if x != nil {
+		return x.Saves
+	}
+	return 0
+}
+
 type SettleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settlements   []*Settlement          `protobuf:"bytes,1,rep,name=settlements,proto3" json:"settlements,omitempty"`
@@ -1666,7 +1783,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1795,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1808,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SettleResponse) GetSettlements() []*Settlement {
@@ -1712,7 +1829,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1841,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1854,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeRequest) GetShard() string {
@@ -1767,7 +1884,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1896,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1909,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DescribeRequest) GetShard() string {
@@ -1846,7 +1963,7 @@ type ShardInfo struct {
 
 func (x *ShardInfo) Reset() {
 	*x = ShardInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1975,7 @@ func (x *ShardInfo) String() string {
 func (*ShardInfo) ProtoMessage() {}
 
 func (x *ShardInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1988,7 @@ func (x *ShardInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardInfo.ProtoReflect.Descriptor instead.
 func (*ShardInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardInfo) GetShard() string {
@@ -1963,7 +2080,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2092,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2105,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListShardsRequest) GetPrefix() string {
@@ -2024,7 +2141,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2153,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2166,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardInfo {
@@ -2074,7 +2191,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2203,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2216,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 type StampResponse struct {
@@ -2112,7 +2229,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2241,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2254,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StampResponse) GetStamp() uint64 {
@@ -2158,13 +2275,16 @@ type PoolSpec struct {
 	MaxPerWorker uint32 `protobuf:"varint,4,opt,name=max_per_worker,json=maxPerWorker,proto3" json:"max_per_worker,omitempty"`
 	// How long membership must be calm before shards are moved. 0 means the default.
 	RebalanceDelayMs uint32 `protobuf:"varint,5,opt,name=rebalance_delay_ms,json=rebalanceDelayMs,proto3" json:"rebalance_delay_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the pool has this many equal blocks, one for each partition of a source, and each is dealt as one
+	// lease with one cursor. It must divide `shards`. Such a pool grows by whole blocks.
+	Partitions    uint32 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolSpec) Reset() {
 	*x = PoolSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2296,7 @@ func (x *PoolSpec) String() string {
 func (*PoolSpec) ProtoMessage() {}
 
 func (x *PoolSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2309,7 @@ func (x *PoolSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSpec.ProtoReflect.Descriptor instead.
 func (*PoolSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PoolSpec) GetName() string {
@@ -2227,6 +2347,13 @@ func (x *PoolSpec) GetRebalanceDelayMs() uint32 {
 	return 0
 }
 
+func (x *PoolSpec) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
 type ListPoolsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for every pool.
@@ -2237,7 +2364,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2376,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2389,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -2287,7 +2414,7 @@ type PoolInfo struct {
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2426,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2439,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -2373,7 +2500,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2512,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2525,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -2421,7 +2548,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2560,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2573,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -2496,7 +2623,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2635,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2648,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -2586,7 +2713,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2725,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2738,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -2655,7 +2782,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2794,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2807,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -2743,7 +2870,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2882,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2895,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -2802,7 +2929,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2941,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2954,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -2876,7 +3003,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3015,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3028,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -2929,7 +3056,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3068,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3081,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -2986,7 +3113,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3125,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3138,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -3050,7 +3177,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3189,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3202,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 type ListRetentionResponse struct {
@@ -3087,7 +3214,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3226,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3239,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -3138,7 +3265,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3277,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3290,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Key) GetId() uint64 {
@@ -3210,7 +3337,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3349,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3362,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -3256,7 +3383,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3395,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3408,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -3307,7 +3434,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3446,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3459,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3354,7 +3481,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3493,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3506,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Member) GetId() uint64 {
@@ -3420,7 +3547,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3559,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3572,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -3470,7 +3597,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3609,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3622,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 type ActivityRequest struct {
@@ -3506,7 +3633,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3645,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3658,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -3549,7 +3676,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3688,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3701,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -3627,7 +3754,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3766,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3779,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -3755,7 +3882,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3894,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3907,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -3878,7 +4005,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +4017,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +4030,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -3931,7 +4058,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3943,7 +4070,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3956,7 +4083,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -4012,17 +4139,18 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x04R\x04have\x12/\n" +
 	"\x06leases\x18\x04 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\x12\x1a\n" +
-	"\bwithdraw\x18\x05 \x03(\tR\bwithdraw\"\x9b\x01\n" +
+	"\bwithdraw\x18\x05 \x03(\tR\bwithdraw\"\xb3\x01\n" +
 	"\x0fJoinPoolRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x04R\x04have\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x14\n" +
-	"\x05leave\x18\x05 \x01(\bR\x05leave\"o\n" +
+	"\x05leave\x18\x05 \x01(\bR\x05leave\x12\x16\n" +
+	"\x06blocks\x18\x06 \x01(\bR\x06blocks\"o\n" +
 	"\x0eChangesRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xaf\x03\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xd2\x03\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.driftproof.v1.Change.KindR\x04kind\x12\x14\n" +
@@ -4035,7 +4163,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"pool_index\x18\t \x01(\rR\tpoolIndex\x12*\n" +
 	"\x05error\x18\n" +
-	" \x01(\v2\x14.driftproof.v1.ErrorR\x05error\"\x88\x01\n" +
+	" \x01(\v2\x14.driftproof.v1.ErrorR\x05error\x12!\n" +
+	"\fblock_shards\x18\v \x01(\rR\vblockShards\"\x88\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_GRANTED\x10\x01\x12\x11\n" +
@@ -4048,24 +4177,33 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.driftproof.v1.ChangeR\achanges\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\xc6\x01\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\x85\x02\n" +
 	"\rAppendRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x1e\n" +
 	"\bshard_id\x18\x02 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06events\x18\x05 \x03(\fR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x06 \x01(\fR\x06cursorB\v\n" +
-	"\t_shard_id\"6\n" +
+	"\x06cursor\x18\x06 \x01(\fR\x06cursor\x12\x12\n" +
+	"\x04save\x18\a \x01(\x04R\x04save\x12)\n" +
+	"\x05parts\x18\b \x03(\v2\x13.driftproof.v1.PartR\x05partsB\v\n" +
+	"\t_shard_id\"Q\n" +
+	"\x04Part\x12\"\n" +
+	"\n" +
+	"pool_index\x18\x01 \x01(\rH\x00R\tpoolIndex\x88\x01\x01\x12\x16\n" +
+	"\x06events\x18\x02 \x03(\fR\x06eventsB\r\n" +
+	"\v_pool_index\"6\n" +
 	"\x0eAppendResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x8c\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xcb\x01\n" +
 	"\x05Batch\x12\x1e\n" +
 	"\bshard_id\x18\x01 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06events\x18\x04 \x03(\fR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursorB\v\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x12\n" +
+	"\x04save\x18\x06 \x01(\x04R\x04save\x12)\n" +
+	"\x05parts\x18\a \x03(\v2\x13.driftproof.v1.PartR\x05partsB\v\n" +
 	"\t_shard_id\"u\n" +
 	"\x11AppendManyRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12.\n" +
@@ -4077,11 +4215,12 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\x05error\"@\n" +
 	"\rSettleRequest\x12/\n" +
-	"\x06leases\x18\x01 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\"4\n" +
+	"\x06leases\x18\x01 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\"J\n" +
 	"\n" +
 	"Settlement\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"M\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +
+	"\x05saves\x18\x03 \x01(\x04R\x05saves\"M\n" +
 	"\x0eSettleResponse\x12;\n" +
 	"\vsettlements\x18\x01 \x03(\v2\x19.driftproof.v1.SettlementR\vsettlements\";\n" +
 	"\rRevokeRequest\x12\x14\n" +
@@ -4116,13 +4255,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xa0\x01\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xc0\x01\n" +
 	"\bPoolSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x14\n" +
 	"\x05block\x18\x03 \x01(\rR\x05block\x12$\n" +
 	"\x0emax_per_worker\x18\x04 \x01(\rR\fmaxPerWorker\x12,\n" +
-	"\x12rebalance_delay_ms\x18\x05 \x01(\rR\x10rebalanceDelayMs\"&\n" +
+	"\x12rebalance_delay_ms\x18\x05 \x01(\rR\x10rebalanceDelayMs\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x06 \x01(\rR\n" +
+	"partitions\"&\n" +
 	"\x10ListPoolsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xed\x01\n" +
 	"\bPoolInfo\x12+\n" +
@@ -4326,7 +4468,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(Role)(0),                         // 1: driftproof.v1.Role
@@ -4346,49 +4488,50 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*Change)(nil),                    // 15: driftproof.v1.Change
 	(*SessionUpdate)(nil),             // 16: driftproof.v1.SessionUpdate
 	(*AppendRequest)(nil),             // 17: driftproof.v1.AppendRequest
-	(*AppendResponse)(nil),            // 18: driftproof.v1.AppendResponse
-	(*Batch)(nil),                     // 19: driftproof.v1.Batch
-	(*AppendManyRequest)(nil),         // 20: driftproof.v1.AppendManyRequest
-	(*AppendManyResponse)(nil),        // 21: driftproof.v1.AppendManyResponse
-	(*BatchFailure)(nil),              // 22: driftproof.v1.BatchFailure
-	(*SettleRequest)(nil),             // 23: driftproof.v1.SettleRequest
-	(*Settlement)(nil),                // 24: driftproof.v1.Settlement
-	(*SettleResponse)(nil),            // 25: driftproof.v1.SettleResponse
-	(*RevokeRequest)(nil),             // 26: driftproof.v1.RevokeRequest
-	(*DescribeRequest)(nil),           // 27: driftproof.v1.DescribeRequest
-	(*ShardInfo)(nil),                 // 28: driftproof.v1.ShardInfo
-	(*ListShardsRequest)(nil),         // 29: driftproof.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 30: driftproof.v1.ListShardsResponse
-	(*StampRequest)(nil),              // 31: driftproof.v1.StampRequest
-	(*StampResponse)(nil),             // 32: driftproof.v1.StampResponse
-	(*PoolSpec)(nil),                  // 33: driftproof.v1.PoolSpec
-	(*ListPoolsRequest)(nil),          // 34: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),                  // 35: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 36: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 37: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 38: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 39: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 40: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 41: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 42: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 43: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 44: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 45: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 46: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 47: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 48: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 49: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 50: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 51: driftproof.v1.ListKeysResponse
-	(*Member)(nil),                    // 52: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 53: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),             // 54: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 55: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 56: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 57: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 58: driftproof.v1.ClusterStatus
-	(*ActivityResponse_HotShard)(nil), // 59: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 60: driftproof.v1.ActivityResponse.OddClock
+	(*Part)(nil),                      // 18: driftproof.v1.Part
+	(*AppendResponse)(nil),            // 19: driftproof.v1.AppendResponse
+	(*Batch)(nil),                     // 20: driftproof.v1.Batch
+	(*AppendManyRequest)(nil),         // 21: driftproof.v1.AppendManyRequest
+	(*AppendManyResponse)(nil),        // 22: driftproof.v1.AppendManyResponse
+	(*BatchFailure)(nil),              // 23: driftproof.v1.BatchFailure
+	(*SettleRequest)(nil),             // 24: driftproof.v1.SettleRequest
+	(*Settlement)(nil),                // 25: driftproof.v1.Settlement
+	(*SettleResponse)(nil),            // 26: driftproof.v1.SettleResponse
+	(*RevokeRequest)(nil),             // 27: driftproof.v1.RevokeRequest
+	(*DescribeRequest)(nil),           // 28: driftproof.v1.DescribeRequest
+	(*ShardInfo)(nil),                 // 29: driftproof.v1.ShardInfo
+	(*ListShardsRequest)(nil),         // 30: driftproof.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 31: driftproof.v1.ListShardsResponse
+	(*StampRequest)(nil),              // 32: driftproof.v1.StampRequest
+	(*StampResponse)(nil),             // 33: driftproof.v1.StampResponse
+	(*PoolSpec)(nil),                  // 34: driftproof.v1.PoolSpec
+	(*ListPoolsRequest)(nil),          // 35: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),                  // 36: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 37: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 38: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 39: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 40: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 41: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 42: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 43: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 44: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 45: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 46: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 47: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 48: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 49: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 50: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 51: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 52: driftproof.v1.ListKeysResponse
+	(*Member)(nil),                    // 53: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 54: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),             // 55: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 56: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 57: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 58: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 59: driftproof.v1.ClusterStatus
+	(*ActivityResponse_HotShard)(nil), // 60: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 61: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -4404,83 +4547,85 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	6,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
 	15, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
 	6,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
-	6,  // 13: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
-	19, // 14: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
-	22, // 15: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
-	4,  // 16: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
-	11, // 17: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
-	24, // 18: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
-	28, // 19: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	33, // 20: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	35, // 21: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	37, // 22: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	37, // 23: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	41, // 24: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	43, // 25: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	45, // 26: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	1,  // 27: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	48, // 28: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	3,  // 29: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	52, // 30: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	59, // 31: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	60, // 32: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	52, // 33: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	57, // 34: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	7,  // 35: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	8,  // 36: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	9,  // 37: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	10, // 38: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	12, // 39: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	13, // 40: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	14, // 41: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	17, // 42: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	20, // 43: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	20, // 44: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	23, // 45: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	38, // 46: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	38, // 47: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	40, // 48: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	27, // 49: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	29, // 50: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	34, // 51: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	54, // 52: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	55, // 53: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	31, // 54: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	33, // 55: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	26, // 56: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	44, // 57: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	45, // 58: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	46, // 59: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	16, // 60: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	16, // 61: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	5,  // 62: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	16, // 63: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	16, // 64: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	16, // 65: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	16, // 66: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	18, // 67: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	21, // 68: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	21, // 69: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	25, // 70: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	39, // 71: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	39, // 72: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	42, // 73: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	28, // 74: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	30, // 75: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	36, // 76: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	58, // 77: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	56, // 78: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	32, // 79: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	36, // 80: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	5,  // 81: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	28, // 82: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	5,  // 83: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	47, // 84: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	60, // [60:85] is the sub-list for method output_type
-	35, // [35:60] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
+	18, // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
+	6,  // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
+	20, // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
+	23, // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
+	4,  // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
+	11, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
+	25, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
+	29, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
+	34, // 22: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	36, // 23: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	38, // 24: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	38, // 25: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	42, // 26: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	44, // 27: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	46, // 28: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	1,  // 29: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	49, // 30: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	3,  // 31: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	53, // 32: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	60, // 33: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	61, // 34: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	53, // 35: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	58, // 36: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	7,  // 37: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	8,  // 38: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	9,  // 39: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	10, // 40: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	12, // 41: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	13, // 42: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	14, // 43: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	17, // 44: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	21, // 45: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	21, // 46: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	24, // 47: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	39, // 48: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	39, // 49: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	41, // 50: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	28, // 51: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	30, // 52: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	35, // 53: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	55, // 54: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	56, // 55: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	32, // 56: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	34, // 57: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	27, // 58: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	45, // 59: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	46, // 60: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	47, // 61: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	16, // 62: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	16, // 63: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	5,  // 64: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	16, // 65: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	16, // 66: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	16, // 67: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	16, // 68: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	19, // 69: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	22, // 70: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	22, // 71: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	26, // 72: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	40, // 73: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	40, // 74: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	43, // 75: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	29, // 76: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	31, // 77: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	37, // 78: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	59, // 79: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	57, // 80: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	33, // 81: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	37, // 82: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	5,  // 83: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	29, // 84: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	5,  // 85: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	48, // 86: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	62, // [62:87] is the sub-list for method output_type
+	37, // [37:62] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -4489,14 +4634,15 @@ func file_driftproof_v1_driftproof_proto_init() {
 		return
 	}
 	file_driftproof_v1_driftproof_proto_msgTypes[13].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[15].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

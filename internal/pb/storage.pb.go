@@ -37,12 +37,14 @@ type Verdict struct {
 	Body []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
 	// The places in the bundle, from 0 and ascending, of the appends that did not count.
 	Skipped []uint32 `protobuf:"varint,7,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
-	// The token ranges that ended, as four numbers each: shard id, token, first, end.
+	// The token ranges that ended, as five numbers each: shard id, token, first, end, saves.
 	Ended []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// A window ends with this entry.
 	Cut bool `protobuf:"varint,9,opt,name=cut,proto3" json:"cut,omitempty"`
 	// A hash of all the set's verdicts through this one. It is 0 in a log of format version 1.
-	Digest        uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	// For each save whose parts counted, as uvarints: its place in the bundle, then each part's shard id and first number.
+	Parts         []byte `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *Verdict) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *Verdict) GetParts() []byte {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 // SetMember is a storage node as its set lists it.
@@ -1062,7 +1071,7 @@ var File_driftproof_internal_storage_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\n" +
-	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\"\xeb\x01\n" +
+	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\"\x81\x02\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x1d\n" +
@@ -1075,7 +1084,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05ended\x18\b \x03(\x04R\x05ended\x12\x10\n" +
 	"\x03cut\x18\t \x01(\bR\x03cut\x12\x16\n" +
 	"\x06digest\x18\n" +
-	" \x01(\x06R\x06digest\"Z\n" +
+	" \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05parts\x18\v \x01(\fR\x05parts\"Z\n" +
 	"\tSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12 \n" +
