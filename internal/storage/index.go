@@ -39,14 +39,19 @@ func (s *set) inLog(v *pb.Verdict) (written, synced bool) {
 	if len(v.GetName()) == 0 {
 		return true, true
 	}
-	return s.log.Has(nameOf(v), v.GetSum())
+	if written, synced = s.log.Has(nameOf(v), v.GetSum()); written {
+		return true, synced
+	}
+	return s.log.Has(rebuiltName(v), bundlelog.AnySum)
 }
 
 func (s *set) loadLocal(v *pb.Verdict, buf *[]byte) (_ []byte, err error) {
 	if len(v.GetName()) == 0 {
 		return v.GetBody(), nil
 	}
-	*buf, err = s.log.Get(nameOf(v), v.GetSum(), *buf)
+	if *buf, err = s.log.Get(nameOf(v), v.GetSum(), *buf); errors.Is(err, bundlelog.ErrMissing) {
+		*buf, err = s.log.Get(rebuiltName(v), bundlelog.AnySum, *buf)
+	}
 	return *buf, err
 }
 
@@ -72,16 +77,26 @@ func (s *set) loader(ctx context.Context) window.Loader {
 
 // fetchBundle copies a bundle from a peer, and hands it to the log, which calls stored.
 func (s *set) fetchBundle(ctx context.Context, v *pb.Verdict, stored func(error)) ([]byte, error) {
+	body, err := s.fetchNamed(ctx, nameOf(v), v.GetSum(), stored)
+	if err != nil {
+		if body, failed := s.fetchNamed(ctx, rebuiltName(v), bundlelog.AnySum, stored); failed == nil {
+			return body, nil
+		}
+	}
+	return body, err
+}
+
+func (s *set) fetchNamed(ctx context.Context, name wire.BundleName, sum uint64, stored func(error)) ([]byte, error) {
 	body, err := blob.FromAny(ctx, s.peersUpFirst(), func(peer *pb.Member) ([]byte, error) {
 		var body bytes.Buffer
-		err := s.node.blobs.Fetch(ctx, peer, bundleBlob(s.id, nameOf(v), v.GetSum()), wire.MaxFrame, &body)
-		if err == nil && wire.BundleSum(body.Bytes()) != v.GetSum() {
+		err := s.node.blobs.Fetch(ctx, peer, bundleBlob(s.id, name, sum), wire.MaxFrame, &body)
+		if err == nil && sum != bundlelog.AnySum && wire.BundleSum(body.Bytes()) != sum {
 			err = fmt.Errorf("node %d sent other bytes", peer.GetId())
 		}
 		return body.Bytes(), err
 	})
 	if err == nil {
-		s.log.Append(nameOf(v), v.GetSum(), body, stored)
+		s.log.Append(name, wire.BundleSum(body), body, stored)
 	}
 	return body, err
 }
@@ -312,7 +327,11 @@ func (s *set) fetchAll(verdicts []*pb.Verdict) error {
 			stored := make(chan error, 1)
 			var buf []byte
 			if body, err := s.loadLocal(v, &buf); err == nil { // its sync failed
-				s.log.Append(nameOf(v), v.GetSum(), body, func(err error) { stored <- err })
+				name, sum := nameOf(v), wire.BundleSum(body)
+				if sum != v.GetSum() {
+					name = rebuiltName(v)
+				}
+				s.log.Append(name, sum, body, func(err error) { stored <- err })
 			} else if _, failed := s.fetchBundle(s.ctx, v, func(err error) { stored <- err }); failed != nil {
 				return errors.Join(fmt.Errorf("the bundle of log entry %d: %w", v.GetIndex(), err), failed)
 			}

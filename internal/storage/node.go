@@ -67,6 +67,8 @@ type Node struct {
 	cache   *window.Cache
 	readers *turns.Scheduler[uint64]
 	changed bell
+	// idle frees the memory for sorting once the node has not sorted for a while.
+	idle clock.Timer
 
 	incarnation atomic.Uint64
 	// shown is the present incarnation and the lowest log index at which a ledger has shown it, or nil.
@@ -76,6 +78,8 @@ type Node struct {
 	sets    map[wire.SetID]*set
 	problem string // why a set could not be opened
 }
+
+const keepSortMemory = 30 * time.Second
 
 type shownAt struct{ incarnation, index uint64 }
 
@@ -98,6 +102,7 @@ func Open(cfg Config) (*Node, error) {
 	if cfg.Bucket != nil {
 		n.archive = archive.New(cfg.Bucket, cfg.Clock)
 	}
+	n.idle = cfg.Clock.AfterFunc(keepSortMemory, window.FreeSpare)
 	n.drawIncarnation()
 	if err := n.openSets(); err != nil {
 		_ = n.Close()
@@ -149,6 +154,8 @@ func (n *Node) Close() error {
 	for _, s := range sets {
 		s.close()
 	}
+	n.idle.Stop()
+	window.FreeSpare()
 	if n.peers.Close(); n.cfg.Blobs == nil {
 		n.blobs.Close()
 	}

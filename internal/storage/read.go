@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/window"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -219,6 +220,9 @@ func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, end wir
 	l := s.layout.Load()
 	v, w := l.verdict(index)
 	if v == nil || !window.HasBundle(v) {
+		return nil, false, nil
+	}
+	if rebuilt, _ := s.log.Has(rebuiltName(v), bundlelog.AnySum); rebuilt {
 		return nil, false, nil
 	}
 	b, err := s.node.cache.Hold(v, s.loader(ctx))

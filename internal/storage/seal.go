@@ -81,6 +81,7 @@ func (j job) sort() error {
 	if err != nil {
 		return err
 	}
+	defer j.node.idle.Reset(keepSortMemory)
 	defer sorted.Close()
 	draft, err := j.write(j.ctx, run.Contents{Header: h, Spans: sorted.Seek(0, 0), Ended: sorted.Ended, CanWait: j.keepsUp}, j.progressed)
 	if err != nil {
@@ -204,6 +205,9 @@ func (j job) abandon(r catalog.Run) error {
 	h, err := j.catalog.Hold(r)
 	if err == nil {
 		defer h.Release()
+		if err := j.rebuildBundles(r, h); err != nil {
+			return err
+		}
 		if parts, err = j.sharedParts(r, h); err != nil {
 			return err
 		}

@@ -3,9 +3,11 @@ package storage
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
@@ -254,6 +256,36 @@ func TestRunsOfAHistoryThatWasGivenUpAreSetAside(t *testing.T) {
 	}
 }
 
+func TestALogThatEndsInsideASealedWindowKeepsThatWindowsEvents(t *testing.T) {
+	lost, kept := forked(100)
+	cut := lost.last()
+	for _, h := range []*history{lost, kept} {
+		h.rand = rand.New(rand.NewPCG(1, 1))
+		h.grow(8)
+	}
+	nodes := three(t, lost, small)
+	v, fork := nodes[0].voter, lost.last()
+	lost.grow(300)
+	v.settle()
+	for _, n := range nodes {
+		n.until("the bundles are dropped", func() bool { return n.log.Drop(lost.cuts-3, false) == nil })
+		n.shut()
+	}
+	nodes[2].fs = newMem(9) // it never had the run
+	v.goBack(kept, cut)
+	v.applied.Store(fork)
+	for _, n := range nodes {
+		n.open()
+	}
+	kept.rand.Uint64() // from here on the histories differ
+	kept.now += time.Hour
+	kept.grow(100)
+	v.settle()
+	for _, n := range nodes {
+		n.check()
+	}
+}
+
 func TestCrashWhileAbandoningRuns(t *testing.T) {
 	t.Parallel()
 	for step, finished := 0, false; !finished; step++ {
@@ -381,8 +413,8 @@ func TestACursorIsFoundWhileItsBundleIsHeld(t *testing.T) {
 		if cursor, found, err := n.call().Cursor(t.Context(), n.latest(), index, 1, end); err != nil || !found || !bytes.Equal(cursor, cursorOf(end)) {
 			t.Errorf("got %q, %v, %v", cursor, found, err)
 		}
-		if _, found, err := n.node.Set(0).Cursor(t.Context(), n.latest(), index, 1, end-1); err != nil || found {
-			t.Errorf("found the cursor of an append that never was: %v", err)
+		if _, found, err := n.node.Set(0).Cursor(t.Context(), n.latest(), index, 1, end-1); pb.CodeOf(err) != pb.Code_CODE_CONFLICT || found {
+			t.Errorf("asking inside an append gave %v, %v", found, err)
 		}
 	}
 }

@@ -127,6 +127,7 @@ func (ss *sources) release() {
 func (s *set) open(ctx context.Context, ss *sources, i int, shard wire.ShardID, seq wire.Seq) (_ run.Contents, err error) {
 	if src := &ss.list[i]; src.window != nil {
 		if src.sorted == nil {
+			s.node.idle.Reset(keepSortMemory)
 			if src.sorted, err = src.window.Sort(ctx, ss.after, ss.through, s.loader(ctx)); err != nil {
 				return run.Contents{}, err
 			}

@@ -31,6 +31,9 @@ var (
 	errClosed  = errors.New("the bundle log is closed")
 )
 
+// AnySum stands for whatever checksum a bundle was stored with.
+const AnySum = 0
+
 // Config is what a Log needs. Its functions must not block.
 type Config struct {
 	FS disk.FS
@@ -269,7 +272,7 @@ func (l *Log) find(name wire.BundleName, sum uint64) (_ place, synced bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	p := l.places[name]
-	if p.segment == nil || p.sum != sum {
+	if p.segment == nil || p.sum != sum && sum != AnySum {
 		return place{}, false
 	}
 	return p, p.offset < p.segment.synced

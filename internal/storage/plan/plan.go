@@ -296,9 +296,11 @@ func (p *planner) fill(after, through uint64) {
 		}
 		return int(p.cost(a) - p.cost(b))
 	})
-	reached := false
+	reached := len(offers) > 0 && offers[0].Run.Through >= through
 	for _, o := range offers {
-		reached = reached || o.Run.Through >= through
+		if len(p.Busy)+len(p.Start) >= maxCopying+maxSealing {
+			break
+		}
 		inTheWay := slices.ContainsFunc(p.Runs.Overlap(o.Run.After, o.Run.Through), func(r catalog.Run) bool {
 			return !o.Run.Covers(r.Extent) || r.Level >= o.Run.Level || !p.Current && !p.trusts(r)
 		})

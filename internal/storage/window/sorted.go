@@ -24,10 +24,7 @@ const (
 type Sorted struct {
 	verdicts []*pb.Verdict
 	labels   []label
-	data     []byte
-	appends  []counted
-	// keys holds stream<<32 | the number of the append.
-	keys []uint64
+	arena
 }
 
 // label is what a verdict gives to each of its events. They lie closer together here.
@@ -46,19 +43,18 @@ type counted struct {
 func (w *Window) Sort(ctx context.Context, after, through uint64, load Loader) (_ *Sorted, err error) {
 	w.mu.RLock()
 	end := min(w.above(through), w.indexed)
-	from, size := min(w.above(after), end), 0
+	from, size := min(w.above(after), end), total{}
 	if end > from {
-		if size = w.eventBytes[end-1]; from > 0 {
-			size -= w.eventBytes[from-1]
+		if size = w.totals[end-1]; from > 0 {
+			size = total{size.eventBytes - w.totals[from-1].eventBytes, size.appends - w.totals[from-1].appends}
 		}
 	}
 	s := &Sorted{verdicts: w.verdicts[from:end]}
 	w.mu.RUnlock()
-	if size >= 1<<32 {
+	if size.eventBytes >= 1<<32 {
 		return nil, errors.New("a window is too large to sort")
 	}
-	// Each append takes at least a byte, and pages that are not touched cost nothing.
-	s.data, s.appends, s.keys = reserve[byte](size + 1)[:0], reserve[counted](size + 1)[:0], reserve[uint64](size + 1)[:0]
+	s.arena = newArena(size.eventBytes, size.appends)
 	var u Unpacked
 	var bits wire.ShardID
 	for _, v := range s.verdicts {
@@ -66,6 +62,9 @@ func (w *Window) Sort(ctx context.Context, after, through uint64, load Loader) (
 			continue
 		}
 		coded, err := u.unpackTo(s.data[len(s.data):], v, load)
+		if err == nil && (len(coded) > cap(s.data)-len(s.data) || len(u.bundle.Appends) > cap(s.appends)-len(s.appends)) {
+			err = errors.New("a bundle is larger than when it was indexed")
+		}
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			s.Close()
 			return nil, err
@@ -87,7 +86,7 @@ func (w *Window) Sort(ctx context.Context, after, through uint64, load Loader) (
 // sort is a radix sort by stream. It is stable, and log order is each stream's order.
 func (s *Sorted) sort(bits wire.ShardID) {
 	const digit = 11
-	spare := reserve[uint64](len(s.keys) + 1)[:len(s.keys)]
+	spare := s.spare[:len(s.keys)]
 	for shift := 32; bits != 0; shift, bits = shift+digit, bits>>digit {
 		var starts [1 << digit]uint32
 		for _, k := range s.keys {
@@ -105,14 +104,12 @@ func (s *Sorted) sort(bits wire.ShardID) {
 		s.keys, spare = spare, s.keys
 		runtime.Gosched()
 	}
-	unreserve(spare[:cap(spare)])
+	s.spare = spare
 }
 
 // Close frees the memory. No cursor or event of it may be used afterward.
 func (s *Sorted) Close() {
-	unreserve(s.data[:cap(s.data)])
-	unreserve(s.appends[:cap(s.appends)])
-	unreserve(s.keys[:cap(s.keys)])
+	s.recycle()
 	*s = Sorted{}
 }
 

@@ -22,15 +22,17 @@ type Window struct {
 	verdicts []*pb.Verdict
 	indexed  int // how many of them
 	packed   int64
-	// eventBytes has, for each indexed verdict, the size of the coded events through its bundle.
-	eventBytes []int
-	records    []record
+	// totals has, for each indexed verdict, the sums through its bundle.
+	totals  []total
+	records []record
 	// latest is a hash table of each stream's last record, with linear probing. It is at most half full.
 	latest  []slot
 	streams int
 	// ended has each stream's ended ranges in the indexed verdicts, in order.
 	ended map[wire.ShardID][]wire.Range
 }
+
+type total struct{ eventBytes, appends int }
 
 // record stands for a stream's consecutive events in one bundle.
 type record struct {
@@ -106,9 +108,9 @@ func (s *skips) has(place int) bool {
 func (w *Window) Index(b *wire.Bundle, size int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	number, total := w.indexed, 0
+	number, sum := w.indexed, total{}
 	if w.indexed++; number > 0 {
-		total = w.eventBytes[number-1]
+		sum = w.totals[number-1]
 	}
 	for r := range Ranges(w.verdicts[number]) {
 		if w.ended == nil {
@@ -117,10 +119,10 @@ func (w *Window) Index(b *wire.Bundle, size int) {
 		w.ended[r.Shard] = append(w.ended[r.Shard], r)
 	}
 	if b == nil {
-		w.eventBytes = append(w.eventBytes, total)
+		w.totals = append(w.totals, sum)
 		return
 	}
-	w.eventBytes, w.packed = append(w.eventBytes, total+b.EventBytes()), w.packed+int64(size)
+	w.totals, w.packed = append(w.totals, total{sum.eventBytes + b.EventBytes(), sum.appends + len(b.Appends)}), w.packed+int64(size)
 	w.makeRoom(len(b.Appends))
 	start, skipped := uint32(len(w.records)), skips(w.verdicts[number].GetSkipped())
 	for i := range b.Appends {

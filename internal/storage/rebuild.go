@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A log that loses its end may stop inside a window that was sealed long ago. Its remaining verdicts still
+// count, but their bundles have been dropped, and only the run that is being set aside has their events. So
+// those bundles are made again from it. They have other bytes and no cursors, and so go by another name.
+
+// rebuiltName binds the name to the verdict's history, since its checksum cannot vouch for the bundle.
+func rebuiltName(v *pb.Verdict) wire.BundleName {
+	name := nameOf(v)
+	name.Door ^= hash(v.GetDigest())
+	return name
+}
+
+// rebuildBundles stores the bundles that held verdicts lack, as far as a run has their events.
+func (j job) rebuildBundles(r catalog.Run, h *catalog.Handle) error {
+	type rebuilt struct {
+		*pb.Verdict
+		wire.BundleBuilder
+	}
+	lacking := map[uint64]*rebuilt{}
+	l := j.layout.Load()
+	for _, w := range l.windows {
+		startsAlike := func(c run.Cut) bool { return c.Index == w.After && c.Digest == w.AfterDigest }
+		if !startsAlike(run.Cut{Index: r.After, Digest: r.AfterDigest}) && !slices.ContainsFunc(h.Cuts(), startsAlike) {
+			continue
+		}
+		for _, v := range w.Verdicts(max(r.After, l.chain.Sealed), r.Through) {
+			if _, synced := j.inLog(v); !synced {
+				lacking[v.GetIndex()] = &rebuilt{Verdict: v}
+			}
+		}
+	}
+	spans := h.Seek(j.blocks(j.ctx, r, h, scan), 0, 0)
+	defer spans.Close()
+	for len(lacking) > 0 && spans.Next() {
+		if j.progressed(); spans.Span().Trimmed || spans.Span().LastIndex <= l.chain.Sealed {
+			continue
+		}
+		events, err := spans.Events()
+		if err = errors.Join(err, j.ctx.Err()); err != nil {
+			return err
+		}
+		for _, e := range events {
+			// An entry that took the place of a lost one has other times.
+			if b := lacking[e.Index]; b != nil && e.UnixMilli == b.GetUnixMs() && e.ServiceMilli == b.GetServiceMs() {
+				for _, skipped := slices.BinarySearch(b.GetSkipped(), uint32(b.Len())); skipped; _, skipped = slices.BinarySearch(b.GetSkipped(), uint32(b.Len())) {
+					b.Add(new(wire.Append), nil)
+				}
+				b.Add(&wire.Append{Shard: spans.Span().Shard, Token: e.Token, Seq: e.Seq, Count: 1}, wire.AppendEvent(nil, e.Data))
+			}
+		}
+	}
+	err := spans.Err()
+	for _, b := range lacking {
+		if stored := make(chan error, 1); b.Len() > 0 && err == nil {
+			body := b.AppendStored(nil)
+			j.log.Append(rebuiltName(b.Verdict), wire.BundleSum(body), body, func(err error) { stored <- err })
+			err = <-stored
+		}
+	}
+	return err
+}
