@@ -42,3 +42,17 @@ which at 500,000 events/s is one every 1.4 ms for the whole cluster. Syncs and R
 
 - One set: a node takes in 147 bytes an event, so 1.5 million events/s is 220 MB/s of network and of disk, and 2.5 cores of sorting shared among three nodes.
 - The voters: apply is one thread at about 100 ns an append, or 10 million a second. At 5 million the leader takes in 70 MB/s and sends 30 MB/s to each follower.
+
+## Do larger rounds hurt the p99?
+
+Tried on the first version with storage sets, before any tuning: `harborline-shared` with TLS for 6 s, three runs of each in turn, on a 32-vCPU VM that ran nothing else.
+Its host was busy: in five of the six runs the vCPUs waited 32 to 47 s in all, so the tails are mostly noise. Only `door/pace.go` differed.
+
+| A door's bundles | p50, ms | p99, ms | Nodes' cores | µs an event |
+| --- | --- | --- | --- | --- |
+| At once if none is unanswered, else at least 0.75 ms apart | 8.4 to 12.5 | 59 to 246 | 11.9 to 12.3 | 24 |
+| Always at least 2.25 ms apart | 6.9 to 11.6 | 31 to 156 | 11.2 to 11.3 | 22.5 |
+
+Wider spacing showed no harm, but this does not settle the question. With a median wait near 9 ms the pace already spaces bundles about 3 ms apart, so rounds grew little.
+**The first version is no cheaper than the released design**, and far above this roofline. The sums above leave out readers and clients' sockets. In a profile at 200,000 events/s
+reads took a quarter of the servers' CPU, most of it to unpack whole bundles for a few events each. Events took 68 bytes at rest.

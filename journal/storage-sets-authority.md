@@ -59,4 +59,4 @@ Moves are rare, and a set that is down holds up feeds in any case.
 
 ## What went
 
-Spreading, holds and gathering (1,050 lines with their tests), the special case for loopback, the leader's comparing, the request to cut the log, and the rule that a snapshot waits for a run.
+Spreading, holds and gathering, the special case for loopback, the leader's comparing, the request to cut the log, and the rule that a snapshot waits for a run.

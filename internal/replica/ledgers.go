@@ -62,7 +62,8 @@ func (r *Replica) nextUpdate(node uint64, set wire.SetID, fed *fedSet, beat bool
 	m, spared := r.machine, r.standing.Load().Leader
 	s := m.SetState(set)
 	changed, listed := s != fed.state || spared != fed.spared, lists(s, node)
-	if fed.refused && !beat || !changed && !(listed && (beat || m.Latest(set).Index > fed.through)) || len(s.GetMembers()) == 0 {
+	news := changed || listed && (beat || m.Latest(set).Index > fed.through)
+	if !news || fed.refused && !beat || len(s.GetMembers()) == 0 {
 		return nil
 	}
 	u := &pb.LedgerUpdate{Set: uint32(set), After: s.Sealed, Through: s.Sealed, ServiceMs: m.ServiceTime().Milliseconds()}

@@ -73,9 +73,10 @@ func (c *setsCluster) stopStorage(ids ...uint64) {
 	}
 }
 
-func (c *setsCluster) change(action pb.SetRequest_Action, set uint32, ids ...uint64) {
+// change acts on set 1.
+func (c *setsCluster) change(action pb.SetRequest_Action, ids ...uint64) {
 	c.t.Helper()
-	req := &pb.SetRequest{Action: action, Set: set}
+	req := &pb.SetRequest{Action: action, Set: 1}
 	for _, id := range ids {
 		req.Members = append(req.Members, c.member(id))
 	}
@@ -116,7 +117,7 @@ func TestSetsAreAddedChangedAndRemovedUnderLoad(t *testing.T) {
 	}
 	busy()
 	c.startStorage(11, 12, 13)
-	c.change(pb.SetRequest_ACTION_ADD, 1, 11, 12, 13)
+	c.change(pb.SetRequest_ACTION_ADD, 11, 12, 13)
 	c.healthy()
 	busy()
 	c.wantAgreement()
@@ -124,7 +125,7 @@ func TestSetsAreAddedChangedAndRemovedUnderLoad(t *testing.T) {
 	c.stopStorage(11)
 	busy()
 	c.startStorage(14)
-	c.change(pb.SetRequest_ACTION_REPLACE, 1, 12, 13, 14)
+	c.change(pb.SetRequest_ACTION_REPLACE, 12, 13, 14)
 	c.healthy()
 	c.stopStorage(12)
 	busy()
@@ -132,9 +133,9 @@ func TestSetsAreAddedChangedAndRemovedUnderLoad(t *testing.T) {
 	c.healthy()
 	c.wantAgreement()
 
-	c.change(pb.SetRequest_ACTION_DRAIN, 1)
+	c.change(pb.SetRequest_ACTION_DRAIN)
 	busy()
-	c.change(pb.SetRequest_ACTION_REMOVE, 1)
+	c.change(pb.SetRequest_ACTION_REMOVE)
 	c.healthy()
 	c.stopStorage(12, 13, 14)
 	busy()
@@ -148,7 +149,7 @@ func TestASetWithoutAMajorityStopsOnlyItsOwnShards(t *testing.T) {
 	c := startSetsCluster(t)
 	c.check(c.write(30))
 	c.startStorage(11, 12, 13)
-	c.change(pb.SetRequest_ACTION_ADD, 1, 11, 12, 13)
+	c.change(pb.SetRequest_ACTION_ADD, 11, 12, 13)
 	c.check(c.write(30))
 	c.healthy()
 	c.readBack()
