@@ -1,0 +1,138 @@
+import { checkName } from "./checks.js";
+import { findCluster, keepDiscovering } from "./discovery.js";
+import { Doors } from "./doors.js";
+import { closed, invalid, SessionEndedError } from "./errors.js";
+import type { Lease } from "./lease.js";
+import * as reads from "./reads.js";
+import { Session, shutDown } from "./session.js";
+import { type ClientOptions, Settings } from "./settings.js";
+import { onAbort } from "./waiting.js";
+import { type Handler, Worker } from "./worker.js";
+
+export interface WorkOptions {
+  /** Aborting it stops the work cleanly, and `work` then resolves. */
+  signal?: AbortSignal | undefined;
+}
+
+export interface AcquireOptions extends reads.Abortable {
+  /** False rejects with the code "busy" if the shard is held, instead of queueing for it. */
+  wait?: boolean | undefined;
+}
+
+/** A connection to one cluster. `await using` closes it. */
+export class Client implements AsyncDisposable {
+  readonly #settings: Settings;
+  readonly #doors: Doors;
+  readonly #workers = new Set<Worker>();
+  readonly #closing = new AbortController();
+  /** Those for named leases, the newest last. */
+  #sessions: Session[] = [];
+  #closed: Promise<void> | undefined;
+
+  private constructor(settings: Settings, doors: Doors) {
+    this.#settings = settings;
+    this.#doors = doors;
+    if (settings.discover) keepDiscovering(doors, this.#closing.signal);
+  }
+
+  /** Finds the cluster and checks the key. With no options and no environment, it reaches `driftproof dev`. */
+  static async connect(options: ClientOptions = {}): Promise<Client> {
+    const settings = new Settings(options);
+    const doors = new Doors(settings);
+    try {
+      await findCluster(doors, settings);
+    } catch (error) {
+      doors.close();
+      throw error;
+    }
+    return new Client(settings, doors);
+  }
+
+  /** The id of the cluster. The client never talks to another. */
+  get cluster(): string {
+    return this.#doors.cluster;
+  }
+
+  /**
+   * Joins a pool, and calls the handler for each shard that it grants. Returning flushes and releases the lease.
+   * If the handler throws, that is logged, and the pool deals the shard again. Should it come back here, the next
+   * call is delayed, longer each time, up to 30 s. If the session ends, another is opened.
+   *
+   * When the signal is aborted or the client is closed, it drains every lease, waits for the handlers, hands the
+   * shards on and resolves. It rejects if there is no such pool, if the key is refused, or if the cluster is out of
+   * reach for a whole lease while it stops.
+   */
+  async work(pool: string, handler: Handler, options: WorkOptions = {}): Promise<void> {
+    checkName(pool);
+    if (typeof handler !== "function") throw invalid("a handler is needed");
+    this.#closing.signal.throwIfAborted();
+    const worker = new Worker(this.#doors, this.#settings, pool, handler);
+    this.#workers.add(worker);
+    const stopListening = onAbort(options.signal, () => worker.stop());
+    try {
+      await worker.done;
+    } finally {
+      stopListening();
+      this.#workers.delete(worker);
+    }
+  }
+
+  /** Takes a lease on a named shard, and queues for it if it is held. Aborting the signal leaves the queue. */
+  async acquire(shard: string, { wait = true, signal }: AcquireOptions = {}): Promise<Lease> {
+    checkName(shard);
+    for (;;) {
+      this.#closing.signal.throwIfAborted();
+      let session = this.#sessions.at(-1);
+      if (!session || session.error) {
+        session = new Session(this.#doors, this.#settings);
+        this.#sessions = [...this.#sessions.filter(({ finished }) => !finished), session];
+      }
+      try {
+        return await session.holdings.acquire(shard, wait, signal);
+      } catch (error) {
+        if (!(error instanceof SessionEndedError) || signal?.aborted) throw error;
+      }
+    }
+  }
+
+  /** Yields a stream's events in order, including every append that was confirmed before the read began. */
+  read(shard: string, options: reads.ReadOptions = {}): AsyncGenerator<reads.StoredEvent, void> {
+    return reads.read(this.#doors, shard, options);
+  }
+
+  /** Yields the events of many streams, page by page. */
+  feed(options: reads.FeedOptions = {}): AsyncGenerator<reads.FeedPage, void> {
+    return reads.feed(this.#doors, options);
+  }
+
+  /** Says who holds a shard, and where its stream stands. */
+  describe(shard: string, options: reads.Abortable = {}): Promise<reads.ShardInfo> {
+    return reads.describe(this.#doors, shard, options);
+  }
+
+  /**
+   * Stops any work, flushes and releases every lease, and disconnects. If the cluster is out of reach for a whole
+   * lease, it gives up and rejects with the code "unavailable".
+   */
+  close(): Promise<void> {
+    this.#closed ??= this.#close();
+    return this.#closed;
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  async #close(): Promise<void> {
+    this.#closing.abort(closed());
+    const workers = [...this.#workers];
+    for (const worker of workers) worker.stop();
+    // A handler may be waiting for a named lease, so those waits end first.
+    for (const session of this.#sessions) session.holdings.refuse(closed());
+    try {
+      await shutDown(this.#sessions, this.#settings.leaseMs, Promise.allSettled(workers.map(({ done }) => done)));
+    } finally {
+      this.#doors.close();
+    }
+  }
+}

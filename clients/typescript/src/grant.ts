@@ -1,0 +1,178 @@
+import { copyEvents, copyOf, type Data, limits } from "./checks.js";
+import { AppendError, DriftproofError, invalid } from "./errors.js";
+import type { Change } from "./gen/driftproof/v1/driftproof_pb.js";
+import type { AppendOptions, Lease } from "./lease.js";
+import { EVENT_COST, Outbox } from "./outbox.js";
+import type { Pipeline } from "./pipeline.js";
+import type { Term } from "./term.js";
+import { Condition, sharedController, turnIfDue } from "./waiting.js";
+
+// Only a caller that does not await its appends can have this much unanswered.
+const MOST_UNANSWERED_BYTES = 64 << 20;
+const NO_CURSOR = new Uint8Array();
+// These are shared, since making an error for each of a million leases is slow.
+const RELEASED = new DriftproofError("released", "the lease is released");
+const DRAINING = new DriftproofError("draining", "the shard is being handed on");
+
+/** What a lease needs of its session. */
+export interface Holder {
+  readonly term: Term;
+  readonly pipeline: Pipeline;
+  giveBack(grant: Grant): void;
+}
+
+/** Implements Lease, and has the methods by which its session drives it. */
+export class Grant implements Lease {
+  readonly shard: string;
+  readonly index: number | undefined;
+  readonly token: number;
+  readonly cursor: Buffer;
+  readonly outbox: Outbox;
+  releaseQueued = false;
+  drainReason: DriftproofError | undefined;
+  readonly #holder: Holder;
+  readonly #changed = new Condition();
+  readonly #flushes: { end: number; answered: () => void }[] = [];
+  #hasCursor: boolean;
+  #controller: AbortController | undefined;
+  /** Why it takes no more appends. */
+  #refusal: DriftproofError | undefined;
+  #loss: DriftproofError | undefined;
+  #ended = false;
+
+  constructor(holder: Holder, change: Change) {
+    this.shard = change.shard;
+    this.index = change.pool ? change.poolIndex : undefined;
+    this.token = Number(change.token);
+    this.cursor = Buffer.from(change.cursor);
+    const ref = { shardId: change.shardId, token: change.token };
+    this.outbox = new Outbox(ref, Number(change.next), () => this.#answered());
+    this.#holder = holder;
+    this.#hasCursor = this.cursor.length > 0;
+  }
+
+  get next(): number {
+    return this.outbox.next;
+  }
+
+  get remainingMs(): number {
+    return this.#refusal ? 0 : this.#holder.term.remaining();
+  }
+
+  get held(): boolean {
+    return this.remainingMs > 0;
+  }
+
+  get live(): boolean {
+    return !this.#refusal;
+  }
+
+  get draining(): boolean {
+    return this.drainReason !== undefined;
+  }
+
+  get signal(): AbortSignal {
+    this.#controller ??= sharedController();
+    if (this.drainReason) this.#controller.abort(this.drainReason);
+    return this.#controller.signal;
+  }
+
+  async untilDraining(): Promise<void> {
+    while (!this.draining) await this.#changed.wait();
+  }
+
+  async send(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
+    const seq = this.#add(events, options?.cursor);
+    const { pipeline } = this.#holder;
+    while (!this.#refusal && !pipeline.hasRoom()) await pipeline.writable.wait();
+    const turn = turnIfDue();
+    if (turn) await turn;
+    return seq;
+  }
+
+  async append(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
+    const seq = this.#add(events, options?.cursor);
+    await this.#outcome(seq);
+    return seq;
+  }
+
+  flush(): Promise<number> {
+    return this.#outcome(0);
+  }
+
+  async release(): Promise<void> {
+    this.startRelease();
+    await this.flush();
+    while (!this.#ended) await this.#changed.wait();
+    if (this.#loss) throw this.#loss;
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.release();
+  }
+
+  /** Gives the events their numbers before anything is awaited, so the order of appends is that of the calls. */
+  #add(events: Data | readonly Data[], cursor: Data | undefined): number {
+    const seq = this.outbox.next;
+    try {
+      if (this.outbox.size > MOST_UNANSWERED_BYTES) {
+        // Refusing only this append would let a later one be stored without it.
+        this.startRelease(invalid("64 MiB of appends were unanswered, so the lease is released: await each send"));
+      }
+      if (this.#refusal) throw this.#refusal;
+      const { copies, bytes } = copyEvents(events);
+      const mark = cursor === undefined ? NO_CURSOR : copyOf("a cursor", cursor, limits.cursorBytes);
+      if (this.#hasCursor && mark.length === 0)
+        throw invalid("the stream has a cursor, so every append must carry one");
+      this.#hasCursor = mark.length > 0;
+      this.#holder.pipeline.add(this.outbox, copies, mark, bytes + EVENT_COST * copies.length);
+    } catch (error) {
+      throw error instanceof DriftproofError ? new AppendError(this, "not_stored", 0, error) : error;
+    }
+    return seq;
+  }
+
+  /** Waits for the outcome of the numbers from `seq` up to the next one, and returns that. */
+  async #outcome(seq: number): Promise<number> {
+    const { outbox } = this;
+    const end = outbox.next;
+    if (outbox.pending) await new Promise<void>((answered) => this.#flushes.push({ end, answered }));
+    if (outbox.stored >= end) return end;
+    const outcome = Math.max(seq, outbox.stored) < outbox.doubtEnd ? "unknown" : "not_stored";
+    throw new AppendError(this, outcome, outbox.stored, this.#loss ?? RELEASED);
+  }
+
+  #answered(): void {
+    const { pending, stored } = this.outbox;
+    const open = pending ? this.#flushes.findIndex(({ end }) => end > stored) : -1;
+    for (const { answered } of this.#flushes.splice(0, open < 0 ? Infinity : open)) answered();
+    if (this.#refusal && !pending && !this.releaseQueued && !this.#ended) {
+      this.releaseQueued = true;
+      this.#holder.giveBack(this);
+    }
+  }
+
+  drain(reason = DRAINING): void {
+    if (this.drainReason) return;
+    this.drainReason = reason;
+    this.#changed.notify();
+    this.#controller?.abort(reason);
+  }
+
+  /** Stops holding, and gives the shard back once every append is answered. */
+  startRelease(reason = RELEASED): void {
+    if (this.#refusal) return;
+    this.#refusal = reason;
+    this.drain(reason);
+    this.#holder.pipeline.writable.notify();
+    this.#answered();
+  }
+
+  /** Notes that the service has the shard back. Without a loss, that is because it was released. */
+  end(loss?: DriftproofError): void {
+    this.#ended = true;
+    this.#loss = loss;
+    this.startRelease(loss);
+    this.#changed.notify();
+  }
+}

@@ -1,0 +1,163 @@
+import { type Claim, type Command, Commands } from "./commands.js";
+import type { Doors } from "./doors.js";
+import { DriftproofError, fromService } from "./errors.js";
+import { type Change, Change_Kind } from "./gen/driftproof/v1/driftproof_pb.js";
+import { Grant, type Holder } from "./grant.js";
+import type { Outbox } from "./outbox.js";
+import { Pipeline } from "./pipeline.js";
+import { Settling } from "./settling.js";
+import type { Term } from "./term.js";
+import { Condition, unlessAborted } from "./waiting.js";
+
+const REVOKED = new DriftproofError("lost", "the service has ended the lease's token");
+
+const keyOf = (ref: Outbox["ref"]) => `${ref.shardId} ${ref.token}`;
+
+/** The leases that a session holds or has asked for. Its Session brings the changes and sends the commands. */
+export class Holdings implements Holder {
+  readonly commands = new Commands();
+  readonly pipeline: Pipeline;
+  readonly settling: Settling;
+  readonly #dealt: ((grant: Grant) => void) | undefined;
+  readonly #grants = new Map<string, Grant>();
+  readonly #claims = new Map<string, Claim>();
+  /** Why it takes no new leases. */
+  #refusal: DriftproofError | undefined;
+
+  constructor(
+    doors: Doors,
+    readonly term: Term,
+    dealt?: (grant: Grant) => void,
+  ) {
+    this.pipeline = new Pipeline(doors, term, (outbox, error) => this.#appendFailed(outbox, error));
+    this.settling = new Settling(doors);
+    this.#dealt = dealt;
+  }
+
+  grants(): Grant[] {
+    return [...this.#grants.values()];
+  }
+
+  /** The service sees one request or grant for a name at a time, so a change that names it is never ambiguous. */
+  async acquire(shard: string, wait: boolean, signal: AbortSignal | undefined): Promise<Grant> {
+    for (let earlier = this.#claims.get(shard); earlier; earlier = this.#claims.get(shard)) {
+      if (!wait && (earlier.answer || earlier.grant?.live)) {
+        throw new DriftproofError("busy", `the shard ${JSON.stringify(shard)} is held or awaited by this client`);
+      }
+      await unlessAborted(earlier.gone.wait(), signal);
+    }
+    signal?.throwIfAborted();
+    if (this.#refusal) throw this.#refusal;
+    const claim: Claim = { shard, answer: undefined, gone: new Condition() };
+    const answered = new Promise<Grant | DriftproofError>((answer) => {
+      claim.answer = answer;
+    });
+    this.#claims.set(shard, claim);
+    this.commands.open(wait ? "acquire" : "try").claims.push(claim);
+    const outcome = await unlessAborted(answered, signal).catch((reason: unknown) => {
+      this.#withdraw(claim);
+      throw reason;
+    });
+    if (outcome instanceof DriftproofError) throw outcome;
+    return outcome;
+  }
+
+  #withdraw(claim: Claim): void {
+    claim.answer = undefined;
+    if (claim.grant) claim.grant.startRelease();
+    else if (this.#claims.get(claim.shard) === claim) this.commands.open("release").claims.push(claim);
+  }
+
+  giveBack(grant: Grant): void {
+    this.commands.open("release").grants.push(grant);
+  }
+
+  apply(change: Change): void {
+    const grant = this.#grants.get(keyOf(change));
+    const [command] = this.commands.queue;
+    switch (change.kind) {
+      case Change_Kind.GRANTED:
+        if (!grant) this.#grant(change);
+        break;
+      case Change_Kind.RECALLED:
+        grant?.drain();
+        break;
+      case Change_Kind.REVOKED:
+        if (grant) this.#finish(grant, grant.releaseQueued ? undefined : REVOKED);
+        break;
+      case Change_Kind.BUSY:
+        this.#deny(change.shard, new DriftproofError("busy", `the shard ${JSON.stringify(change.shard)} is held`));
+        break;
+      case Change_Kind.REFUSED:
+        if (change.shard) this.#deny(change.shard, fromService(change.error));
+        else if (command) command.refusal = fromService(change.error);
+        break;
+    }
+  }
+
+  /** Takes a command whose changes are all applied. If a pool refused the session, it throws why. */
+  complete(command: Command): void {
+    for (const grant of command.grants) this.#finish(grant);
+    for (const claim of command.claims) {
+      if (!claim.grant && (command.kind === "release" || command.refusal)) this.#vacate(claim, command.refusal);
+    }
+    if (command.kind === "join" && command.refusal) throw command.refusal;
+  }
+
+  /** Refuses every acquire from now on, those that wait included. */
+  refuse(error: DriftproofError): void {
+    this.#refusal = error;
+    for (const claim of this.#claims.values()) this.#vacate(claim, error);
+  }
+
+  /** Ends every lease. If the service has freed the shards, that completes the releases. */
+  end(error: DriftproofError, freed: boolean): void {
+    this.refuse(error);
+    for (const grant of this.grants()) this.#finish(grant, freed && grant.releaseQueued ? undefined : error);
+  }
+
+  #grant(change: Change): void {
+    const grant = new Grant(this, change);
+    this.#grants.set(keyOf(change), grant);
+    const claim = this.#claims.get(change.shard);
+    if (claim) claim.grant = grant;
+    if (claim?.answer) {
+      claim.answer(grant);
+      claim.answer = undefined;
+    } else if (change.pool && this.#dealt && !this.#refusal) {
+      this.#dealt(grant);
+    } else {
+      grant.startRelease();
+    }
+  }
+
+  #deny(shard: string, error: DriftproofError): void {
+    const claim = this.#claims.get(shard);
+    if (claim && !claim.grant) this.#vacate(claim, error);
+  }
+
+  #vacate(claim: Claim, error?: DriftproofError): void {
+    if (error) claim.answer?.(error);
+    if (this.#claims.get(claim.shard) === claim) this.#claims.delete(claim.shard);
+    claim.gone.notify();
+  }
+
+  #finish(grant: Grant, loss?: DriftproofError): void {
+    const { outbox } = grant;
+    if (!this.#grants.delete(keyOf(outbox.ref))) return;
+    grant.end(loss);
+    const claim = this.#claims.get(grant.shard);
+    if (claim?.grant === grant) this.#vacate(claim);
+    this.pipeline.remove(outbox);
+    // After a conflict, the numbers below the token's end may hold other bytes.
+    if (loss?.code === "conflict") outbox.giveUp(false);
+    else if (outbox.pending) this.settling.add(outbox);
+  }
+
+  #appendFailed(outbox: Outbox, error: DriftproofError): void {
+    const grant = this.#grants.get(keyOf(outbox.ref));
+    if (!grant) return;
+    this.#finish(grant, error.code === "lost" ? REVOKED : error);
+    this.giveBack(grant); // settling waits for the token's end
+  }
+}

@@ -1,0 +1,10 @@
+/// <reference types="node" preserve="true" />
+/// <reference lib="esnext.disposable" preserve="true" />
+
+export { type Data, limits } from "./checks.js";
+export { type AcquireOptions, Client, type WorkOptions } from "./client.js";
+export { AppendError, DriftproofError, type ErrorCode, TrimmedError } from "./errors.js";
+export type { AppendOptions, Lease } from "./lease.js";
+export type { Abortable, FeedOptions, FeedPage, ReadOptions, ShardInfo, StoredEvent } from "./reads.js";
+export type { ClientOptions, Logger } from "./settings.js";
+export { type Handler, shutdownSignal } from "./worker.js";

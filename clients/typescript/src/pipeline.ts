@@ -1,0 +1,190 @@
+import { setImmediate } from "node:timers/promises";
+import { type Doors, FIRST_PATIENCE_MS, LONGEST_PATIENCE_MS, LONGEST_PAUSE_MS } from "./doors.js";
+import { type DriftproofError, fromService, isTemporary, NoAnswerError } from "./errors.js";
+import { type AppendManyResponse, Code, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
+import { type Batch, endOf, type Outbox } from "./outbox.js";
+import type { Term } from "./term.js";
+import { Condition, jitter, onAbort, pause } from "./waiting.js";
+
+const WINDOW_BYTES = 4 << 20;
+// A request takes batches until it has this much. One more of the largest size keeps it within the door's 7 MiB.
+const REQUEST_BYTES = 512 << 10;
+const REQUEST_BATCHES = 2048;
+const REQUESTS_IN_FLIGHT = 4;
+// The door would end the stream after a minute.
+const IDLE_MS = 30_000;
+const FIRST_PAUSE_MS = 8;
+
+/** The batches of one request. */
+type Flight = { outbox: Outbox; batch: Batch }[];
+
+/** Sends a session's appends down one stream, and sends them again until they are answered. */
+export class Pipeline {
+  readonly writable = new Condition();
+  readonly #sendable = new Condition();
+  readonly #doors: Doors;
+  readonly #term: Term;
+  readonly #failed: (outbox: Outbox, error: DriftproofError) => void;
+  /** The outboxes that have appends pending. */
+  readonly #active = new Set<Outbox>();
+  /** The outboxes that have batches to send, in turn. */
+  readonly #ready = new Set<Outbox>();
+  #size = 0;
+  /** A batch was pushed back, so what follows it would be out of order. */
+  #stalled = false;
+  #pauseMs = FIRST_PAUSE_MS;
+  #patienceMs = FIRST_PATIENCE_MS;
+
+  constructor(doors: Doors, term: Term, failed: (outbox: Outbox, error: DriftproofError) => void) {
+    this.#doors = doors;
+    this.#term = term;
+    this.#failed = failed;
+  }
+
+  hasRoom(): boolean {
+    return this.#term.remaining() > 0 && this.#size < WINDOW_BYTES;
+  }
+
+  add(outbox: Outbox, events: Uint8Array[], cursor: Uint8Array, size: number): void {
+    outbox.add(events, cursor, size);
+    this.#size += size;
+    if (this.#ready.has(outbox)) return;
+    this.#ready.add(outbox);
+    this.#active.add(outbox);
+    this.#sendable.notify();
+  }
+
+  resume(): void {
+    this.#sendable.notify();
+    this.writable.notify();
+  }
+
+  /** Sends no more for a lease that has ended. Settling decides what it has pending. */
+  remove(outbox: Outbox): void {
+    if (!this.#active.delete(outbox)) return;
+    this.#ready.delete(outbox);
+    this.#size -= outbox.size;
+    this.writable.notify();
+  }
+
+  async run(session: Session, signal: AbortSignal): Promise<void> {
+    onAbort(signal, () => this.resume());
+    while (await this.#gather(signal, [])) {
+      const door = this.#doors.current;
+      try {
+        await this.#stream(door, session, signal);
+        if (this.#stalled && this.#pauseMs === LONGEST_PAUSE_MS) this.#doors.leave(door, "it pushes appends back");
+      } catch (error) {
+        if (!(error instanceof NoAnswerError)) throw error;
+        this.#doors.leave(door, error.message);
+      }
+      this.#stalled = false;
+      for (const outbox of this.#active) {
+        outbox.rewind();
+        this.#ready.add(outbox);
+      }
+      await pause(jitter(this.#pauseMs), signal);
+      this.#pauseMs = Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
+    }
+  }
+
+  /** Waits until a request may go, and a turn more, so that appends gather. It returns false if the signal is aborted. */
+  async #gather(signal: AbortSignal, flights: readonly Flight[]): Promise<boolean> {
+    const maySend = () =>
+      this.#ready.size > 0 && !this.#stalled && flights.length < REQUESTS_IN_FLIGHT && this.#term.remaining() > 0;
+    while (!signal.aborted) {
+      await (maySend() ? undefined : this.#sendable.wait());
+      await setImmediate();
+      if (maySend()) break;
+    }
+    return !signal.aborted;
+  }
+
+  /** Returns when nothing is in flight, and the stream is either idle or stalled. */
+  async #stream(door: string, session: Session, ended: AbortSignal): Promise<void> {
+    const service = this.#doors.service(door, "appends");
+    const flights: Flight[] = [];
+    const stop = new AbortController();
+    const { signal } = stop;
+    let timer: NodeJS.Timeout | undefined;
+    const restartTimer = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => stop.abort(), flights.length > 0 ? this.#patienceMs : IDLE_MS);
+    };
+    const take = () => {
+      const flight = this.#take();
+      if (flights.push(flight) === 1) restartTimer();
+      const batches = flight.map(({ outbox, batch: { seq, events, cursor } }) => {
+        return { ...outbox.ref, seq: BigInt(seq), events, cursor };
+      });
+      return { session, batches };
+    };
+    // The first request is taken now, so that the timer also covers making the connection.
+    const first = take();
+    const gather = () => this.#gather(signal, flights);
+    const requests = async function* () {
+      yield first;
+      while ((await gather()) && !signal.aborted) yield take();
+    };
+
+    const stopListening = onAbort(ended, () => stop.abort());
+    try {
+      for await (const reply of service.appendStream(requests(), { signal, headers: this.#doors.headers() })) {
+        this.#answer(flights.shift() ?? [], reply);
+        if (this.#stalled && flights.length === 0) return;
+        restartTimer();
+        this.resume();
+      }
+    } catch (failure) {
+      if (!signal.aborted) throw this.#doors.verdict(door, failure);
+      if (ended.aborted || flights.length === 0) return;
+      this.#patienceMs = Math.min(2 * this.#patienceMs, LONGEST_PATIENCE_MS);
+      throw new NoAnswerError("appends had no answer in time");
+    } finally {
+      clearTimeout(timer);
+      stopListening();
+      stop.abort();
+      this.#sendable.notify();
+    }
+    throw new NoAnswerError("it ended the stream");
+  }
+
+  #take(): Flight {
+    const flight: Flight = [];
+    let size = 0;
+    for (const outbox of this.#ready) {
+      if (size >= REQUEST_BYTES || flight.length >= REQUEST_BATCHES) break;
+      this.#ready.delete(outbox);
+      const batch = outbox.take();
+      if (!batch) continue;
+      flight.push({ outbox, batch });
+      size += batch.size;
+      if (outbox.sendable) this.#ready.add(outbox); // the loop comes to it again, after the others
+    }
+    return flight;
+  }
+
+  #answer(flight: Flight, reply: AppendManyResponse): void {
+    if (reply.stored + reply.failures.length !== flight.length) throw new Error("a reply does not match its request");
+    const failures = new Map(reply.failures.map((failure) => [failure.index, failure]));
+    for (const [index, { outbox, batch }] of flight.entries()) {
+      if (!this.#active.has(outbox)) continue;
+      const failure = failures.get(index);
+      const code = failure?.error?.code ?? Code.INTERNAL;
+      // TRIMMED says that this token has stored the numbers, and the client gave them to this batch alone.
+      if (!failure || code === Code.TRIMMED) {
+        const before = outbox.size;
+        outbox.confirm(endOf(batch));
+        this.#size -= before - outbox.size;
+        if (!outbox.pending) this.remove(outbox);
+      } else if (isTemporary(code)) {
+        this.#stalled = true;
+      } else {
+        this.#failed(outbox, fromService(failure.error));
+      }
+    }
+    if (this.#stalled) return;
+    this.#pauseMs = FIRST_PAUSE_MS;
+    this.#patienceMs = FIRST_PATIENCE_MS;
+  }
+}

@@ -1,0 +1,150 @@
+import { asBuffer, checkInteger, checkName } from "./checks.js";
+import { type Doors, POLL_MS } from "./doors.js";
+import { invalid } from "./errors.js";
+import type { Event } from "./gen/driftproof/v1/driftproof_pb.js";
+import { pause } from "./waiting.js";
+
+// This lets events gather between the polls of a reader that has caught up.
+const POLL_GAP_MS = 3;
+
+export interface Abortable {
+  /** Aborting it makes the call reject with the signal's reason. */
+  signal?: AbortSignal | undefined;
+}
+
+export interface StoredEvent {
+  readonly shard: string;
+  readonly seq: number;
+  /** That of the lease under which it was stored. */
+  readonly token: number;
+  /** The leader's wall clock. It is a label, and need not grow along the stream. */
+  readonly timeMs: number;
+  readonly data: Buffer;
+}
+
+/** Give at most one of `from`, `last` and `since`. With none, the read starts at the first event that is kept. */
+export interface ReadOptions extends Abortable {
+  /** The first number to read. */
+  from?: number | undefined;
+  /** Start this many events before the end. */
+  last?: number | undefined;
+  since?: Date | undefined;
+  /** Wait for new events at the end. */
+  follow?: boolean | undefined;
+  /** Read what one server has, even with no quorum. Recent appends may be missing. */
+  stale?: boolean | undefined;
+}
+
+export interface FeedOptions extends Abortable {
+  /** Take only the streams whose names start with this. */
+  prefix?: string | undefined;
+  /** Resume after an earlier page of a feed with the same prefix and share. */
+  position?: Uint8Array | undefined;
+  /** With no position, start at the newest event instead of the oldest. */
+  fromNow?: boolean | undefined;
+  /** Take part `index`, from 0, of the streams, which are split into `of` parts. */
+  share?: { index: number; of: number } | undefined;
+  /** Wait for new events once the feed has caught up. */
+  follow?: boolean | undefined;
+  /** List events that were deleted before the feed reached them in `missed`, instead of throwing TrimmedError. */
+  skipTrimmed?: boolean | undefined;
+}
+
+/** One step of a feed. It may hold no events and still move the position. */
+export interface FeedPage {
+  /** Those of one stream come in order, with no gap or repeat, within and across pages. */
+  readonly events: StoredEvent[];
+  /** The streams in which the feed passed over deleted events, all with numbers below `before`. */
+  readonly missed: { readonly shard: string; readonly before: number }[];
+  /** It is valid on any server. Save it once the page's events are handled. */
+  readonly position: Buffer;
+  readonly caughtUp: boolean;
+  /** How far the position is behind. */
+  readonly lagMs: number;
+}
+
+/** A shard's holder, and its stream, which has the numbers from `first` up to, not including, `next`. */
+export interface ShardInfo {
+  readonly shard: string;
+  readonly held: boolean;
+  readonly worker: string;
+  readonly token: number;
+  readonly first: number;
+  readonly next: number;
+  readonly cursor: Buffer;
+  /** How many sessions are queued for it. */
+  readonly waiters: number;
+}
+
+function stored(shard: string, { seq, token, timeUnixMs, data }: Event): StoredEvent {
+  return { shard, seq: Number(seq), token: Number(token), timeMs: Number(timeUnixMs), data: asBuffer(data) };
+}
+
+export async function* read(doors: Doors, shard: string, options: ReadOptions): AsyncGenerator<StoredEvent, void> {
+  const { signal, follow } = options;
+  const stale = Boolean(options.stale);
+  checkName(shard);
+  let from = BigInt(checkInteger("from", options.from ?? 0, 0));
+  const last = BigInt(checkInteger("last", options.last ?? 0, options.last === undefined ? 0 : 1));
+  let since = BigInt(checkInteger("the time in since", options.since?.getTime() ?? 0, 0));
+  if ([from, last, since].filter(Boolean).length > 1) throw invalid("a read takes at most one of from, last and since");
+
+  let start = { from, last, sinceUnixMs: since };
+  let waitMs = 0;
+  let end: bigint | undefined;
+  for (;;) {
+    const request = { ...start, shard, stale, waitMs };
+    const page = await doors.call((service, call) => service.read(request, call), { signal, waitMs, traffic: "reads" });
+    // A page may stop inside a batch, and an end never does.
+    end ??= page.end;
+    for (const event of page.events) {
+      if (!follow && event.seq >= end) return;
+      if (event.timeUnixMs < since) continue;
+      since = 0n;
+      signal?.throwIfAborted();
+      yield stored(shard, event);
+    }
+    if (!follow && page.next >= end) return;
+    // A stale server's end may lie before the position that another has reached.
+    if (page.next > from) from = page.next;
+    start = { from, last: 0n, sinceUnixMs: 0n };
+    waitMs = page.next >= page.end ? POLL_MS : 0;
+    if (waitMs > 0) await pause(POLL_GAP_MS);
+  }
+}
+
+export async function* feed(doors: Doors, options: FeedOptions): AsyncGenerator<FeedPage, void> {
+  const { signal, prefix = "", share = { index: 0, of: 1 }, follow } = options;
+  const skipTrimmed = Boolean(options.skipTrimmed);
+  if (prefix !== "") checkName(prefix);
+  const parts = checkInteger("the number of shares", share.of, 1, 2 ** 32 - 1);
+  const part = checkInteger("the index of a share", share.index, 0, parts - 1);
+  let position = options.position ?? new Uint8Array();
+  if (!(position instanceof Uint8Array)) throw invalid(`a position must be a Uint8Array, not ${typeof position}`);
+
+  for (let waitMs = 0; ; ) {
+    const fromNow = Boolean(options.fromNow) && position.length === 0;
+    const request = { prefix, position, fromNow, part, parts, skipTrimmed, waitMs };
+    const page = await doors.call((service, call) => service.feed(request, call), { signal, waitMs, traffic: "reads" });
+    position = Buffer.from(page.position);
+    yield {
+      events: page.streams.flatMap(({ shard, events }) => events.map((event) => stored(shard, event))),
+      missed: page.missed.map(({ shard, before }) => ({ shard, before: Number(before) })),
+      position: Buffer.from(position),
+      caughtUp: page.caughtUp,
+      lagMs: Number(page.lagMs),
+    };
+    if (!page.caughtUp) continue;
+    if (!follow) return;
+    waitMs = POLL_MS;
+    await pause(POLL_GAP_MS);
+  }
+}
+
+export async function describe(doors: Doors, shard: string, { signal }: Abortable): Promise<ShardInfo> {
+  checkName(shard);
+  const info = await doors.call((service, call) => service.describe({ shard }, call), { signal, traffic: "reads" });
+  const { held, worker, waiters } = info;
+  const numbers = { token: Number(info.token), first: Number(info.first), next: Number(info.next) };
+  return { shard, held, worker, ...numbers, cursor: asBuffer(info.cursor), waiters };
+}

@@ -1,0 +1,214 @@
+import { randomBytes } from "node:crypto";
+import { setImmediate } from "node:timers/promises";
+import { requestFor } from "./commands.js";
+import { type Doors, POLL_MS, type Request } from "./doors.js";
+import { closed, DriftproofError, messageOf, NoAnswerError, SessionEndedError } from "./errors.js";
+import type { Session as Id, SessionUpdate } from "./gen/driftproof/v1/driftproof_pb.js";
+import type { Grant } from "./grant.js";
+import { Holdings } from "./holdings.js";
+import type { Settings } from "./settings.js";
+import { type Sending, Term } from "./term.js";
+import { onAbort, pause, sharedController, within } from "./waiting.js";
+
+const RENEWALS_IN_FLIGHT = 8;
+
+/** A session, which leases hang on. It follows the rules for a client in docs/http-api.md. */
+export class Session {
+  readonly term: Term;
+  readonly holdings: Holdings;
+  /** Resolves when the session has ended, and `error` says why. */
+  readonly ended: Promise<void>;
+  error: DriftproofError | undefined;
+  readonly #doors: Doors;
+  readonly #settings: Settings;
+  readonly #stop = sharedController();
+  /** Cuts short the wait for the next renewal. */
+  #renewNow = new AbortController();
+  #id: Id | undefined;
+  /** The version of the holdings that is applied. */
+  #have = 0n;
+  /** The highest renewal that was answered. */
+  #heard = 0n;
+  #closing = false;
+
+  constructor(doors: Doors, settings: Settings, dealt?: (grant: Grant) => void) {
+    this.#doors = doors;
+    this.#settings = settings;
+    this.term = new Term(settings.clock, () => this.#renewNow.abort());
+    this.holdings = new Holdings(doors, this.term, dealt);
+    this.ended = new Promise((resolve) => onAbort(this.#stop.signal, resolve));
+    this.#start(this.#open());
+  }
+
+  /** Whether it has ended, and each of its appends has an outcome. */
+  get finished(): boolean {
+    return this.error !== undefined && !this.holdings.settling.pending;
+  }
+
+  /** Releases every lease, ends the session, and waits until each append has an outcome. */
+  async close(): Promise<void> {
+    if (!this.error && !this.#closing) {
+      this.#closing = true;
+      this.#start(this.#close());
+    }
+    await this.ended;
+    await this.holdings.settling.wait();
+  }
+
+  /** Ends the session and its appends without the service's word. */
+  abort(error: DriftproofError): void {
+    this.#end(error);
+    this.holdings.settling.abandon();
+  }
+
+  /** Runs a part of the session. If that fails, the session ends. */
+  #start(part: Promise<void>): Promise<void> {
+    return part.catch((cause: unknown) => {
+      if (cause instanceof DriftproofError) this.#end(cause);
+      else this.#end(new DriftproofError("other", `the session failed: ${messageOf(cause)}`, { cause }));
+    });
+  }
+
+  #call<T>(request: Request<T>, waitMs = 0): Promise<T> {
+    return this.#doors.call(request, { signal: this.#stop.signal, waitMs });
+  }
+
+  async #open(): Promise<void> {
+    const { leaseMs, worker } = this.#settings;
+    const secret = randomBytes(8).readBigUInt64LE() | 1n;
+    const sent = this.term.sending();
+    const update = await this.#call((service, options) => service.openSession({ secret, leaseMs, worker }, options));
+    const session = update.session;
+    if (!session) throw new Error("the door returned no session");
+    this.#id = session;
+    await this.#confirm(session, sent, update);
+    this.#start(this.#keepRenewing(session, sent.at));
+    this.#start(this.#watch(session));
+    this.#start(this.#sendCommands(session));
+    this.#start(this.holdings.pipeline.run(session, this.#stop.signal));
+  }
+
+  /** Each try has a new number, so that its confirmation counts from its own sending. */
+  async #keepRenewing(session: Id, openedAt: number): Promise<void> {
+    const { leaseMs } = this.#settings;
+    const retryMs = Math.min(leaseMs / 6, 1000);
+    for (let number = 1n; !this.error; number++) {
+      const door = this.#doors.current;
+      const began = performance.now();
+      const attempt = this.#start(this.#renew(session, door, number, openedAt, RENEWALS_IN_FLIGHT * retryMs));
+      if (!(await within(retryMs, attempt))) {
+        this.#doors.leave(door, "a renewal is overdue");
+      } else if (this.#heard < number || this.term.remaining() === 0) {
+        await pause(retryMs / 8, this.#stop.signal);
+      } else if (!this.error) {
+        this.#renewNow = new AbortController();
+        const dueInMs = Math.min(began + leaseMs / 3 - performance.now(), this.term.remaining() / 2);
+        await pause(dueInMs, this.#renewNow.signal);
+      }
+    }
+  }
+
+  async #renew(session: Id, door: string, number: bigint, openedAt: number, timeoutMs: number): Promise<void> {
+    const sent = this.term.sending();
+    const clockMs = BigInt(Math.max(Math.round(sent.at - openedAt), 0));
+    const request = { session, number, heard: this.#heard, have: this.#have, clockMs };
+    try {
+      const update = await this.#doors.ask(door, (service, options) => service.renew(request, options), timeoutMs, {
+        signal: this.#stop.signal,
+      });
+      if (number > this.#heard) this.#heard = number;
+      await this.#confirm(session, sent, update, performance.now() + timeoutMs);
+    } catch (error) {
+      if (!(error instanceof NoAnswerError)) throw error;
+      this.#doors.leave(door, error.message);
+    }
+  }
+
+  /** A confirmation extends nothing until its changes are applied, since one of them may revoke a lease. */
+  async #confirm(session: Id, sent: Sending, update: SessionUpdate, until?: number): Promise<void> {
+    await this.#catchUp(session, update, until);
+    if (this.#have < update.version) return;
+    this.term.confirm(sent, Math.min(update.holdMs, this.#settings.leaseMs));
+    this.holdings.pipeline.resume();
+  }
+
+  async #watch(session: Id): Promise<void> {
+    for (;;) await this.#catchUp(session, await this.#changes(session, POLL_MS));
+  }
+
+  #changes(session: Id, waitMs: number): Promise<SessionUpdate> {
+    return this.#call((service, options) => service.changes({ session, have: this.#have, waitMs }, options), waitMs);
+  }
+
+  /** Applies every change up to the update's version, unless that takes longer than `until`. */
+  async #catchUp(session: Id, update: SessionUpdate, until = Infinity): Promise<void> {
+    for (let { changes } = update; ; { changes } = await this.#changes(session, 0)) {
+      this.#stop.signal.throwIfAborted();
+      const had = this.#have;
+      for (const change of changes) {
+        if (change.version !== this.#have + 1n) continue;
+        this.#have++;
+        this.holdings.apply(change);
+      }
+      if (this.#have >= update.version || performance.now() > until) return;
+      if (this.#have === had) await pause(20); // that server is behind
+    }
+  }
+
+  async #sendCommands(session: Id): Promise<void> {
+    const { queue, queued } = this.holdings.commands;
+    for (let counter = 1n; ; counter++) {
+      while (!queue[0]) await queued.wait();
+      const command = queue[0];
+      await setImmediate(); // so that the handlers of a whole block release it with one command
+      command.sent = true;
+      await this.#catchUp(session, await this.#call(requestFor(command, { session, counter, have: this.#have })));
+      queue.shift();
+      this.holdings.complete(command);
+    }
+  }
+
+  async #close(): Promise<void> {
+    this.holdings.refuse(closed());
+    const grants = this.holdings.grants();
+    for (const grant of grants) grant.startRelease();
+    await Promise.allSettled(grants.map((grant) => grant.flush())); // each lease's own flush reports its failure
+    // If the open is unanswered and arrives after all, that session holds nothing and runs out.
+    const session = this.#id;
+    if (session) await this.#call((service, options) => service.closeSession({ session }, options));
+    this.#end(closed());
+  }
+
+  #end(error: DriftproofError): void {
+    if (this.error) return;
+    this.error = error;
+    this.#stop.abort(error);
+    this.#renewNow.abort();
+    this.holdings.end(error, error.code === "closed" || error instanceof SessionEndedError);
+  }
+}
+
+/** Bounds a shutdown, since appends wait out any outage. It throws if the cluster was out of reach for a whole lease. */
+export async function shutDown(sessions: readonly Session[], leaseMs: number, first?: Promise<unknown>): Promise<void> {
+  const anyOpen = () => sessions.some((session) => !session.error);
+  let wasOpen = anyOpen();
+  let failure: DriftproofError | undefined;
+  const timer = setInterval(() => {
+    // If the cluster has ended the session within this lease, it may yet answer the appends.
+    const justEnded = wasOpen && !anyOpen();
+    wasOpen = anyOpen();
+    if (justEnded || sessions.some((session) => !session.error && session.term.remaining() > 0)) return;
+    for (const session of sessions.filter(({ finished }) => !finished)) {
+      const message = "the cluster is out of reach, so the shards are free only once their lease has run out";
+      failure ??= new DriftproofError("unavailable", message);
+      session.abort(failure);
+    }
+  }, leaseMs);
+  try {
+    await first;
+    await Promise.all(sessions.map((session) => session.close()));
+  } finally {
+    clearInterval(timer);
+  }
+  if (failure) throw failure;
+}

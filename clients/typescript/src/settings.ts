@@ -1,0 +1,129 @@
+import { readFileSync } from "node:fs";
+import { isIPv4 } from "node:net";
+import { hostname } from "node:os";
+import { checkInteger, checkName } from "./checks.js";
+import { invalid, messageOf } from "./errors.js";
+import { type Clock, sleepAwareClock } from "./term.js";
+
+/** Hears of handlers that fail, sessions that end and doors that do not answer. `console` is one. */
+export interface Logger {
+  warn(message: string, details: Record<string, unknown>): void;
+}
+
+/** What is left out comes from the same environment variables as for the driftproof command. */
+export interface ClientOptions {
+  /** Doors as host:port. One that answers is enough. The default is $DRIFTPROOF_ADDR, or else 127.0.0.1:7400. */
+  addrs?: string | readonly string[] | undefined;
+  /** The API key's secret. The default is what the file $DRIFTPROOF_KEY_FILE holds, or else $DRIFTPROOF_KEY. */
+  key?: string | undefined;
+  /** Turns on TLS with the CAs in this file, which is read for each connection. The default is $DRIFTPROOF_CA. */
+  caFile?: string | undefined;
+  /** Turns on TLS with Node's CAs. The default is $DRIFTPROOF_TLS. */
+  tls?: boolean | undefined;
+  /**
+   * Lets the key leave loopback without TLS, as does $DRIFTPROOF_ALLOW_CLEARTEXT_KEY. It is off because whoever sees
+   * the traffic then has the key. Turn it on for a network that is encrypted in another way. See journal/client-trust.md.
+   */
+  allowCleartextKey?: boolean | undefined;
+  /** The cluster's id. The default is $DRIFTPROOF_EXPECT_CLUSTER, or else that to which most of `addrs` belong. */
+  cluster?: string | undefined;
+  /** Where the defaults come from. Give `{}` to take none from `process.env`. */
+  env?: Readonly<Record<string, string | undefined>> | undefined;
+  /** False keeps the client on `addrs`, as it must behind a load balancer or a tunnel. */
+  discover?: boolean | undefined;
+  /** How long a session lasts without a renewal, from 1 s to 1 h. The default is 10 s. */
+  leaseMs?: number | undefined;
+  /** A label for people. The default is the host name and the process id. */
+  worker?: string | undefined;
+  /** How long `connect` tries. The default is 30 s. */
+  connectTimeoutMs?: number | undefined;
+  /** The default is `console`. */
+  logger?: Logger | undefined;
+  /** The clock by which leases are timed, in milliseconds. Replace it only in tests. */
+  clock?: Clock | undefined;
+}
+
+export class Settings {
+  readonly addrs: readonly string[];
+  readonly tls: boolean;
+  readonly cluster: string;
+  readonly discover: boolean;
+  readonly leaseMs: number;
+  readonly worker: string;
+  readonly connectTimeoutMs: number;
+  readonly logger: Logger;
+  readonly clock: Clock;
+  readonly #key: string;
+  readonly #caFile: string;
+  readonly #allowCleartextKey: boolean;
+  #ca: string | undefined;
+
+  constructor(options: ClientOptions) {
+    const env = (name: string) => (options.env ?? process.env)[`DRIFTPROOF_${name}`] ?? "";
+    const isOn = (name: string) => {
+      if (/^(true|1|yes)$/i.test(env(name))) return true;
+      if (/^(false|0|no|)$/i.test(env(name))) return false;
+      throw invalid(`DRIFTPROOF_${name} must be true or false, not ${JSON.stringify(env(name))}`);
+    };
+    const addrs = options.addrs?.length ? options.addrs : env("ADDR") || "127.0.0.1:7400";
+    this.addrs = [...new Set((typeof addrs === "string" ? addrs.split(",") : addrs).map((addr) => addr.trim()))];
+    this.#key = options.key || (env("KEY_FILE") ? read("DRIFTPROOF_KEY_FILE", env("KEY_FILE")) : env("KEY"));
+    this.#caFile = options.caFile || env("CA");
+    this.tls = this.#caFile !== "" || (options.tls ?? isOn("TLS"));
+    this.#allowCleartextKey = options.allowCleartextKey ?? isOn("ALLOW_CLEARTEXT_KEY");
+    this.cluster = options.cluster || env("EXPECT_CLUSTER");
+    this.discover = options.discover ?? true;
+    this.leaseMs = checkInteger("leaseMs", options.leaseMs ?? 10_000, 1000, 3_600_000);
+    this.worker = options.worker ?? `${hostname()}:${process.pid}`;
+    this.connectTimeoutMs = checkInteger("connectTimeoutMs", options.connectTimeoutMs ?? 30_000, 1, 2 ** 31 - 1);
+    this.logger = options.logger ?? console;
+    this.clock = options.clock ?? sleepAwareClock();
+
+    checkName(this.worker);
+    if (!/^[!-~]*$/.test(this.#key + this.cluster)) {
+      throw invalid("the key or the cluster id holds a space, or a character that is not printable ASCII");
+    }
+    for (const addr of this.addrs) {
+      const objection = this.objection(addr);
+      if (objection) throw invalid(objection);
+    }
+    this.ca();
+  }
+
+  authorization(): Record<string, string> {
+    return this.#key ? { authorization: `Bearer ${this.#key}` } : {};
+  }
+
+  /** Says why the client must not connect to an address. */
+  objection(addr: string): string | undefined {
+    const host = /^(\[[\da-f:.]+\]|[\w.-]+):\d{1,5}$/i.exec(addr)?.[1]?.toLowerCase();
+    if (!host || !URL.canParse(`http://${addr}`)) return `the address ${JSON.stringify(addr)} is not host:port`;
+    const loopback = host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));
+    if (!this.#key || this.tls || loopback || this.#allowCleartextKey) return undefined;
+    return `the key would go to ${addr} without TLS: set DRIFTPROOF_CA, or DRIFTPROOF_ALLOW_CLEARTEXT_KEY=true`;
+  }
+
+  /** Reads the CAs to trust. While the file is being replaced, those that were read last serve. */
+  ca(): string | undefined {
+    if (!this.#caFile) return undefined;
+    try {
+      const pem = read("the CA file", this.#caFile);
+      if (!pem.includes("-----END CERTIFICATE-----")) throw invalid(`${this.#caFile} holds no PEM certificate`);
+      this.#ca = pem;
+    } catch (error) {
+      if (!this.#ca) throw error;
+    }
+    return this.#ca;
+  }
+}
+
+function read(what: string, path: string): string {
+  let text: string;
+  try {
+    text = readFileSync(path, "utf8").trim();
+  } catch (error) {
+    throw invalid(`cannot read ${what}: ${messageOf(error)}`);
+  }
+  if (!text) throw invalid(`${what}, ${path}, is empty`);
+  return text;
+}

@@ -1,0 +1,63 @@
+import { setImmediate } from "node:timers/promises";
+import { SHARDS_PER_CALL } from "./checks.js";
+import type { Doors } from "./doors.js";
+import type { Outbox } from "./outbox.js";
+import { pause } from "./waiting.js";
+
+const ASK_AGAIN_MS = 25;
+
+/**
+ * Learns what became of the appends that were pending when their leases were lost. Under one token a number is bound
+ * to one batch, so a batch is stored exactly if it lies below the token's end.
+ */
+export class Settling {
+  readonly #doors: Doors;
+  readonly #abandoned = new AbortController();
+  #outboxes: Outbox[] = [];
+  #running: Promise<void> | undefined;
+
+  constructor(doors: Doors) {
+    this.#doors = doors;
+  }
+
+  get pending(): boolean {
+    return this.#outboxes.length > 0;
+  }
+
+  add(outbox: Outbox): void {
+    if (!outbox.anySent) outbox.giveUp(true);
+    else if (this.#outboxes.push(outbox) === 1) this.#running = this.#run();
+  }
+
+  async wait(): Promise<void> {
+    await this.#running;
+  }
+
+  abandon(): void {
+    this.#abandoned.abort();
+  }
+
+  async #run(): Promise<void> {
+    const { signal } = this.#abandoned;
+    await setImmediate();
+    try {
+      while (this.pending) {
+        const leases = this.#outboxes.slice(0, SHARDS_PER_CALL).map((outbox) => outbox.ref);
+        const reply = await this.#doors.call((service, options) => service.settle({ leases }, options), { signal });
+        for (const [index, outbox] of this.#outboxes.splice(0, leases.length).entries()) {
+          const settlement = reply.settlements[index];
+          if (settlement?.ended) {
+            outbox.confirm(Number(settlement.end));
+            outbox.giveUp(true);
+          } else {
+            this.#outboxes.push(outbox);
+          }
+        }
+        if (this.pending) await pause(ASK_AGAIN_MS, signal);
+      }
+    } catch {
+      for (const outbox of this.#outboxes) outbox.giveUp(false);
+      this.#outboxes = [];
+    }
+  }
+}

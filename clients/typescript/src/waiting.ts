@@ -1,0 +1,85 @@
+import { setMaxListeners } from "node:events";
+import { setImmediate } from "node:timers/promises";
+
+/** Wakes everything that waits for it. It keeps no state, so callers wait in a loop on a condition. */
+export class Condition {
+  #next: Promise<void> | undefined;
+  #wake: (() => void) | undefined;
+
+  wait(): Promise<void> {
+    this.#next ??= new Promise((resolve) => {
+      this.#wake = resolve;
+    });
+    return this.#next;
+  }
+
+  notify(): void {
+    this.#wake?.();
+    this.#next = this.#wake = undefined;
+  }
+}
+
+/** Returns a controller whose signal may have any number of listeners without a warning. */
+export function sharedController(): AbortController {
+  const controller = new AbortController();
+  setMaxListeners(0, controller.signal);
+  return controller;
+}
+
+/** Calls back on an abort, at once if that has happened, and returns a function that stops listening. */
+export function onAbort(signal: AbortSignal | undefined, callback: () => void): () => void {
+  if (signal?.aborted) callback();
+  else signal?.addEventListener("abort", callback, { once: true });
+  return () => signal?.removeEventListener("abort", callback);
+}
+
+/** Settles as the promise does, or rejects with the signal's reason if that comes first. */
+export function unlessAborted<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const stop = onAbort(signal, () => reject(signal?.reason));
+    promise.then(resolve, reject).finally(stop);
+  });
+}
+
+/** Resolves after the time, or as soon as the signal is aborted. */
+export function pause(ms: number, signal?: AbortSignal): Promise<void> {
+  if (signal?.aborted) return Promise.resolve();
+  return new Promise((resolve) => {
+    const end = () => {
+      clearTimeout(timer);
+      stop();
+      resolve();
+    };
+    const timer = setTimeout(end, Math.max(ms, 0));
+    const stop = onAbort(signal, end);
+  });
+}
+
+/** Says whether the promise resolves within the time. */
+export function within(ms: number, promise: Promise<unknown>): Promise<boolean> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(resolve, ms, false);
+    promise.then(() => resolve(true), reject).finally(() => clearTimeout(timer));
+  });
+}
+
+/** Returns from half of the time to all of it, so that clients do not retry in step. */
+export const jitter = (ms: number) => (ms * (1 + Math.random())) / 2;
+
+const SLICE_MS = 2;
+let slice: { end: number; over: Promise<void> } | undefined;
+
+/**
+ * Returns a promise if the caller should give the event loop a turn. A loop that awaits only resolved promises
+ * never does, and then no timer fires and no session is renewed.
+ */
+export function turnIfDue(): Promise<void> | undefined {
+  const now = performance.now();
+  slice ??= {
+    end: now + SLICE_MS,
+    over: setImmediate().then(() => {
+      slice = undefined;
+    }),
+  };
+  return now < slice.end ? undefined : slice.over;
+}

@@ -1,0 +1,109 @@
+import type { Doors } from "./doors.js";
+import { DriftproofError, SessionEndedError } from "./errors.js";
+import type { Grant } from "./grant.js";
+import type { Lease } from "./lease.js";
+import { Session, shutDown } from "./session.js";
+import type { Settings } from "./settings.js";
+import { jitter, pause } from "./waiting.js";
+
+/** Works on one shard. It should return soon after its lease is draining. */
+export type Handler = (lease: Lease) => Promise<unknown>;
+
+const FIRST_DELAY_MS = 100;
+const LONGEST_DELAY_MS = 30_000;
+// A handler that ran this long was not failing, however it ended.
+const HEALTHY_RUN_MS = 60_000;
+
+/** Returns a signal for `Client.work` that SIGINT or SIGTERM aborts. A second one ends the process. */
+export function shutdownSignal(): AbortSignal {
+  const controller = new AbortController();
+  const stop = () => {
+    process.off("SIGINT", stop).off("SIGTERM", stop);
+    controller.abort();
+  };
+  process.on("SIGINT", stop).on("SIGTERM", stop);
+  return controller.signal;
+}
+
+/** Runs a handler for each shard that a pool deals. */
+export class Worker {
+  /** Resolves once the shards are handed on. */
+  readonly done: Promise<void>;
+  readonly #settings: Settings;
+  readonly #handler: Handler;
+  readonly #running = new Set<Promise<void>>();
+  /** For the shards whose last handler here returned early. */
+  readonly #delays = new Map<string, number>();
+  #stopping = false;
+  #wake: (() => void) | undefined;
+
+  constructor(doors: Doors, settings: Settings, pool: string, handler: Handler) {
+    this.#settings = settings;
+    this.#handler = handler;
+    this.done = this.#run(doors, pool);
+  }
+
+  stop(): void {
+    this.#stopping = true;
+    this.#wake?.();
+  }
+
+  async #run(doors: Doors, pool: string): Promise<void> {
+    let sessions: Session[] = [];
+    let session: Session;
+    do {
+      session = new Session(doors, this.#settings, (grant) => this.#start(grant));
+      sessions = [...sessions.filter(({ finished }) => !finished), session];
+      session.holdings.commands.open("join", pool);
+      await new Promise<void>((wake) => {
+        this.#wake = wake;
+        session.ended.then(wake);
+      });
+      if (!(session.error instanceof SessionEndedError)) break;
+      this.#settings.logger.warn("driftproof: the session has ended, and its leases are lost", { pool });
+    } while (!this.#stopping);
+
+    this.#stopping = true;
+    session.holdings.commands.open("leave", pool); // before any release, so that no shard that is handed on comes back
+    for (const grant of session.holdings.grants()) grant.drain();
+    await shutDown(sessions, this.#settings.leaseMs, Promise.all(this.#running));
+    if (session.error && session.error.code !== "closed" && session.error.code !== "lost") throw session.error;
+  }
+
+  #start(grant: Grant): void {
+    if (this.#stopping) {
+      grant.startRelease();
+      return;
+    }
+    const running = this.#handle(grant).finally(() => this.#running.delete(running));
+    this.#running.add(running);
+  }
+
+  async #handle(grant: Grant): Promise<void> {
+    const delay = this.#delays.get(grant.shard) ?? 0;
+    // Even with no delay, the handler starts only after the session has applied the rest of its changes.
+    await (delay > 0 ? pause(jitter(delay), grant.signal) : undefined);
+    const began = performance.now();
+    try {
+      if (!grant.draining) await this.#handler(grant);
+    } catch (error) {
+      this.#report(grant, error);
+    }
+    if (isHandOver(grant.drainReason)) this.#delays.delete(grant.shard);
+    else if (performance.now() - began >= HEALTHY_RUN_MS) this.#delays.set(grant.shard, FIRST_DELAY_MS);
+    else this.#delays.set(grant.shard, Math.min(Math.max(2 * delay, FIRST_DELAY_MS), LONGEST_DELAY_MS));
+    grant.startRelease();
+    await grant.flush().catch((error: unknown) => this.#report(grant, error));
+  }
+
+  #report(grant: Grant, error: unknown): void {
+    // Node's own functions wrap the reason of an aborted signal.
+    const cause = error instanceof Error && error.name === "AbortError" ? error.cause : error;
+    if (grant.draining && isHandOver(cause)) return;
+    this.#settings.logger.warn("driftproof: a handler failed", { shard: grant.shard, token: grant.token, error });
+  }
+}
+
+function isHandOver(reason: unknown): boolean {
+  return reason instanceof DriftproofError && (reason.code === "draining" || reason.code === "lost");
+}

@@ -1,0 +1,117 @@
+// Puts the package under the conformance suite. clients/conformance/README.md describes the protocol.
+
+import { createInterface } from "node:readline";
+import { AppendError, Client, DriftproofError, type Lease } from "driftproof";
+
+interface Command {
+  id: number;
+  op: string;
+  shard: string;
+  wait?: boolean;
+  cursor?: string;
+  events?: string[];
+  from?: number;
+  prefix?: string;
+  position?: string;
+  step_ms: number;
+  pool: string;
+  items: number;
+  size: number;
+  fail?: number;
+}
+
+const leases = new Map<string, Lease>();
+const stop = new AbortController();
+let connecting: Promise<Client> | undefined;
+let offset = 0;
+let calls = 0;
+
+function say(fields: object): void {
+  process.stdout.write(`${JSON.stringify(fields)}\n`);
+}
+
+function connect(): Promise<Client> {
+  const { DRIVER_LEASE_MS } = process.env;
+  const clock = () => performance.now() + offset;
+  connecting ??= Client.connect({ discover: false, leaseMs: Number(DRIVER_LEASE_MS), clock });
+  return connecting;
+}
+
+function leaseOf({ shard }: Command): Lease {
+  const lease = leases.get(shard);
+  if (!lease) throw new Error(`${shard} was never acquired`);
+  return lease;
+}
+
+async function handle(lease: Lease, { items, fail = 0 }: Command): Promise<void> {
+  if (++calls <= fail) throw new Error("this handler is meant to fail");
+  for (let n = Number(lease.cursor.toString()) + 1; n <= items && !lease.draining; n++) {
+    await lease.send(`scan ${n}`, { cursor: String(n) });
+    if (n % 10 === 0 || n === items) say({ stored: lease.shard, token: lease.token, next: await lease.flush() });
+  }
+  await lease.untilDraining();
+}
+
+const operations: Record<string, (c: Command) => Promise<object | undefined>> = {
+  async acquire(c) {
+    const lease = await (await connect()).acquire(c.shard, { wait: c.wait ?? false });
+    leases.set(c.shard, lease);
+    return { token: lease.token, next: lease.next, cursor: lease.cursor.toString() };
+  },
+  held: async (c) => ({ held: leaseOf(c).held }),
+  append: async (c) => ({ seq: await leaseOf(c).append(c.events ?? [], { cursor: c.cursor }) }),
+  async send(c): Promise<undefined> {
+    await leaseOf(c).send(c.events ?? [], { cursor: c.cursor });
+  },
+  flush: async (c) => ({ next: await leaseOf(c).flush() }),
+  async flood(c) {
+    const [lease, event] = [leaseOf(c), Buffer.alloc(c.size, "x")];
+    for (let i = 0; i < c.items; i++) await lease.send(event);
+    return { next: await lease.flush() };
+  },
+  async release(c): Promise<undefined> {
+    await leaseOf(c).release();
+  },
+  async read(c) {
+    const events = [];
+    for await (const event of (await connect()).read(c.shard, { from: c.from })) events.push(event.data.toString());
+    return { events };
+  },
+  async feed(c) {
+    const events = [];
+    let position: Buffer = Buffer.from(c.position ?? "", "base64");
+    for await (const page of (await connect()).feed({ prefix: c.prefix, position })) {
+      for (const { shard, seq, data } of page.events) events.push(`${shard} ${seq} ${data}`);
+      position = page.position;
+    }
+    return { events, position: position.toString("base64") };
+  },
+  async clock(c): Promise<undefined> {
+    offset += c.step_ms;
+  },
+  async work(c): Promise<undefined> {
+    await (await connect()).work(c.pool, (lease) => handle(lease, c), { signal: stop.signal });
+  },
+  async stop(): Promise<undefined> {
+    stop.abort();
+  },
+};
+
+async function answer(command: Command): Promise<void> {
+  try {
+    const operation = operations[command.op];
+    if (!operation) throw new Error(`there is no operation ${command.op}`);
+    say({ id: command.id, ...(await operation(command)) });
+  } catch (error) {
+    say({
+      id: command.id,
+      error: error instanceof DriftproofError ? error.code : "other",
+      message: String(error),
+      outcome: error instanceof AppendError ? error.outcome : "",
+    });
+  }
+}
+
+createInterface({ input: process.stdin })
+  .on("line", (line) => answer(JSON.parse(line)))
+  .on("close", () => process.exit(0));

@@ -1,0 +1,171 @@
+// Tests what is particular to this package, against the cluster in the environment, which has a pool "one" of one shard.
+// Each test closes what it opens, and so the process must end by itself.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Client, type ReadOptions } from "driftproof";
+
+const { DRIFTPROOF_ADDR = "" } = process.env;
+const quiet = { warn() {} };
+
+async function until(holds: () => Promise<boolean>): Promise<void> {
+  while (!(await holds())) await setTimeout(10);
+}
+
+async function text(client: Client, shard: string, options?: ReadOptions): Promise<string> {
+  const events = [];
+  for await (const event of client.read(shard, options)) events.push(event.data);
+  return events.join(" ");
+}
+
+/** Starts a proxy before the first door. `silence` drops what comes on its connections so far, and leaves them open. */
+async function proxy() {
+  const { hostname, port } = new URL(`http://${DRIFTPROOF_ADDR.split(",")[0]}`);
+  const sockets: Socket[] = [];
+  const server = createServer((near) => {
+    const far = connect(Number(port), hostname);
+    for (const socket of [near, far]) sockets.push(socket.on("error", () => {}));
+    near.pipe(far).pipe(near);
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  return {
+    addr: `127.0.0.1:${(server.address() as AddressInfo).port}`,
+    silence() {
+      for (const socket of sockets) socket.unpipe().resume();
+    },
+    [Symbol.dispose]() {
+      server.close();
+      for (const socket of sockets) socket.destroy();
+    },
+  };
+}
+
+test("an aborted acquire leaves the queue", async () => {
+  await using ada = await Client.connect();
+  await using bo = await Client.connect();
+  const held = await ada.acquire("queue");
+  const abort = new AbortController();
+  const waiting = bo.acquire("queue", { signal: abort.signal });
+  await until(async () => (await ada.describe("queue")).waiters === 1);
+  abort.abort();
+  await assert.rejects(waiting, { name: "AbortError" });
+  await until(async () => (await ada.describe("queue")).waiters === 0);
+  await held.release();
+  assert.equal((await bo.acquire("queue", { wait: false })).held, true);
+});
+
+test("acquires of one client take turns", async () => {
+  await using client = await Client.connect();
+  const turn = async (name: string) => {
+    await using lease = await client.acquire("turns");
+    await lease.send(name);
+  };
+  await Promise.all(["a", "b", "c"].map(turn));
+  assert.equal(await text(client, "turns"), "a b c");
+});
+
+test("appends keep the order of their calls and the bytes that they were given", async () => {
+  await using client = await Client.connect();
+  const lease = await client.acquire("order");
+  const reused = Buffer.alloc(1);
+  const calls = [..."abc"].map((letter) => lease.append(reused.fill(letter)));
+  assert.deepEqual(await Promise.all(calls), [1, 2, 3]);
+  await assert.rejects(lease.send("\ud800"), { code: "invalid", outcome: "not_stored" });
+  await lease.send(["d", "é"]);
+  await client.close();
+  await assert.rejects(client.acquire("order"), { code: "closed" });
+  await using reader = await Client.connect();
+  assert.equal(await text(reader, "order"), "a b c d é");
+  assert.equal(await text(reader, "order", { last: 2 }), "d é");
+  assert.equal(await text(reader, "order", { since: new Date(Date.now() + 3_600_000) }), "");
+  await assert.rejects(text(reader, "order", { from: 1.5 }), { code: "invalid" });
+});
+
+test("sends that are not awaited are bounded, and leave no gap", async () => {
+  await using client = await Client.connect();
+  const lease = await client.acquire("unawaited");
+  const event = Buffer.alloc(1 << 20);
+  const sends = await Promise.allSettled(Array.from({ length: 70 }, () => lease.send(event)));
+  assert.equal(sends.map(({ status }) => status[0]).join(""), "f".repeat(64) + "r".repeat(6));
+  assert.equal(await lease.flush(), 65);
+});
+
+test("readers follow until they are aborted or the client closes", async () => {
+  await using client = await Client.connect();
+  const lease = await client.acquire("follow");
+  const abort = new AbortController();
+  const events = client.read("follow", { follow: true, signal: abort.signal });
+  const pages = client.feed({ prefix: "follow", follow: true, fromNow: true });
+  assert.deepEqual((await pages.next()).value?.events, []);
+  const first = events.next();
+  await lease.append("a");
+  assert.equal(String((await first).value?.data), "a");
+  let page = await pages.next();
+  while (page.value?.events.length === 0) page = await pages.next();
+  assert.equal(String(page.value?.events[0]?.data), "a");
+
+  const aborted = assert.rejects(events.next(), { name: "AbortError" });
+  const ended = assert.rejects(async () => {
+    for await (const { events } of pages) assert.deepEqual(events, []);
+  }, /closed/);
+  abort.abort();
+  await client.close();
+  await Promise.all([aborted, ended]);
+});
+
+test("a handler's failures are logged, and its abort at a stop is not", async () => {
+  const failures: unknown[] = [];
+  const warn = (message: string, { error }: Record<string, unknown>) => {
+    if (message.includes("handler")) failures.push(error);
+  };
+  await using client = await Client.connect({ logger: { warn } });
+  const stop = new AbortController();
+  await client.work(
+    "one",
+    (lease) => {
+      if (failures.length === 0) throw "at once";
+      if (failures.length === 1) return Promise.reject(undefined);
+      stop.abort();
+      return setTimeout(3_600_000, undefined, { signal: lease.signal });
+    },
+    { signal: stop.signal },
+  );
+  assert.deepEqual(failures, ["at once", undefined]);
+  assert.equal((await client.describe("one/0")).held, false);
+});
+
+test("doors that were discovered take over from the only one given", async () => {
+  using door = await proxy();
+  await using client = await Client.connect({ addrs: door.addr, logger: quiet });
+  await using lease = await client.acquire("discovered");
+  door[Symbol.dispose]();
+  assert.equal(await lease.append("a"), 1);
+});
+
+test("a connection that stays silent is replaced", async () => {
+  using door = await proxy();
+  await using client = await Client.connect({ addrs: door.addr, discover: false, leaseMs: 90_000, logger: quiet });
+  await using lease = await client.acquire("silent");
+  await lease.append("a");
+  door.silence();
+  const [seq] = await Promise.all([lease.append("b"), client.acquire("silent too")]);
+  assert.equal(seq, 2);
+});
+
+test("closing gives up when the cluster is out of reach, and says what is in doubt", async () => {
+  using door = await proxy();
+  const client = await Client.connect({ addrs: door.addr, discover: false, leaseMs: 3000, logger: quiet });
+  const lease = await client.acquire("cut off");
+  await lease.append("a");
+  await until(async () => lease.remainingMs > 1500);
+  door[Symbol.dispose]();
+  await Promise.all([
+    assert.rejects(lease.append("b"), { code: "unavailable", outcome: "unknown", seq: 2 }),
+    assert.rejects(client.close(), { code: "unavailable" }),
+  ]);
+  const unreachable = Client.connect({ addrs: door.addr, connectTimeoutMs: 200, logger: quiet });
+  await assert.rejects(unreachable, { code: "unavailable" });
+});
