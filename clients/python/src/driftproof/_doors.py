@@ -104,6 +104,9 @@ class Doors:
         self._failures += 1
         if self._failures == 2 * len(self._addrs):
             log.warning("no door answers, and the client keeps trying: %s", self._obstacle)
+        self._reload_ca()
+
+    def _reload_ca(self) -> None:
         with contextlib.suppress(InvalidError):  # the file may be half written
             if (ca := self._access.read_ca()) != self._ca:
                 self._retired += self._opened.values()
@@ -207,6 +210,7 @@ class Doors:
             raise WrongClusterError(f"set DRIFTPROOF_EXPECT_CLUSTER, since the addresses lead to {owned}")
         if refusals:
             raise refusals[0]
+        self._reload_ca()
         await asyncio.sleep(0.2)
 
     def _learn(self, status: pb.ClusterStatus) -> None:

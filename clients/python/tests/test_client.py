@@ -1,0 +1,189 @@
+"""What is Python's own, beyond the conformance suite. python_test.go runs this against a secure cluster."""
+
+import ast
+import asyncio
+import contextlib
+import io
+import os
+import re
+import shutil
+import tempfile
+import unittest
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any
+
+import driftproof
+
+
+async def until(holds: Callable[[], Awaitable[bool]]) -> None:
+    while not await holds():  # noqa: ASYNC110
+        await asyncio.sleep(0.02)
+
+
+class Settings(unittest.TestCase):
+    def test_the_package_is_installed_outside_the_checkout(self) -> None:
+        self.assertIn("site-packages", driftproof.__file__)
+        self.assertTrue(Path(driftproof.__file__).with_name("py.typed").exists())
+
+    def test_the_key_leaves_loopback_only_with_tls_or_consent(self) -> None:
+        """Making a client opens no connection."""
+        with self.assertRaisesRegex(driftproof.InvalidError, "without TLS"):
+            driftproof.Client("door.invalid:7400", key="secret", use_env=False)
+        driftproof.Client("door.invalid:7400", key="secret", use_env=False, allow_cleartext_key=True)
+        driftproof.Client("door.invalid:7400", key="secret", use_env=False, tls=True)
+
+    def test_bad_settings_name_their_cause(self) -> None:
+        cases: dict[str, dict[str, Any]] = {
+            "not host:port": {"addrs": "http://localhost:7400"},
+            "from 1 to 3600": {"lease": 0.5},
+            "holds no PEM": {"ca_file": os.devnull},
+            "printable ASCII": {"key": "a\nb"},
+        }
+        for cause, settings in cases.items():
+            with self.assertRaisesRegex(driftproof.InvalidError, cause):
+                driftproof.Client(**settings)
+
+
+class Relay:
+    """Leads to the cluster's first door until it is cut."""
+
+    def __init__(self) -> None:
+        self.writers: list[asyncio.StreamWriter] = []
+
+    async def start(self) -> str:
+        self.server = await asyncio.start_server(self.join, "127.0.0.1", 0)
+        return f"127.0.0.1:{self.server.sockets[0].getsockname()[1]}"
+
+    async def join(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+            self.writers.append(sink)
+            with contextlib.suppress(OSError), contextlib.closing(sink):
+                while data := await source.read(1 << 16):
+                    sink.write(data)
+
+        host, port = os.environ["DRIFTPROOF_ADDR"].split(",")[0].split(":")
+        door_reader, door_writer = await asyncio.open_connection(host, port)
+        await asyncio.gather(carry(reader, door_writer), carry(door_reader, writer))
+
+    def cut(self) -> None:
+        self.server.close()
+        for writer in self.writers:
+            writer.close()
+
+
+class OnACluster(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+        self.client = await self.enterAsyncContext(driftproof.Client(lease=30))
+
+    async def data(self, shard: str) -> list[bytes]:
+        return [event.data async for event in self.client.read(shard)]
+
+    async def test_the_manual(self) -> None:
+        manual = (Path(__file__).parents[3] / "docs/python.md").read_text()
+        worker, *snippets = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
+        scope: dict[str, Any] = {"client": self.client}
+        exec(worker.replace("asyncio.run(main())", ""), scope)
+        working = asyncio.create_task(scope["main"]())
+
+        async def all_stored() -> bool:
+            return all([(await self.client.describe(f"scans/{i}")).next == 1001 for i in range(4)])
+
+        await until(all_stored)
+        working.cancel()
+        await asyncio.wait([working])
+        self.assertFalse((await self.client.describe("scans/0")).held)
+
+        with contextlib.redirect_stdout(io.StringIO()) as printed:
+            for snippet in snippets:
+                await eval(compile(snippet, "python.md", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT), scope)
+        self.assertEqual(printed.getvalue(), "1 6\n4 b'b'\n5 b'c'\n" + "".join(f"dock-9 {n}\n" for n in range(1, 6)))
+
+    async def test_cancelled_work_drains_a_handler_that_waits_on_its_source(self) -> None:
+        waiting = asyncio.Event()
+
+        async def handle(lease: driftproof.Lease) -> None:
+            async with lease.until_draining():
+                waiting.set()
+                await asyncio.Event().wait()
+            await lease.send(b"last")
+
+        working = asyncio.create_task(self.client.work("one", handle))
+        await waiting.wait()
+        working.cancel()
+        with self.assertRaises(asyncio.CancelledError):
+            await working
+        self.assertEqual(await self.data("one/0"), [b"last"])
+        self.assertFalse((await self.client.describe("one/0")).held)
+
+    async def test_a_cancelled_acquire_leaves_the_queue(self) -> None:
+        async with driftproof.Client(lease=30) as other:
+            held = await other.acquire("queue")
+            for patience in 0, 0.001, 0.1:
+                with self.assertRaises(TimeoutError):
+                    async with asyncio.timeout(patience):
+                        await self.client.acquire("queue")
+                with self.assertRaises(driftproof.BusyError):
+                    await self.client.acquire("queue", wait=False)
+            await held.release()
+            self.assertEqual((await other.acquire("queue", wait=False)).token, held.token + 1)
+
+    async def test_tasks_of_one_client_take_turns_at_a_shard(self) -> None:
+        async def visit(n: int) -> None:
+            async with await self.client.acquire("turns") as lease:
+                await lease.send(b"in %d" % n)
+                await lease.append(b"out %d" % n)
+
+        await asyncio.gather(*map(visit, range(3)))
+        self.assertEqual(await self.data("turns"), [b"%s %d" % (way, n) for n in range(3) for way in (b"in", b"out")])
+
+    async def test_concurrent_appends_keep_their_order_past_the_window(self) -> None:
+        lease, events = await self.client.acquire("order"), [b"%d" % n * (n % 3 * 100_000) for n in range(100)]
+        self.assertEqual(await asyncio.gather(*map(lease.append, events)), list(range(1, 101)))
+        self.assertTrue(await self.data("order") == events)
+        self.assertEqual([e.seq async for e in self.client.read("order", last=2)], [99, 100])
+
+    async def test_closing_flushes_releases_and_ends_a_follower(self) -> None:
+        async with driftproof.Client(lease=30) as other:
+            lease, following = await other.acquire("closing"), other.read("closing", follow=True)
+            first = asyncio.ensure_future(anext(following))
+            await lease.append(b"a")
+            self.assertEqual((await first).data, b"a")
+            idle = asyncio.ensure_future(anext(other.read("never written", follow=True)))
+            await asyncio.sleep(0)
+            await lease.send(b"b")
+        with self.assertRaises(driftproof.ClosedError):
+            await idle
+        self.assertEqual(await self.data("closing"), [b"a", b"b"])
+        self.assertFalse((await self.client.describe("closing")).held)
+
+    async def test_other_doors_are_discovered(self) -> None:
+        relay = Relay()
+        async with driftproof.Client(await relay.start(), cluster=self.client.cluster, lease=30) as other:
+            lease = await other.acquire("discovery")
+            relay.cut()
+            self.assertEqual(await lease.append(b"a"), 1)
+
+    async def test_closing_gives_up_when_cut_off(self) -> None:
+        relay = Relay()
+        other = await driftproof.Client(await relay.start(), discover=False, lease=3).connect()
+        lease = await other.acquire("cut off")
+        await lease.append(b"a")
+        relay.cut()
+        await lease.send(b"b")
+        with self.assertRaises(driftproof.UnavailableError):
+            await other.close()
+        with self.assertRaises(driftproof.OutcomeUnknownError) as raised:
+            await lease.flush()
+        self.assertEqual(raised.exception.seq, 2)
+
+    async def test_only_the_ca_is_trusted_and_its_file_is_read_again(self) -> None:
+        ca_file = Path(self.enterContext(tempfile.TemporaryDirectory()), "ca.pem")
+        shutil.copy(os.environ["ANOTHER_CA"], ca_file)
+        with self.assertRaises(driftproof.UnavailableError):
+            await driftproof.Client(ca_file=ca_file, connect_timeout=1).connect()
+        other = driftproof.Client(ca_file=ca_file)
+        shutil.copy(os.environ["DRIFTPROOF_CA"], ca_file)
+        async with other:
+            self.assertEqual(other.cluster, self.client.cluster)
