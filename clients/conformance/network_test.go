@@ -3,7 +3,9 @@ package conformance
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // direction is a set of the ways in which bytes can go.
@@ -18,6 +20,7 @@ const (
 // network is a proxy before each door. It works on bytes, so it treats every protocol alike.
 type network struct {
 	addrs []string
+	delay atomic.Int64 // of each read from a door
 
 	mu       sync.Mutex
 	changed  *sync.Cond
@@ -69,6 +72,9 @@ func (n *network) carry(door int, way direction, from, to net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for {
 		size, err := from.Read(buffer)
+		if way == replies {
+			time.Sleep(time.Duration(n.delay.Load()))
+		}
 		n.mu.Lock()
 		n.withheld[way]++
 		for n.held[door]&way != 0 && n.conns[from] {

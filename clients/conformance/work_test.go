@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"syscall"
+	"time"
 
 	"github.com/driftproof/driftproof"
 )
@@ -49,6 +50,7 @@ func aBlockIsHandedOverWithNoRevoke(w *world) {
 	const block = 4096
 	w.pool(2*block, block)
 	ada, bo := w.driver(longLease/3), w.driver(longLease/3)
+	ada.delay.Store(int64(5 * time.Millisecond)) // so a call for each release would take two leases
 	work := command{Op: "work", Pool: "scans", Items: 1}
 	working := ada.start(work)
 	w.await("the first worker has stored to every shard", func() bool { return len(ada.confirmations()) == 2*block })

@@ -71,10 +71,11 @@ type appendBundle struct {
 	entry  []byte // for the leader
 }
 
-// sender is where appends come from: a connection, or one call of Door.Append.
+// sender is where appends come from: a connection, one call of Door.Append, or an AppendStream.
 type sender struct {
 	out    *wire.Outbox     // a connection's
 	status chan wire.Status // a call's
+	stream *AppendStream
 
 	// Guarded by appendLane.mu.
 	bytes      int // unanswered
@@ -257,6 +258,10 @@ func flush(spans [flushShare]span) {
 }
 
 func (s *sender) acknowledge(acks []wire.Ack, statuses []byte) {
+	if s.stream != nil {
+		s.stream.answer(len(acks), func(i int) (uint32, wire.Status) { return acks[i].Tag, wire.Status(statuses[i]) })
+		return
+	}
 	if s.out == nil {
 		s.status <- wire.Status(statuses[0])
 		return

@@ -2,6 +2,7 @@ package door
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -9,8 +10,14 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// retriesAtOnce is how many of one call's appends are asked about again at the same time.
-const retriesAtOnce = 256
+const (
+	// A batch's tag is its request's number, above its own place in the request.
+	placeBits = 14
+	// MaxBatches is how many batches one request may have.
+	MaxBatches = 1 << placeBits
+	// comparisonsAtOnce is how many of one request's repeats are compared at the same time.
+	comparisonsAtOnce = 256
+)
 
 // Batch is one append of many. Its sender sets the first two fields, and Appends.Wait the others.
 type Batch struct {
@@ -20,65 +27,155 @@ type Batch struct {
 	// Status and Err are what Door.Append would return. A batch that already has an Err is not sent.
 	Status wire.Status
 	Err    error
-
-	from sender
 }
 
-// Appends are batches on their way to the log.
-type Appends struct {
+// AppendStream is one caller's requests of many batches. It gets the share of the door that a connection does.
+type AppendStream struct {
 	door    *Door
 	key     *pb.Key
-	batches []Batch
+	senders map[*appendLane]*sender // only Start uses it
+
+	mu         sync.Mutex
+	unanswered map[uint32]*Appends
+	last       uint32
 }
 
-// StartAppends is Append for many batches, without the wait. They go to the log in order, behind
-// those of every StartAppends that has returned.
-func (d *Door) StartAppends(key *pb.Key, batches []Batch) (Appends, error) {
-	if err := mayAppend(key); err != nil {
-		return Appends{}, err
-	}
-	var one [1]tagged
-	t, binding := &one[0], wire.BindingOf(key)
+// Appends is one request of a stream.
+type Appends struct {
+	stream   *AppendStream
+	batches  []Batch
+	answered chan struct{}
+
+	// The stream's lock guards these. Answers may still come after Wait has given up.
+	statuses []wire.Status
+	left     int
+}
+
+// NewAppendStream begins a stream as if a client with this key had. It needs no closing.
+func (d *Door) NewAppendStream(key *pb.Key) (*AppendStream, error) {
+	return &AppendStream{door: d, key: key, senders: map[*appendLane]*sender{}, unanswered: map[uint32]*Appends{}}, mayAppend(key)
+}
+
+// codedRequest is scratch space for a request's batches, by lane.
+type codedRequest struct {
+	events []byte
+	parts  map[*appendLane][]tagged
+}
+
+var codedRequests = sync.Pool{New: func() any { return &codedRequest{parts: map[*appendLane][]tagged{}} }}
+
+// Start sends at most MaxBatches to the log, in order and behind those of earlier calls. Calls must not overlap.
+func (s *AppendStream) Start(batches []Batch) *Appends {
+	a := &Appends{stream: s, batches: batches, answered: make(chan struct{}), statuses: make([]wire.Status, len(batches))}
 	for i := range batches {
-		b := &batches[i]
+		if b := &batches[i]; b.Err != nil {
+			continue
+		} else if err := wire.CheckAppend(b.Cursor, b.Events); err != nil {
+			b.Err = pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+		} else {
+			a.left++
+		}
+	}
+	if a.left == 0 {
+		close(a.answered)
+		return a
+	}
+	number, binding := s.enlist(a), wire.BindingOf(s.key)
+
+	coded := codedRequests.Get().(*codedRequest)
+	defer codedRequests.Put(coded)
+	coded.events = coded.events[:0]
+	for i := range batches {
+		b, start := &batches[i], len(coded.events)
 		if b.Err != nil {
 			continue
 		}
-		if err := wire.CheckAppend(b.Cursor, b.Events); err != nil {
-			b.Err = pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+		for _, e := range b.Events {
+			coded.events = wire.AppendEvent(coded.events, e)
+		}
+		t := tagged{Append: b.Append, tag: number | uint32(i), events: coded.events[start:]}
+		t.Secret, t.Count = b.Secret.Bound(binding), uint32(len(b.Events))
+		lane := s.door.sets.laneOf(b.Shard)
+		coded.parts[lane] = append(coded.parts[lane], t)
+	}
+	for lane, part := range coded.parts {
+		if len(part) == 0 {
+			delete(coded.parts, lane)
 			continue
 		}
-		t.Append, t.events = b.Append, t.events[:0]
-		t.Secret, t.Count = b.Secret.Bound(binding), uint32(len(b.Events))
-		for _, e := range b.Events {
-			t.events = wire.AppendEvent(t.events, e)
-		}
-		b.from.status = make(chan wire.Status, 1)
-		b.Status = d.sets.laneOf(b.Shard).add(&b.from, one[:], len(t.events)+commandOverhead)
+		s.add(lane, part)
+		clear(part)
+		coded.parts[lane] = part[:0]
 	}
-	return Appends{d, key, batches}, nil
+	return a
 }
 
-// Wait gives every batch its answer.
-func (a Appends) Wait(ctx context.Context) {
-	var retries errgroup.Group
-	retries.SetLimit(retriesAtOnce)
+// enlist gives a request a number that no unanswered one has.
+func (s *AppendStream) enlist(a *Appends) uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.last += MaxBatches; s.unanswered[s.last] != nil; {
+		s.last += MaxBatches
+	}
+	s.unanswered[s.last] = a
+	return s.last
+}
+
+func (s *AppendStream) add(lane *appendLane, part []tagged) {
+	if s.senders[lane] == nil {
+		s.senders[lane] = &sender{stream: s}
+	}
+	size := commandOverhead
+	for i := range part {
+		size += wire.AckSize + len(part[i].Cursor) + len(part[i].events) + int(part[i].Count)*eventCost
+	}
+	if refused := lane.add(s.senders[lane], part, size); refused != 0 {
+		s.answer(len(part), func(i int) (uint32, wire.Status) { return part[i].tag, refused })
+	}
+}
+
+// answer takes the statuses of some batches.
+func (s *AppendStream) answer(count int, each func(i int) (tag uint32, _ wire.Status)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var a *Appends
+	var number uint32
+	for i := range count {
+		tag, status := each(i)
+		if of := tag &^ (MaxBatches - 1); a == nil || of != number {
+			a, number = s.unanswered[of], of
+		}
+		a.statuses[tag-number] = status
+		if a.left--; a.left == 0 {
+			delete(s.unanswered, number)
+			close(a.answered)
+		}
+	}
+}
+
+// Wait gives every batch its answer. One that has none when ctx ends gets CODE_UNAVAILABLE, and may still be stored.
+func (a *Appends) Wait(ctx context.Context) {
+	s := a.stream
+	_, unanswered := receive(ctx, s.door, a.answered)
+	s.mu.Lock()
+	for i, status := range a.statuses {
+		if b := &a.batches[i]; b.Err == nil {
+			if b.Status = status; status == 0 {
+				b.Err = unanswered
+			}
+		}
+	}
+	s.mu.Unlock()
+
+	var comparisons errgroup.Group
+	comparisons.SetLimit(comparisonsAtOnce)
 	for i := range a.batches {
-		b := &a.batches[i]
-		if b.Err != nil || b.Status != 0 {
-			continue
-		}
-		select {
-		case b.Status = <-b.from.status:
-		default:
-			b.Status, b.Err = receive(ctx, a.door, b.from.status)
-		}
-		if b.Status == wire.Repeated || b.Status == wire.Busy { // Append sees to it that a repeat is compared
-			retries.Go(func() error {
-				b.Status, b.Err = a.door.Append(ctx, a.key, b.Append, b.Events)
+		if b := &a.batches[i]; b.Status == wire.Repeated {
+			comparisons.Go(func() error {
+				b.Status, b.Err = s.door.compare(ctx, s.key, &b.Append, b.Events)
 				return nil
 			})
 		}
 	}
-	_ = retries.Wait() // the errors are in the batches
+	_ = comparisons.Wait() // the errors are in the batches
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	maxBatches = 16384
+	maxBatches = door.MaxBatches
 	// The door reads no further in a stream that has this many requests or bytes unanswered.
 	streamRequests, streamBytes = 256, 8 << 20
 	// batchCost is what a batch takes in memory besides its events, and eventCost what an event takes besides its bytes.
@@ -28,14 +28,14 @@ const (
 
 // startedAppends is a request whose batches are on their way.
 type startedAppends struct {
-	door.Appends
+	*door.Appends
 	batches []door.Batch
 	size    int64
 }
 
 var errIncomplete = pb.Errorf(pb.Code_CODE_INVALID, "an append needs the shard_id and token of its grant, and as seq the stream's next number")
 
-func (s service) startAppends(ctx context.Context, req *pb.AppendManyRequest) (*startedAppends, error) {
+func startAppends(to *door.AppendStream, req *pb.AppendManyRequest) (*startedAppends, error) {
 	if req.GetSession().GetSecret() == 0 || req.GetSession().GetOpened() == 0 {
 		return nil, invalid("the request needs the session that OpenSession returned, with both secret and opened")
 	}
@@ -44,18 +44,17 @@ func (s service) startAppends(ctx context.Context, req *pb.AppendManyRequest) (*
 	}
 	a := &startedAppends{batches: make([]door.Batch, len(req.GetBatches()))}
 	for i, b := range req.GetBatches() {
-		to := &a.batches[i]
-		to.Append = wire.Append{Secret: wire.Secret(req.GetSession().GetSecret()), Shard: wire.ShardID(b.GetShardId()),
+		batch := &a.batches[i]
+		batch.Append = wire.Append{Secret: wire.Secret(req.GetSession().GetSecret()), Shard: wire.ShardID(b.GetShardId()),
 			Token: wire.Token(b.GetToken()), Seq: wire.Seq(b.GetSeq()), Cursor: b.GetCursor()}
-		to.Events = b.GetEvents()
+		batch.Events = b.GetEvents()
 		if b.ShardId == nil || b.GetToken() == 0 || b.GetSeq() == 0 {
-			to.Err = errIncomplete
+			batch.Err = errIncomplete
 		}
-		a.size += batchCost + int64(wire.CodedSize(to.Events)) + eventCost*int64(len(to.Events))
+		a.size += batchCost + int64(wire.CodedSize(batch.Events)) + eventCost*int64(len(batch.Events))
 	}
-	var err error
-	a.Appends, err = s.door.StartAppends(keyOf(ctx), a.batches)
-	return a, connectError(err)
+	a.Appends = to.Start(a.batches)
+	return a, nil
 }
 
 func (s service) finishAppends(ctx context.Context, a *startedAppends) *pb.AppendManyResponse {
@@ -79,7 +78,11 @@ func (s service) finishAppends(ctx context.Context, a *startedAppends) *pb.Appen
 }
 
 func (s service) AppendMany(ctx context.Context, req *pb.AppendManyRequest) (*pb.AppendManyResponse, error) {
-	a, err := s.startAppends(ctx, req)
+	to, err := s.door.NewAppendStream(keyOf(ctx))
+	if err != nil {
+		return nil, connectError(err)
+	}
+	a, err := startAppends(to, req)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +91,10 @@ func (s service) AppendMany(ctx context.Context, req *pb.AppendManyRequest) (*pb
 
 // AppendStream starts each request as it arrives, while another goroutine answers them in order.
 func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb.AppendManyRequest, pb.AppendManyResponse]) error {
+	to, err := s.door.NewAppendStream(keyOf(ctx))
+	if err != nil {
+		return connectError(err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body := ctx.Value(bodyInContext{}).(*countedBody)
@@ -124,7 +131,7 @@ func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb
 		} else if err != nil {
 			return err
 		}
-		a, err := s.startAppends(ctx, req)
+		a, err := startAppends(to, req)
 		if err != nil {
 			return err
 		}
