@@ -263,8 +263,8 @@ func (c *cluster) connect(ctx context.Context, p *process, config driftproof.Con
 }
 
 // newClient returns a client on a host of its own, which faults can hit.
-func (w *world) newClient(name string, config driftproof.Config) (*process, *driftproof.Client) {
+func (w *world) newClient(name string) (*process, *driftproof.Client) {
 	p := w.newProcess(w.newHost(name))
 	w.locked(func() { w.clients = append(w.clients, p.host) })
-	return p, w.cluster.connect(context.Background(), p, config)
+	return p, w.cluster.connect(context.Background(), p, driftproof.Config{})
 }

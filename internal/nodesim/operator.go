@@ -22,7 +22,7 @@ type operator struct {
 func (w *world) operate(name string, acts ...func(operator)) {
 	w.spawn(name+" to finish", func() {
 		o := operator{w: w, dice: newDice(w.seed, name+" acts")}
-		o.p, o.c = w.newClient(name, driftproof.Config{})
+		o.p, o.c = w.newClient(name)
 		if slices.Contains(w.setup.Faults, "lag") {
 			w.locked(func() { o.p.host.lag = 0.1 })
 		}
@@ -59,8 +59,7 @@ func (o operator) insist(what string, command func(context.Context) error, allow
 }
 
 func (o operator) describe(shard string) driftproof.ShardInfo {
-	info, _ := o.w.describe(context.Background(), o.p.host.name, o.c, shard)
-	return info
+	return o.w.describe(context.Background(), o.p.host.name, o.c, shard)
 }
 
 func (o operator) revoke() {

@@ -34,7 +34,7 @@ func (w *world) play() {
 	go w.follow(followed)
 	go w.browse()
 	feed := w.newConsumer("consumer", driftproof.FeedOptions{Prefix: pick(d, "", "", "named/"), Shares: pick(d, 1, 1, 3), SkipTrimmed: true})
-	feedProcess, feedClient := w.newClient(feed.name, driftproof.Config{})
+	feedProcess, feedClient := w.newClient(feed.name)
 	w.spawn("the consumer to rest", func() { feed.run(w.stormy, feedProcess, feedClient) })
 	w.startOperators()
 	go storm{w, newDice(w.seed, "storm")}.rage()

@@ -11,8 +11,9 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 )
 
-// read makes one Read and checks it. It returns the number after the last event, or 0 if there was none.
-func (w *world) read(ctx context.Context, who string, c *driftproof.Client, shard string, o driftproof.ReadOptions, each func(seq)) (next seq) {
+// read makes one Read and checks it. each, if set, is told the number after each event.
+func (w *world) read(ctx context.Context, who string, c *driftproof.Client, shard string, o driftproof.ReadOptions, each func(seq)) {
+	var next seq
 	l := w.ledger
 	who = fmt.Sprintf("%s, reading %+v,", who, o)
 	was, began, whole := l.bounds()[shard], l.now(), true
@@ -21,9 +22,9 @@ func (w *world) read(ctx context.Context, who string, c *driftproof.Client, shar
 			if l.startsAt(who, shard, trimmed.First); trimmed.First <= max(next, o.From) {
 				w.failf("%s was told that %s starts at %d, so nothing that it wanted is gone", who, shard, trimmed.First)
 			}
-			return next
+			return
 		} else if !w.expect(ctx, err, who+" "+shard) {
-			return next
+			return
 		}
 		switch due := max(next, o.From); {
 		case due != 0 && e.Seq != due || e.Shard != shard:
@@ -48,27 +49,26 @@ func (w *world) read(ctx context.Context, who string, c *driftproof.Client, shar
 	case o.From < was.end:
 		w.failf("promise 1: %s got nothing of %s, after number %d was confirmed or read", who, shard, was.end-1)
 	}
-	return next
 }
 
 // describe makes one Describe and checks it.
-func (w *world) describe(ctx context.Context, who string, c *driftproof.Client, shard string) (driftproof.ShardInfo, bool) {
+func (w *world) describe(ctx context.Context, who string, c *driftproof.Client, shard string) driftproof.ShardInfo {
 	was, began := w.ledger.bounds()[shard], w.ledger.now()
 	info, err := c.Describe(ctx, shard)
 	if !w.expect(ctx, err, who+" describing "+shard) {
-		return info, false
+		return info
 	}
 	w.ledger.endsAt(who, shard, info.Next, was, began)
 	if w.ledger.startsAt(who, shard, info.First); info.First < was.gone {
 		w.failf("%s found that %s starts at %d, after a trim below %d was confirmed", who, shard, info.First, was.gone)
 	}
-	return info, true
+	return info
 }
 
 // browse makes reads and queries of every kind.
 func (w *world) browse() {
 	const who = "reader"
-	p, c := w.newClient(who, driftproof.Config{})
+	p, c := w.newClient(who)
 	d := newDice(w.seed, "reads")
 	for p.rest(w.loaded, d.upTo(400*time.Millisecond)) {
 		shard := pick(d, allShards[0], pick(d, allShards...), pick(d, allShards...))
@@ -102,7 +102,7 @@ func (w *world) browse() {
 // follow follows one stream and its owner, until it has all that was confirmed before the load ended.
 func (w *world) follow(shard string) {
 	who := "follower of " + shard
-	_, c := w.newClient(who, driftproof.Config{})
+	_, c := w.newClient(who)
 	go func() {
 		var last token
 		for info, err := range c.WatchOwner(w.loaded, shard) {
@@ -115,7 +115,7 @@ func (w *world) follow(shard string) {
 	var from seq
 	for {
 		w.read(context.Background(), who, c, shard, driftproof.ReadOptions{From: from, Follow: true}, func(next seq) { w.followed.Store(shard, next) })
-		info, _ := w.describe(context.Background(), who, c, shard) // the read ended at a trim
+		info := w.describe(context.Background(), who, c, shard) // the read ended at a trim
 		from = info.First
 	}
 }
