@@ -27,6 +27,8 @@ const (
 	// A callee shows this often that it is alive, and a caller gives up after patience with no frame.
 	pulse    = 250 * time.Millisecond
 	patience = 8 * pulse
+	// A callee that has asked its caller for something waits this long.
+	callerPatience = 5 * patience
 	// maxIdle connections to one node are kept.
 	maxIdle = 16
 )
@@ -38,6 +40,7 @@ var ErrUnreachable = errors.New("no answer")
 type Conn struct {
 	conn   net.Conn
 	frames *wire.Reader
+	clock  clock.Clock // only of a callee
 
 	sending sync.Mutex
 	buf     []byte
@@ -59,7 +62,11 @@ func (c *Conn) Send(t wire.Type, parts ...[]byte) error {
 }
 
 // Next returns the caller's next frame to a callee. Its body, like the request's, is valid until the next.
-func (c *Conn) Next() (wire.Type, []byte, error) { return c.frames.Next() }
+// A caller that has been paused or cut off must not keep what the callee holds, so it gets only so long.
+func (c *Conn) Next() (wire.Type, []byte, error) {
+	defer c.clock.AfterFunc(callerPatience, func() { _ = c.conn.Close() }).Stop()
+	return c.frames.Next()
+}
 
 // Handler answers one call. Its context ends if the caller is found to be gone.
 type Handler func(ctx context.Context, c *Conn, t wire.Type, request []byte) (result []byte, _ error)
@@ -70,6 +77,7 @@ func Serve(ctx context.Context, clk clock.Clock, conn net.Conn, handle Handler) 
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := newConn(conn)
+	c.clock = clk
 	for {
 		t, request, err := c.frames.Next()
 		if err != nil {

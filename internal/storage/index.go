@@ -161,6 +161,7 @@ func (x *indexer) step() bool {
 		x.toPlan.ring()
 		return true
 	}
+	x.behindSince.Store(0)
 	_ = x.problems.report(indexing, nil)
 	return false
 }

@@ -23,8 +23,9 @@ const (
 )
 
 var (
-	// ErrMissing says that the log does not have a bundle, and ErrDamaged that it had one until now.
+	// ErrMissing says that the log does not have a bundle.
 	ErrMissing = errors.New("it is not in the bundle log")
+	// ErrDamaged says that it had one until now.
 	ErrDamaged = errors.New("its copy in the bundle log is damaged")
 	// ErrBacklog says that the disk is too far behind.
 	ErrBacklog = errors.New("the bundle log's disk is too far behind")

@@ -167,7 +167,7 @@ func TestEveryNodeGetsEveryRunAndASeedReplaysExactly(t *testing.T) {
 		return w.trace
 	}
 	for seed := range uint64(6) {
-		if !slices.Equal(story(seed), story(seed)) { //nolint:staticcheck // that is the test
+		if !slices.Equal(story(seed), story(seed)) {
 			t.Fatalf("seed %d gave two stories", seed)
 		}
 	}

@@ -65,7 +65,8 @@ func (u *Unpacked) Events(want func(wire.ShardID) bool, yield func(wire.ShardID,
 			continue
 		}
 		e := run.Event{Seq: a.Seq, Token: a.Token, UnixMilli: v.GetUnixMs(), Index: v.GetIndex(), ServiceMilli: v.GetServiceMs()}
-		coded, ok := u.events[offset:offset+int(a.Size)], false
+		coded := u.events[offset : offset+int(a.Size)]
+		var ok bool
 		for ; e.Seq < a.Seq+wire.Seq(a.Count); e.Seq++ {
 			if e.Data, coded, ok = wire.NextEvent(coded); !ok {
 				return errShort(a.Shard, e.Index)

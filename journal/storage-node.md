@@ -1,0 +1,52 @@
+# The storage node
+
+## Problem
+
+Every server unpacked each event into a tail, sealed it into a run, and merged it twice: 1.4 µs an event to seal and 3.1 µs with one merge, on each of them.
+A model with everything in memory said that keeping the log as level 0 and sorting once in a set would cost about 40 ns on each node and 1.5 µs on one.
+
+## Measured
+
+`BenchmarkHistory`: one node, 2 million streams, driftlab's payloads, 250 appends to a bundle and a hundred bundles to a sync, on a real file system. The times are the
+whole process's CPU, in ns an event. Each row is one run of 3 or 4 million events, on 32 cores with a load average of 20 to 40, so they are rough.
+
+| Change | Store | Index | Sort | Check | Bytes at rest |
+| --- | --- | --- | --- | --- | --- |
+| First version | 132 | 204 | 2,495 | 873 | 58 |
+| **The memory for sorting is reused** (first window left out) | 166 | 173 | 1,674 | 812 | 58 |
+| And the index is sized like the last window's, with its slots read ahead | 154 | 194 | 1,594 | 776 | 58 |
+
+The profile of the first row had MinLZ at 0.86 µs an event, most of it in faults on new pages. The third change gained nothing, and was taken out.
+Three nodes together thus spend about 3.5 µs, leaving out the network and the third node's copy. Storing and indexing are eight times the model, which had no file.
+
+A stream's last 10 events took 95 µs at the median and 0.4 ms at the p99, and opening took 30 ms, both with only four runs. **We have not measured 300 million events,**
+a live follower's lag, or tiny events. A start does not depend on the amount stored, except for listing the runs: it reads the headers of about three windows' bundles.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Is a run of this history? | Its name has the verdicts' digests at both ends, and must chain up to the ledger | Terms and marker files, which needed a stop and a restart, and proved nothing if a term was used again |
+| A merged run that holds both histories | It lists the cuts inside it and each ended range's index, so its parts are written again as they were | Shortening it by the state, which left nodes with different boundaries |
+| A lost run that no peer has | Once a majority says so, the run before the hole is taken on trust | Refusing everything before the hole |
+| Checking | A sum of hashes of the events, from the bundles and from the run. It needs no memory and shares no code with sorting | Sorting again and comparing, at twice the time and 300 MiB |
+| Cold reads over many runs | A filter of streams in each run: exact at 256 KiB for 2 million streams, and otherwise 8 to 16 bits a stream | Back-pointers, for which the sorter needs each stream's last run, also after a restart |
+| Merging | Only small groups, groups due for the archive, and past 240 runs of a level. Level 1 goes to the archive | Archiving level 2, which is now 64 GiB of events and a second rewrite |
+| A bundle that the disk lacks | Reads take it from a peer, and `complete` waits for the sync | Reading only what is synced here, with which a full disk stops reads |
+| A bundle that is sent again | It is written again, unless this process synced it | Trusting a header found at the start, whose body may be torn |
+| First kept numbers for a remote node | It asks for 4,096 streams at a time, during the call | Sending 2 million rows with every sweep |
+
+## What went wrong
+
+- **Deleting a set that a state no longer lists.** The model checker showed that such a state may be a former leader's, and that an old receipt counts again if the node is
+  listed again. The node keeps the files.
+- **A wrong run could block its window.** Its sorter had left the window to that run, and so never checked it, while the others waited for it to go. It now goes back for the bundles.
+- **A failed write stayed a problem for good** on a node that got no more bundles. It now probes its disk.
+- **A log that loses its end usually stops inside a window,** since heads are small. That window's bundles are long gone, so the set could never seal again.
+  They are now made again from the run that is set aside, without their cursors.
+
+## What is left
+
+- A run of format version 1 knows no cuts. If it reaches past the end of a log that has lost entries, it is set aside whole, and only a peer can give back its start.
+- If the lost entries trimmed all of a verdict's events, and the run was written again, that bundle cannot be made again, and the set cannot seal.
+- Erasure must cover `runs`, `abandoned`, `bundles` and the spares. A reused segment keeps old bytes behind its new ones until it is dropped too.
