@@ -244,6 +244,69 @@ func (Change_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{11, 0}
 }
 
+type ChangeSetsRequest_Action int32
+
+const (
+	ChangeSetsRequest_ACTION_UNSPECIFIED ChangeSetsRequest_Action = 0
+	// Make a set of `nodes`, and give it an even share of new appends.
+	ChangeSetsRequest_ACTION_ADD ChangeSetsRequest_Action = 1
+	// Put the one node in `nodes` in the place of `old_node`. It copies the set's events.
+	ChangeSetsRequest_ACTION_REPLACE_NODE ChangeSetsRequest_Action = 2
+	// Send the appends of `set` to the other sets. It keeps its events.
+	ChangeSetsRequest_ACTION_DRAIN ChangeSetsRequest_Action = 3
+	// Give a drained `set` a share of new appends again.
+	ChangeSetsRequest_ACTION_RESUME ChangeSetsRequest_Action = 4
+	// Have the servers copy the events of a drained `set`, and hold them from then on.
+	ChangeSetsRequest_ACTION_REMOVE ChangeSetsRequest_Action = 5
+)
+
+// Enum value maps for ChangeSetsRequest_Action.
+var (
+	ChangeSetsRequest_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_ADD",
+		2: "ACTION_REPLACE_NODE",
+		3: "ACTION_DRAIN",
+		4: "ACTION_RESUME",
+		5: "ACTION_REMOVE",
+	}
+	ChangeSetsRequest_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED":  0,
+		"ACTION_ADD":          1,
+		"ACTION_REPLACE_NODE": 2,
+		"ACTION_DRAIN":        3,
+		"ACTION_RESUME":       4,
+		"ACTION_REMOVE":       5,
+	}
+)
+
+func (x ChangeSetsRequest_Action) Enum() *ChangeSetsRequest_Action {
+	p := new(ChangeSetsRequest_Action)
+	*p = x
+	return p
+}
+
+func (x ChangeSetsRequest_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeSetsRequest_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_driftproof_v1_driftproof_proto_enumTypes[3].Descriptor()
+}
+
+func (ChangeSetsRequest_Action) Type() protoreflect.EnumType {
+	return &file_driftproof_v1_driftproof_proto_enumTypes[3]
+}
+
+func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeSetsRequest_Action.Descriptor instead.
+func (ChangeSetsRequest_Action) EnumDescriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54, 0}
+}
+
 type MemberRequest_Action int32
 
 const (
@@ -285,11 +348,11 @@ func (x MemberRequest_Action) String() string {
 }
 
 func (MemberRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_driftproof_v1_driftproof_proto_enumTypes[3].Descriptor()
+	return file_driftproof_v1_driftproof_proto_enumTypes[4].Descriptor()
 }
 
 func (MemberRequest_Action) Type() protoreflect.EnumType {
-	return &file_driftproof_v1_driftproof_proto_enumTypes[3]
+	return &file_driftproof_v1_driftproof_proto_enumTypes[4]
 }
 
 func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
@@ -298,7 +361,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type Error struct {
@@ -3469,6 +3532,375 @@ func (x *ListKeysResponse) GetKeys() []*Key {
 	return nil
 }
 
+type StorageNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No server and no other storage node has this id.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	PeerAddr      string `protobuf:"bytes,2,opt,name=peer_addr,json=peerAddr,proto3" json:"peer_addr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageNode) Reset() {
+	*x = StorageNode{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageNode) ProtoMessage() {}
+
+func (x *StorageNode) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
+func (*StorageNode) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *StorageNode) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StorageNode) GetPeerAddr() string {
+	if x != nil {
+		return x.PeerAddr
+	}
+	return ""
+}
+
+type StorageNodeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *StorageNode           `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// member, joining or leaving.
+	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	// Why the node is not a whole and working copy. Empty if it is.
+	Problem       string `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
+	DiskFreeBytes uint64 `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	SealedBytes   uint64 `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
+	SealedEvents  uint64 `protobuf:"varint,6,opt,name=sealed_events,json=sealedEvents,proto3" json:"sealed_events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageNodeStatus) Reset() {
+	*x = StorageNodeStatus{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageNodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageNodeStatus) ProtoMessage() {}
+
+func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageNodeStatus.ProtoReflect.Descriptor instead.
+func (*StorageNodeStatus) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *StorageNodeStatus) GetNode() *StorageNode {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *StorageNodeStatus) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *StorageNodeStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *StorageNodeStatus) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *StorageNodeStatus) GetSealedBytes() uint64 {
+	if x != nil {
+		return x.SealedBytes
+	}
+	return 0
+}
+
+func (x *StorageNodeStatus) GetSealedEvents() uint64 {
+	if x != nil {
+		return x.SealedEvents
+	}
+	return 0
+}
+
+// StorageSet is 3 or 5 nodes that each hold a copy of some shards' events. Set 0 is the servers themselves.
+type StorageSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// active, drained, removing or removed. The servers hold the events of a removed set.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// How many of the 256 slots, among which the shards are spread, send their appends to this set.
+	Slots uint32               `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	Nodes []*StorageNodeStatus `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Why the set takes no appends, or what it is busy with. Empty if it is well.
+	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageSet) Reset() {
+	*x = StorageSet{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageSet) ProtoMessage() {}
+
+func (x *StorageSet) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageSet.ProtoReflect.Descriptor instead.
+func (*StorageSet) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *StorageSet) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StorageSet) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *StorageSet) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *StorageSet) GetNodes() []*StorageNodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *StorageSet) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+type ListSetsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSetsRequest) Reset() {
+	*x = ListSetsRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSetsRequest) ProtoMessage() {}
+
+func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSetsRequest.ProtoReflect.Descriptor instead.
+func (*ListSetsRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+}
+
+type ListSetsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sets          []*StorageSet          `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSetsResponse) Reset() {
+	*x = ListSetsResponse{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSetsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSetsResponse) ProtoMessage() {}
+
+func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSetsResponse.ProtoReflect.Descriptor instead.
+func (*ListSetsResponse) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ListSetsResponse) GetSets() []*StorageSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+// ChangeSetsRequest changes nothing if it is sent twice. New nodes must be running.
+type ChangeSetsRequest struct {
+	state  protoimpl.MessageState   `protogen:"open.v1"`
+	Action ChangeSetsRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=driftproof.v1.ChangeSetsRequest_Action" json:"action,omitempty"`
+	// Required where the action names it. It is marked optional so that leaving it out is not taken for set 0.
+	Set           *uint32        `protobuf:"varint,2,opt,name=set,proto3,oneof" json:"set,omitempty"`
+	Nodes         []*StorageNode `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	OldNode       uint64         `protobuf:"varint,4,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeSetsRequest) Reset() {
+	*x = ChangeSetsRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeSetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeSetsRequest) ProtoMessage() {}
+
+func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeSetsRequest.ProtoReflect.Descriptor instead.
+func (*ChangeSetsRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ChangeSetsRequest) GetAction() ChangeSetsRequest_Action {
+	if x != nil {
+		return x.Action
+	}
+	return ChangeSetsRequest_ACTION_UNSPECIFIED
+}
+
+func (x *ChangeSetsRequest) GetSet() uint32 {
+	if x != nil && x.Set != nil {
+		return *x.Set
+	}
+	return 0
+}
+
+func (x *ChangeSetsRequest) GetNodes() []*StorageNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ChangeSetsRequest) GetOldNode() uint64 {
+	if x != nil {
+		return x.OldNode
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3481,7 +3913,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3925,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3938,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Member) GetId() uint64 {
@@ -3547,7 +3979,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3991,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +4004,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -3597,7 +4029,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +4041,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +4054,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
 }
 
 type ActivityRequest struct {
@@ -3633,7 +4065,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +4077,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +4090,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -3676,7 +4108,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +4120,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +4133,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -3754,7 +4186,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +4198,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +4211,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -3875,14 +4307,15 @@ type ClusterStatus struct {
 	ServiceTimeMs uint64          `protobuf:"varint,11,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
 	// Where sessions, shards, events and service_time_ms come from. "current": the leader. "last_known":
 	// the server that has applied the most, as no leader can say. "unknown": no server can say, and they are 0.
-	Totals        string `protobuf:"bytes,12,opt,name=totals,proto3" json:"totals,omitempty"`
+	Totals        string        `protobuf:"bytes,12,opt,name=totals,proto3" json:"totals,omitempty"`
+	Sets          []*StorageSet `protobuf:"bytes,13,rep,name=sets,proto3" json:"sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +4327,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +4340,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -3994,6 +4427,13 @@ func (x *ClusterStatus) GetTotals() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetSets() []*StorageSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
 type ActivityResponse_HotShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -4005,7 +4445,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4457,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4470,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -4058,7 +4498,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4510,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4523,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -4339,7 +4779,41 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bafter_id\x18\x01 \x01(\x04R\aafterId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\":\n" +
 	"\x10ListKeysResponse\x12&\n" +
-	"\x04keys\x18\x01 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\"l\n" +
+	"\x04keys\x18\x01 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\":\n" +
+	"\vStorageNode\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
+	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\"\xe1\x01\n" +
+	"\x11StorageNodeStatus\x12.\n" +
+	"\x04node\x18\x01 \x01(\v2\x1a.driftproof.v1.StorageNodeR\x04node\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\x12&\n" +
+	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
+	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
+	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\x9a\x01\n" +
+	"\n" +
+	"StorageSet\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
+	"\x05slots\x18\x03 \x01(\rR\x05slots\x126\n" +
+	"\x05nodes\x18\x04 \x03(\v2 .driftproof.v1.StorageNodeStatusR\x05nodes\x12\x18\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x11\n" +
+	"\x0fListSetsRequest\"A\n" +
+	"\x10ListSetsResponse\x12-\n" +
+	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xc4\x02\n" +
+	"\x11ChangeSetsRequest\x12?\n" +
+	"\x06action\x18\x01 \x01(\x0e2'.driftproof.v1.ChangeSetsRequest.ActionR\x06action\x12\x15\n" +
+	"\x03set\x18\x02 \x01(\rH\x00R\x03set\x88\x01\x01\x120\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1a.driftproof.v1.StorageNodeR\x05nodes\x12\x19\n" +
+	"\bold_node\x18\x04 \x01(\x04R\aoldNode\"\x81\x01\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"ACTION_ADD\x10\x01\x12\x17\n" +
+	"\x13ACTION_REPLACE_NODE\x10\x02\x12\x10\n" +
+	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
+	"\rACTION_RESUME\x10\x04\x12\x11\n" +
+	"\rACTION_REMOVE\x10\x05B\x06\n" +
+	"\x04_set\"l\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12\x1b\n" +
@@ -4384,7 +4858,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\t \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\xe6\x02\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\x95\x03\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -4398,7 +4872,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06events\x18\n" +
 	" \x01(\x04R\x06events\x12&\n" +
 	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs\x12\x16\n" +
-	"\x06totals\x18\f \x01(\tR\x06totals*\xf1\x02\n" +
+	"\x06totals\x18\f \x01(\tR\x06totals\x12-\n" +
+	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets*\xf1\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +
@@ -4424,7 +4899,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xac\x0e\n" +
+	"ROLE_ADMIN\x10\x032\xc4\x0f\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -4453,7 +4928,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
 	"\x04Trim\x12\x1a.driftproof.v1.TrimRequest\x1a\x18.driftproof.v1.ShardInfo\x12A\n" +
 	"\fPutRetention\x12\x1c.driftproof.v1.RetentionRule\x1a\x13.driftproof.v1.Done\x12Z\n" +
-	"\rListRetention\x12#.driftproof.v1.ListRetentionRequest\x1a$.driftproof.v1.ListRetentionResponseB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\rListRetention\x12#.driftproof.v1.ListRetentionRequest\x1a$.driftproof.v1.ListRetentionResponse\x12K\n" +
+	"\bListSets\x12\x1e.driftproof.v1.ListSetsRequest\x1a\x1f.driftproof.v1.ListSetsResponse\x12I\n" +
+	"\n" +
+	"ChangeSets\x12 .driftproof.v1.ChangeSetsRequest\x1a\x19.driftproof.v1.StorageSetB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_v1_driftproof_proto_rawDescOnce sync.Once
@@ -4467,165 +4945,182 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 	return file_driftproof_v1_driftproof_proto_rawDescData
 }
 
-var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(Role)(0),                         // 1: driftproof.v1.Role
 	(Change_Kind)(0),                  // 2: driftproof.v1.Change.Kind
-	(MemberRequest_Action)(0),         // 3: driftproof.v1.MemberRequest.Action
-	(*Error)(nil),                     // 4: driftproof.v1.Error
-	(*Done)(nil),                      // 5: driftproof.v1.Done
-	(*Session)(nil),                   // 6: driftproof.v1.Session
-	(*OpenSessionRequest)(nil),        // 7: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),              // 8: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),       // 9: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),            // 10: driftproof.v1.AcquireRequest
-	(*LeaseRef)(nil),                  // 11: driftproof.v1.LeaseRef
-	(*ReleaseRequest)(nil),            // 12: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),           // 13: driftproof.v1.JoinPoolRequest
-	(*ChangesRequest)(nil),            // 14: driftproof.v1.ChangesRequest
-	(*Change)(nil),                    // 15: driftproof.v1.Change
-	(*SessionUpdate)(nil),             // 16: driftproof.v1.SessionUpdate
-	(*AppendRequest)(nil),             // 17: driftproof.v1.AppendRequest
-	(*Part)(nil),                      // 18: driftproof.v1.Part
-	(*AppendResponse)(nil),            // 19: driftproof.v1.AppendResponse
-	(*Batch)(nil),                     // 20: driftproof.v1.Batch
-	(*AppendManyRequest)(nil),         // 21: driftproof.v1.AppendManyRequest
-	(*AppendManyResponse)(nil),        // 22: driftproof.v1.AppendManyResponse
-	(*BatchFailure)(nil),              // 23: driftproof.v1.BatchFailure
-	(*SettleRequest)(nil),             // 24: driftproof.v1.SettleRequest
-	(*Settlement)(nil),                // 25: driftproof.v1.Settlement
-	(*SettleResponse)(nil),            // 26: driftproof.v1.SettleResponse
-	(*RevokeRequest)(nil),             // 27: driftproof.v1.RevokeRequest
-	(*DescribeRequest)(nil),           // 28: driftproof.v1.DescribeRequest
-	(*ShardInfo)(nil),                 // 29: driftproof.v1.ShardInfo
-	(*ListShardsRequest)(nil),         // 30: driftproof.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 31: driftproof.v1.ListShardsResponse
-	(*StampRequest)(nil),              // 32: driftproof.v1.StampRequest
-	(*StampResponse)(nil),             // 33: driftproof.v1.StampResponse
-	(*PoolSpec)(nil),                  // 34: driftproof.v1.PoolSpec
-	(*ListPoolsRequest)(nil),          // 35: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),                  // 36: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 37: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 38: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 39: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 40: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 41: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 42: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 43: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 44: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 45: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 46: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 47: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 48: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 49: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 50: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 51: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 52: driftproof.v1.ListKeysResponse
-	(*Member)(nil),                    // 53: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 54: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),             // 55: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 56: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 57: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 58: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 59: driftproof.v1.ClusterStatus
-	(*ActivityResponse_HotShard)(nil), // 60: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 61: driftproof.v1.ActivityResponse.OddClock
+	(ChangeSetsRequest_Action)(0),     // 3: driftproof.v1.ChangeSetsRequest.Action
+	(MemberRequest_Action)(0),         // 4: driftproof.v1.MemberRequest.Action
+	(*Error)(nil),                     // 5: driftproof.v1.Error
+	(*Done)(nil),                      // 6: driftproof.v1.Done
+	(*Session)(nil),                   // 7: driftproof.v1.Session
+	(*OpenSessionRequest)(nil),        // 8: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),              // 9: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),       // 10: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),            // 11: driftproof.v1.AcquireRequest
+	(*LeaseRef)(nil),                  // 12: driftproof.v1.LeaseRef
+	(*ReleaseRequest)(nil),            // 13: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),           // 14: driftproof.v1.JoinPoolRequest
+	(*ChangesRequest)(nil),            // 15: driftproof.v1.ChangesRequest
+	(*Change)(nil),                    // 16: driftproof.v1.Change
+	(*SessionUpdate)(nil),             // 17: driftproof.v1.SessionUpdate
+	(*AppendRequest)(nil),             // 18: driftproof.v1.AppendRequest
+	(*Part)(nil),                      // 19: driftproof.v1.Part
+	(*AppendResponse)(nil),            // 20: driftproof.v1.AppendResponse
+	(*Batch)(nil),                     // 21: driftproof.v1.Batch
+	(*AppendManyRequest)(nil),         // 22: driftproof.v1.AppendManyRequest
+	(*AppendManyResponse)(nil),        // 23: driftproof.v1.AppendManyResponse
+	(*BatchFailure)(nil),              // 24: driftproof.v1.BatchFailure
+	(*SettleRequest)(nil),             // 25: driftproof.v1.SettleRequest
+	(*Settlement)(nil),                // 26: driftproof.v1.Settlement
+	(*SettleResponse)(nil),            // 27: driftproof.v1.SettleResponse
+	(*RevokeRequest)(nil),             // 28: driftproof.v1.RevokeRequest
+	(*DescribeRequest)(nil),           // 29: driftproof.v1.DescribeRequest
+	(*ShardInfo)(nil),                 // 30: driftproof.v1.ShardInfo
+	(*ListShardsRequest)(nil),         // 31: driftproof.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 32: driftproof.v1.ListShardsResponse
+	(*StampRequest)(nil),              // 33: driftproof.v1.StampRequest
+	(*StampResponse)(nil),             // 34: driftproof.v1.StampResponse
+	(*PoolSpec)(nil),                  // 35: driftproof.v1.PoolSpec
+	(*ListPoolsRequest)(nil),          // 36: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),                  // 37: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 38: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 39: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 40: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 41: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 42: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 43: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 44: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 45: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 46: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 47: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 48: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 49: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 50: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 51: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 52: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 53: driftproof.v1.ListKeysResponse
+	(*StorageNode)(nil),               // 54: driftproof.v1.StorageNode
+	(*StorageNodeStatus)(nil),         // 55: driftproof.v1.StorageNodeStatus
+	(*StorageSet)(nil),                // 56: driftproof.v1.StorageSet
+	(*ListSetsRequest)(nil),           // 57: driftproof.v1.ListSetsRequest
+	(*ListSetsResponse)(nil),          // 58: driftproof.v1.ListSetsResponse
+	(*ChangeSetsRequest)(nil),         // 59: driftproof.v1.ChangeSetsRequest
+	(*Member)(nil),                    // 60: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 61: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),             // 62: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 63: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 64: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 65: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 66: driftproof.v1.ClusterStatus
+	(*ActivityResponse_HotShard)(nil), // 67: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 68: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
-	6,  // 1: driftproof.v1.RenewRequest.session:type_name -> driftproof.v1.Session
-	6,  // 2: driftproof.v1.CloseSessionRequest.session:type_name -> driftproof.v1.Session
-	6,  // 3: driftproof.v1.AcquireRequest.session:type_name -> driftproof.v1.Session
-	6,  // 4: driftproof.v1.ReleaseRequest.session:type_name -> driftproof.v1.Session
-	11, // 5: driftproof.v1.ReleaseRequest.leases:type_name -> driftproof.v1.LeaseRef
-	6,  // 6: driftproof.v1.JoinPoolRequest.session:type_name -> driftproof.v1.Session
-	6,  // 7: driftproof.v1.ChangesRequest.session:type_name -> driftproof.v1.Session
+	7,  // 1: driftproof.v1.RenewRequest.session:type_name -> driftproof.v1.Session
+	7,  // 2: driftproof.v1.CloseSessionRequest.session:type_name -> driftproof.v1.Session
+	7,  // 3: driftproof.v1.AcquireRequest.session:type_name -> driftproof.v1.Session
+	7,  // 4: driftproof.v1.ReleaseRequest.session:type_name -> driftproof.v1.Session
+	12, // 5: driftproof.v1.ReleaseRequest.leases:type_name -> driftproof.v1.LeaseRef
+	7,  // 6: driftproof.v1.JoinPoolRequest.session:type_name -> driftproof.v1.Session
+	7,  // 7: driftproof.v1.ChangesRequest.session:type_name -> driftproof.v1.Session
 	2,  // 8: driftproof.v1.Change.kind:type_name -> driftproof.v1.Change.Kind
-	4,  // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
-	6,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
-	15, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
-	6,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
-	18, // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
-	18, // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
-	6,  // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
-	20, // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
-	23, // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
-	4,  // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
-	11, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
-	25, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
-	29, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	34, // 22: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	36, // 23: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	38, // 24: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	38, // 25: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	42, // 26: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	44, // 27: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	46, // 28: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	5,  // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
+	7,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
+	16, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
+	7,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
+	19, // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
+	19, // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
+	7,  // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
+	21, // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
+	24, // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
+	5,  // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
+	12, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
+	26, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
+	30, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
+	35, // 22: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	37, // 23: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	39, // 24: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	39, // 25: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	43, // 26: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	45, // 27: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	47, // 28: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
 	1,  // 29: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	49, // 30: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	3,  // 31: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	53, // 32: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	60, // 33: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	61, // 34: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	53, // 35: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	58, // 36: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	7,  // 37: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	8,  // 38: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	9,  // 39: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	10, // 40: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	12, // 41: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	13, // 42: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	14, // 43: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	17, // 44: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	21, // 45: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	21, // 46: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	24, // 47: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	39, // 48: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	39, // 49: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	41, // 50: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	28, // 51: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	30, // 52: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	35, // 53: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	55, // 54: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	56, // 55: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	32, // 56: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	34, // 57: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	27, // 58: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	45, // 59: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	46, // 60: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	47, // 61: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	16, // 62: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	16, // 63: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	5,  // 64: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	16, // 65: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	16, // 66: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	16, // 67: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	16, // 68: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	19, // 69: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	22, // 70: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	22, // 71: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	26, // 72: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	40, // 73: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	40, // 74: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	43, // 75: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	29, // 76: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	31, // 77: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	37, // 78: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	59, // 79: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	57, // 80: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	33, // 81: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	37, // 82: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	5,  // 83: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	29, // 84: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	5,  // 85: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	48, // 86: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	62, // [62:87] is the sub-list for method output_type
-	37, // [37:62] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	50, // 30: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	54, // 31: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	55, // 32: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	56, // 33: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	3,  // 34: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	54, // 35: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	4,  // 36: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	60, // 37: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	67, // 38: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	68, // 39: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	60, // 40: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	65, // 41: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	56, // 42: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	8,  // 43: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	9,  // 44: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	10, // 45: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	11, // 46: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	13, // 47: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	14, // 48: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	15, // 49: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	18, // 50: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	22, // 51: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	22, // 52: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	25, // 53: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	40, // 54: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	40, // 55: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	42, // 56: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	29, // 57: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	31, // 58: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	36, // 59: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	62, // 60: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	63, // 61: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	33, // 62: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	35, // 63: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	28, // 64: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	46, // 65: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	47, // 66: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	48, // 67: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	57, // 68: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	59, // 69: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	17, // 70: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	17, // 71: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	6,  // 72: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	17, // 73: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	17, // 74: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	17, // 75: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	17, // 76: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	20, // 77: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	23, // 78: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	23, // 79: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	27, // 80: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	41, // 81: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	41, // 82: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	44, // 83: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	30, // 84: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	32, // 85: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	38, // 86: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	66, // 87: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	64, // 88: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	34, // 89: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	38, // 90: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	6,  // 91: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	30, // 92: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	6,  // 93: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	49, // 94: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	58, // 95: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	56, // 96: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	70, // [70:97] is the sub-list for method output_type
+	43, // [43:70] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -4636,13 +5131,14 @@ func file_driftproof_v1_driftproof_proto_init() {
 	file_driftproof_v1_driftproof_proto_msgTypes[13].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   58,
+			NumEnums:      5,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -206,6 +206,7 @@ type Request struct {
 	//	*Request_ListKeys
 	//	*Request_Status
 	//	*Request_Member
+	//	*Request_ChangeSets
 	//	*Request_Digest
 	//	*Request_Activity
 	//	*Request_Incarnation
@@ -569,6 +570,15 @@ func (x *Request) GetMember() *MemberRequest {
 	return nil
 }
 
+func (x *Request) GetChangeSets() *ChangeSetsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ChangeSets); ok {
+			return x.ChangeSets
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetDigest() *DigestRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Digest); ok {
@@ -763,6 +773,10 @@ type Request_Member struct {
 	Member *MemberRequest `protobuf:"bytes,40,opt,name=member,proto3,oneof"` // no body
 }
 
+type Request_ChangeSets struct {
+	ChangeSets *ChangeSetsRequest `protobuf:"bytes,110,opt,name=change_sets,json=changeSets,proto3,oneof"` // set
+}
+
 type Request_Digest struct {
 	Digest *DigestRequest `protobuf:"bytes,49,opt,name=digest,proto3,oneof"` // digest
 }
@@ -854,6 +868,8 @@ func (*Request_Status) isRequest_Body() {}
 
 func (*Request_Member) isRequest_Body() {}
 
+func (*Request_ChangeSets) isRequest_Body() {}
+
 func (*Request_Digest) isRequest_Body() {}
 
 func (*Request_Activity) isRequest_Body() {}
@@ -888,6 +904,7 @@ type Response struct {
 	//	*Response_Activity
 	//	*Response_Stamp
 	//	*Response_Verdict
+	//	*Response_Set
 	//	*Response_Compared
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// A door adds this to its answer to an open or a renewal, if the client lacks the latest.
@@ -1077,6 +1094,15 @@ func (x *Response) GetVerdict() *KeyVerdict {
 	return nil
 }
 
+func (x *Response) GetSet() *StorageSet {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Set); ok {
+			return x.Set
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetCompared() uint32 {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Compared); ok {
@@ -1161,6 +1187,10 @@ type Response_Verdict struct {
 	Verdict *KeyVerdict `protobuf:"bytes,30,opt,name=verdict,proto3,oneof"`
 }
 
+type Response_Set struct {
+	Set *StorageSet `protobuf:"bytes,110,opt,name=set,proto3,oneof"`
+}
+
 type Response_Compared struct {
 	Compared uint32 `protobuf:"varint,80,opt,name=compared,proto3,oneof"` // the append's status
 }
@@ -1196,6 +1226,8 @@ func (*Response_Activity) isResponse_Body() {}
 func (*Response_Stamp) isResponse_Body() {}
 
 func (*Response_Verdict) isResponse_Body() {}
+
+func (*Response_Set) isResponse_Body() {}
 
 func (*Response_Compared) isResponse_Body() {}
 
@@ -1929,8 +1961,10 @@ type Digest struct {
 	Archived uint64 `protobuf:"varint,4,opt,name=archived,proto3" json:"archived,omitempty"`
 	Events   uint64 `protobuf:"varint,5,opt,name=events,proto3" json:"events,omitempty"`
 	// Of the events of each of some equal stretches of the log, from `archived` to `index`.
-	Stretches     []uint64 `protobuf:"fixed64,6,rep,packed,name=stretches,proto3" json:"stretches,omitempty"`
-	EndedRanges   uint64   `protobuf:"fixed64,7,opt,name=ended_ranges,json=endedRanges,proto3" json:"ended_ranges,omitempty"`
+	Stretches   []uint64 `protobuf:"fixed64,6,rep,packed,name=stretches,proto3" json:"stretches,omitempty"`
+	EndedRanges uint64   `protobuf:"fixed64,7,opt,name=ended_ranges,json=endedRanges,proto3" json:"ended_ranges,omitempty"`
+	// In place of the four above, the same for each copy of a set that this server read: its own, and its share of the storage nodes'.
+	Copies        []*CopyDigest `protobuf:"bytes,8,rep,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2014,6 +2048,83 @@ func (x *Digest) GetEndedRanges() uint64 {
 	return 0
 }
 
+func (x *Digest) GetCopies() []*CopyDigest {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+// CopyDigest sums up one node's copy of one set.
+type CopyDigest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Set    uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
+	Node   uint64                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Digest *Digest                `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Why the copy could not be read.
+	Problem       string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyDigest) Reset() {
+	*x = CopyDigest{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyDigest) ProtoMessage() {}
+
+func (x *CopyDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
+func (*CopyDigest) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CopyDigest) GetSet() uint32 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+func (x *CopyDigest) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *CopyDigest) GetDigest() *Digest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *CopyDigest) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 // Genesis holds the settings that a cluster is founded with.
 type Genesis struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2027,7 +2138,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2150,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2163,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -2080,7 +2191,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2203,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2216,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -2143,7 +2254,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2266,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2279,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Topology) GetServer() uint64 {
@@ -2270,7 +2381,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2393,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2406,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2331,7 +2442,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2454,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2467,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -2386,7 +2497,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xc7\x13\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\x8c\x14\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2432,7 +2543,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x0elist_retention\x18% \x01(\v2#.driftproof.v1.ListRetentionRequestH\x00R\rlistRetention\x12=\n" +
 	"\tlist_keys\x18& \x01(\v2\x1e.driftproof.v1.ListKeysRequestH\x00R\blistKeys\x126\n" +
 	"\x06status\x18' \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\x06status\x126\n" +
-	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12<\n" +
+	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12C\n" +
+	"\vchange_sets\x18n \x01(\v2 .driftproof.v1.ChangeSetsRequestH\x00R\n" +
+	"changeSets\x12<\n" +
 	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
 	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12K\n" +
 	"\vincarnation\x18? \x01(\v2'.driftproof.internal.IncarnationRequestH\x00R\vincarnation\x12N\n" +
@@ -2441,7 +2554,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
 	"checkAdmin\x12?\n" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompareB\x06\n" +
-	"\x04body\"\xd3\a\n" +
+	"\x04body\"\x82\b\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -2459,7 +2572,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06digest\x18\x13 \x01(\v2\x1b.driftproof.internal.DigestH\x00R\x06digest\x12=\n" +
 	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivity\x124\n" +
 	"\x05stamp\x18< \x01(\v2\x1c.driftproof.v1.StampResponseH\x00R\x05stamp\x12;\n" +
-	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12\x1c\n" +
+	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12-\n" +
+	"\x03set\x18n \x01(\v2\x19.driftproof.v1.StorageSetH\x00R\x03set\x12\x1c\n" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04passB\x06\n" +
 	"\x04body\"0\n" +
@@ -2504,7 +2618,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\rVerifyRequest\"=\n" +
 	"\rDigestRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc3\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfc\x01\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x14\n" +
@@ -2512,7 +2626,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\barchived\x18\x04 \x01(\x04R\barchived\x12\x16\n" +
 	"\x06events\x18\x05 \x01(\x04R\x06events\x12\x1c\n" +
 	"\tstretches\x18\x06 \x03(\x06R\tstretches\x12!\n" +
-	"\fended_ranges\x18\a \x01(\x06R\vendedRanges\"N\n" +
+	"\fended_ranges\x18\a \x01(\x06R\vendedRanges\x127\n" +
+	"\x06copies\x18\b \x03(\v2\x1f.driftproof.internal.CopyDigestR\x06copies\"\x81\x01\n" +
+	"\n" +
+	"CopyDigest\x12\x10\n" +
+	"\x03set\x18\x01 \x01(\rR\x03set\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\x04R\x04node\x123\n" +
+	"\x06digest\x18\x03 \x01(\v2\x1b.driftproof.internal.DigestR\x06digest\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"N\n" +
 	"\aGenesis\x12\x1b\n" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
@@ -2553,7 +2674,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -2574,126 +2695,133 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*VerifyRequest)(nil),         // 16: driftproof.internal.VerifyRequest
 	(*DigestRequest)(nil),         // 17: driftproof.internal.DigestRequest
 	(*Digest)(nil),                // 18: driftproof.internal.Digest
-	(*Genesis)(nil),               // 19: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 20: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 21: driftproof.internal.Topology
-	(*Membership)(nil),            // 22: driftproof.internal.Membership
-	(*Memberships)(nil),           // 23: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 24: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 25: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 26: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 27: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 28: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 29: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 30: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 31: driftproof.v1.PoolSpec
-	(*TrimRequest)(nil),           // 32: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 33: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 34: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 35: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 36: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 37: driftproof.internal.SetRequest
-	(*SetSteps)(nil),              // 38: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 39: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 40: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 41: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 42: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 43: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 44: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 45: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 46: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 47: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 48: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 49: driftproof.v1.MemberRequest
-	(*ActivityRequest)(nil),       // 50: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 51: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 52: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 53: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 54: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 55: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 56: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 57: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 58: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 59: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 60: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 61: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 62: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 63: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 64: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 65: driftproof.v1.StampResponse
-	(*Member)(nil),                // 66: driftproof.v1.Member
-	(*Layout)(nil),                // 67: driftproof.internal.Layout
+	(*CopyDigest)(nil),            // 19: driftproof.internal.CopyDigest
+	(*Genesis)(nil),               // 20: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 21: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 22: driftproof.internal.Topology
+	(*Membership)(nil),            // 23: driftproof.internal.Membership
+	(*Memberships)(nil),           // 24: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 25: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 26: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 27: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 28: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 29: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 30: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 31: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 32: driftproof.v1.PoolSpec
+	(*TrimRequest)(nil),           // 33: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 34: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 35: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 36: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 37: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 38: driftproof.internal.SetRequest
+	(*SetSteps)(nil),              // 39: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 40: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 41: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 42: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 43: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 44: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 45: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 46: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 47: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 48: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 49: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 50: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 51: driftproof.v1.ChangeSetsRequest
+	(*ActivityRequest)(nil),       // 52: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 53: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 54: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 55: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 56: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 57: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 58: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 59: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 60: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 61: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 62: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 63: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 64: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 65: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 66: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 67: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 68: driftproof.v1.StorageSet
+	(*Member)(nil),                // 69: driftproof.v1.Member
+	(*Layout)(nil),                // 70: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	24, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	25, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	26, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	27, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	28, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	29, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	30, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	31, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	32, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	33, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	34, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	35, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	25, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	26, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	27, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	28, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	29, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	30, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	31, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	32, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	33, // 8: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	34, // 9: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	35, // 10: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	36, // 11: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
 	15, // 12: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
 	16, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	36, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	37, // 15: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	37, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	38, // 15: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
 	9,  // 16: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
 	14, // 17: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
 	10, // 18: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	38, // 19: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	39, // 20: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	40, // 21: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	41, // 22: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	42, // 23: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	43, // 24: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	44, // 25: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	45, // 26: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	46, // 27: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	47, // 28: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	48, // 29: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	49, // 30: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	17, // 31: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	50, // 32: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	11, // 33: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	7,  // 34: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	48, // 35: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	51, // 36: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	52, // 37: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	53, // 38: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	54, // 39: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	55, // 40: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	56, // 41: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	57, // 42: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	58, // 43: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	59, // 44: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	60, // 45: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	61, // 46: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	34, // 47: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	62, // 48: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	63, // 49: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	18, // 50: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	64, // 51: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	65, // 52: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	8,  // 53: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	4,  // 54: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	2,  // 55: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 56: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	53, // 57: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	13, // 58: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	34, // 59: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	66, // 60: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	67, // 61: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	66, // 62: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	22, // 63: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	39, // 19: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	40, // 20: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	41, // 21: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	42, // 22: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	43, // 23: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	44, // 24: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	45, // 25: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	46, // 26: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	47, // 27: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	48, // 28: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	49, // 29: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	50, // 30: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	51, // 31: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	17, // 32: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	52, // 33: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	11, // 34: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	7,  // 35: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	49, // 36: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	53, // 37: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	54, // 38: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	55, // 39: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	56, // 40: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	57, // 41: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	58, // 42: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	59, // 43: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	60, // 44: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	61, // 45: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	62, // 46: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	63, // 47: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	35, // 48: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	64, // 49: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	65, // 50: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	18, // 51: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	66, // 52: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	67, // 53: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	8,  // 54: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	68, // 55: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	4,  // 56: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	2,  // 57: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 58: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	55, // 59: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	13, // 60: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	19, // 61: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	18, // 62: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	35, // 63: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	69, // 64: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	70, // 65: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	69, // 66: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	23, // 67: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2735,6 +2863,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_ListKeys)(nil),
 		(*Request_Status)(nil),
 		(*Request_Member)(nil),
+		(*Request_ChangeSets)(nil),
 		(*Request_Digest)(nil),
 		(*Request_Activity)(nil),
 		(*Request_Incarnation)(nil),
@@ -2760,6 +2889,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Activity)(nil),
 		(*Response_Stamp)(nil),
 		(*Response_Verdict)(nil),
+		(*Response_Set)(nil),
 		(*Response_Compared)(nil),
 	}
 	file_driftproof_internal_protocol_proto_msgTypes[9].OneofWrappers = []any{}
@@ -2769,7 +2899,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,8 @@ const (
 	SetRequest_ACTION_DRAIN SetRequest_Action = 3
 	// Have the servers copy a drained set's history and hold it from then on.
 	SetRequest_ACTION_REMOVE SetRequest_Action = 4
+	// Undo a drain.
+	SetRequest_ACTION_RESUME SetRequest_Action = 5
 )
 
 // Enum value maps for SetRequest_Action.
@@ -45,6 +47,7 @@ var (
 		2: "ACTION_REPLACE",
 		3: "ACTION_DRAIN",
 		4: "ACTION_REMOVE",
+		5: "ACTION_RESUME",
 	}
 	SetRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -52,6 +55,7 @@ var (
 		"ACTION_REPLACE":     2,
 		"ACTION_DRAIN":       3,
 		"ACTION_REMOVE":      4,
+		"ACTION_RESUME":      5,
 	}
 )
 
@@ -1028,19 +1032,20 @@ var File_driftproof_internal_sets_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\n" +
-	"\x1edriftproof/internal/sets.proto\x12\x13driftproof.internal\x1a!driftproof/internal/storage.proto\"\x83\x02\n" +
+	"\x1edriftproof/internal/sets.proto\x12\x13driftproof.internal\x1a!driftproof/internal/storage.proto\"\x96\x02\n" +
 	"\n" +
 	"SetRequest\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.driftproof.internal.SetRequest.ActionR\x06action\x12\x10\n" +
 	"\x03set\x18\x02 \x01(\rR\x03set\x128\n" +
-	"\amembers\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\"i\n" +
+	"\amembers\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\"|\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"ACTION_ADD\x10\x01\x12\x12\n" +
 	"\x0eACTION_REPLACE\x10\x02\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x04\"\xed\x03\n" +
+	"\rACTION_REMOVE\x10\x04\x12\x11\n" +
+	"\rACTION_RESUME\x10\x05\"\xed\x03\n" +
 	"\bSetSteps\x12A\n" +
 	"\brestarts\x18\x01 \x03(\v2%.driftproof.internal.SetSteps.RestartR\brestarts\x126\n" +
 	"\x06voters\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x06voters\x12=\n" +

@@ -85,6 +85,10 @@ const (
 	// DriftproofListRetentionProcedure is the fully-qualified name of the Driftproof's ListRetention
 	// RPC.
 	DriftproofListRetentionProcedure = "/driftproof.v1.Driftproof/ListRetention"
+	// DriftproofListSetsProcedure is the fully-qualified name of the Driftproof's ListSets RPC.
+	DriftproofListSetsProcedure = "/driftproof.v1.Driftproof/ListSets"
+	// DriftproofChangeSetsProcedure is the fully-qualified name of the Driftproof's ChangeSets RPC.
+	DriftproofChangeSetsProcedure = "/driftproof.v1.Driftproof/ChangeSets"
 )
 
 // DriftproofClient is a client for the driftproof.v1.Driftproof service.
@@ -120,6 +124,9 @@ type DriftproofClient interface {
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
 	PutRetention(context.Context, *pb.RetentionRule) (*pb.Done, error)
 	ListRetention(context.Context, *pb.ListRetentionRequest) (*pb.ListRetentionResponse, error)
+	ListSets(context.Context, *pb.ListSetsRequest) (*pb.ListSetsResponse, error)
+	// ChangeSets returns once the change has begun. ListSets shows when any copying has ended.
+	ChangeSets(context.Context, *pb.ChangeSetsRequest) (*pb.StorageSet, error)
 }
 
 // NewDriftproofClient constructs a client for the driftproof.v1.Driftproof service. By default, it
@@ -283,6 +290,18 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("ListRetention")),
 			connect.WithClientOptions(opts...),
 		),
+		listSets: connect.NewClient[pb.ListSetsRequest, pb.ListSetsResponse](
+			httpClient,
+			baseURL+DriftproofListSetsProcedure,
+			connect.WithSchema(driftproofMethods.ByName("ListSets")),
+			connect.WithClientOptions(opts...),
+		),
+		changeSets: connect.NewClient[pb.ChangeSetsRequest, pb.StorageSet](
+			httpClient,
+			baseURL+DriftproofChangeSetsProcedure,
+			connect.WithSchema(driftproofMethods.ByName("ChangeSets")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -313,6 +332,8 @@ type driftproofClient struct {
 	trim          *connect.Client[pb.TrimRequest, pb.ShardInfo]
 	putRetention  *connect.Client[pb.RetentionRule, pb.Done]
 	listRetention *connect.Client[pb.ListRetentionRequest, pb.ListRetentionResponse]
+	listSets      *connect.Client[pb.ListSetsRequest, pb.ListSetsResponse]
+	changeSets    *connect.Client[pb.ChangeSetsRequest, pb.StorageSet]
 }
 
 // OpenSession calls driftproof.v1.Driftproof.OpenSession.
@@ -532,6 +553,24 @@ func (c *driftproofClient) ListRetention(ctx context.Context, req *pb.ListRetent
 	return nil, err
 }
 
+// ListSets calls driftproof.v1.Driftproof.ListSets.
+func (c *driftproofClient) ListSets(ctx context.Context, req *pb.ListSetsRequest) (*pb.ListSetsResponse, error) {
+	response, err := c.listSets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ChangeSets calls driftproof.v1.Driftproof.ChangeSets.
+func (c *driftproofClient) ChangeSets(ctx context.Context, req *pb.ChangeSetsRequest) (*pb.StorageSet, error) {
+	response, err := c.changeSets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DriftproofHandler is an implementation of the driftproof.v1.Driftproof service.
 type DriftproofHandler interface {
 	OpenSession(context.Context, *pb.OpenSessionRequest) (*pb.SessionUpdate, error)
@@ -565,6 +604,9 @@ type DriftproofHandler interface {
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
 	PutRetention(context.Context, *pb.RetentionRule) (*pb.Done, error)
 	ListRetention(context.Context, *pb.ListRetentionRequest) (*pb.ListRetentionResponse, error)
+	ListSets(context.Context, *pb.ListSetsRequest) (*pb.ListSetsResponse, error)
+	// ChangeSets returns once the change has begun. ListSets shows when any copying has ended.
+	ChangeSets(context.Context, *pb.ChangeSetsRequest) (*pb.StorageSet, error)
 }
 
 // NewDriftproofHandler builds an HTTP handler from the service implementation. It returns the path
@@ -724,6 +766,18 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("ListRetention")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofListSetsHandler := connect.NewUnaryHandlerSimple(
+		DriftproofListSetsProcedure,
+		svc.ListSets,
+		connect.WithSchema(driftproofMethods.ByName("ListSets")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftproofChangeSetsHandler := connect.NewUnaryHandlerSimple(
+		DriftproofChangeSetsProcedure,
+		svc.ChangeSets,
+		connect.WithSchema(driftproofMethods.ByName("ChangeSets")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/driftproof.v1.Driftproof/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DriftproofOpenSessionProcedure:
@@ -776,6 +830,10 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofPutRetentionHandler.ServeHTTP(w, r)
 		case DriftproofListRetentionProcedure:
 			driftproofListRetentionHandler.ServeHTTP(w, r)
+		case DriftproofListSetsProcedure:
+			driftproofListSetsHandler.ServeHTTP(w, r)
+		case DriftproofChangeSetsProcedure:
+			driftproofChangeSetsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -883,4 +941,12 @@ func (UnimplementedDriftproofHandler) PutRetention(context.Context, *pb.Retentio
 
 func (UnimplementedDriftproofHandler) ListRetention(context.Context, *pb.ListRetentionRequest) (*pb.ListRetentionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.ListRetention is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) ListSets(context.Context, *pb.ListSetsRequest) (*pb.ListSetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.ListSets is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) ChangeSets(context.Context, *pb.ChangeSetsRequest) (*pb.StorageSet, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.ChangeSets is not implemented"))
 }
