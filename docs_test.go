@@ -45,7 +45,7 @@ func TestNoLinkInTheDocsIsDead(t *testing.T) {
 		switch {
 		case err != nil:
 			return err
-		case d.IsDir() && page != "." && strings.HasPrefix(d.Name(), "."):
+		case d.IsDir() && page != "." && (strings.HasPrefix(d.Name(), ".") || d.Name() == "node_modules"):
 			return fs.SkipDir
 		case filepath.Ext(page) != ".md":
 			return nil

@@ -137,6 +137,7 @@ export class Grant implements Lease {
     const { outbox } = this;
     const end = outbox.next;
     if (outbox.pending) await new Promise<void>((answered) => this.#flushes.push({ end, answered }));
+    else await turnIfDue();
     if (outbox.stored >= end) return end;
     const outcome = Math.max(seq, outbox.stored) < outbox.doubtEnd ? "unknown" : "not_stored";
     throw new AppendError(this, outcome, outbox.stored, this.#loss ?? RELEASED);

@@ -2,7 +2,7 @@ import { asBuffer, checkInteger, checkName } from "./checks.js";
 import { type Doors, POLL_MS } from "./doors.js";
 import { invalid } from "./errors.js";
 import type { Event } from "./gen/driftproof/v1/driftproof_pb.js";
-import { pause } from "./waiting.js";
+import { pause, turnIfDue } from "./waiting.js";
 
 // This lets events gather between the polls of a reader that has caught up.
 const POLL_GAP_MS = 3;
@@ -101,6 +101,8 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
       if (!follow && event.seq >= end) return;
       if (event.timeUnixMs < since) continue;
       since = 0n;
+      const turn = turnIfDue();
+      if (turn) await turn;
       signal?.throwIfAborted();
       yield stored(shard, event);
     }

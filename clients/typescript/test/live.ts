@@ -4,8 +4,9 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { Transform } from "node:stream";
 import { test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import { Client, type ReadOptions } from "driftproof";
 
 const { DRIFTPROOF_ADDR = "" } = process.env;
@@ -21,14 +22,26 @@ async function text(client: Client, shard: string, options?: ReadOptions): Promi
   return events.join(" ");
 }
 
-/** Starts a proxy before the first door. `silence` drops what comes on its connections so far, and leaves them open. */
-async function proxy() {
+/**
+ * Starts a proxy before the first door. It breaks each connection after as many bytes of replies as `allowance` gives.
+ * `silence` drops what comes on its connections so far, and leaves them open.
+ */
+async function proxy(allowance = () => Infinity) {
   const { hostname, port } = new URL(`http://${DRIFTPROOF_ADDR.split(",")[0]}`);
   const sockets: Socket[] = [];
   const server = createServer((near) => {
     const far = connect(Number(port), hostname);
     for (const socket of [near, far]) sockets.push(socket.on("error", () => {}));
-    near.pipe(far).pipe(near);
+    let left = allowance();
+    const cut = new Transform({
+      transform(chunk: Buffer, _, done) {
+        if (left > 0) this.push(chunk.subarray(0, left));
+        if (left > 0 && left <= chunk.length) this.push(null);
+        left -= chunk.length;
+        done();
+      },
+    });
+    near.pipe(far).pipe(cut).pipe(near);
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   return {
@@ -168,4 +181,41 @@ test("closing gives up when the cluster is out of reach, and says what is in dou
   ]);
   const unreachable = Client.connect({ addrs: door.addr, connectTimeoutMs: 200, logger: quiet });
   await assert.rejects(unreachable, { code: "unavailable" });
+});
+
+test("loops that never have to wait still give the event loop its turns", async () => {
+  await using client = await Client.connect();
+  const lease = await client.acquire("turns of the loop");
+  await lease.append(Array.from({ length: 1000 }, () => ""));
+  const events = client.read(lease.shard);
+  await events.next();
+  for (const step of [() => events.next(), () => lease.flush(), () => lease.send("")]) {
+    let turned = false;
+    const turn = setImmediate().then(() => {
+      turned = true;
+    });
+    for (let i = 0; i < 20; i++) {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1); // a millisecond of the caller's own work
+      await step();
+    }
+    assert.ok(turned, String(step));
+    await turn;
+  }
+});
+
+test("replies that break off at any byte cost only time", async () => {
+  let connections = 0;
+  using door = await proxy(() => 1 + ((++connections * 7919) % 1500));
+  await using client = await Client.connect({ addrs: door.addr, discover: false, leaseMs: 90_000, logger: quiet });
+  const items = Array.from({ length: 100 }, (_, i) => String(i + 1));
+  const copy = async (shard: string) => {
+    for (const item of items) {
+      await using lease = await client.acquire(shard);
+      assert.equal(await lease.append(item, { cursor: item }), Number(lease.cursor.toString()) + 1);
+      assert.equal(await text(client, shard, { last: 1 }), item);
+    }
+    await using direct = await Client.connect();
+    assert.equal(await text(direct, shard), items.join(" "));
+  };
+  await Promise.all(["broken 1", "broken 2", "broken 3"].map(copy));
 });
