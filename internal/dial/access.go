@@ -81,7 +81,7 @@ func (a Access) connect(ctx context.Context, addr string) (raw, stream net.Conn,
 	if config.ClientSessionCache == nil && a.sessions != nil {
 		config.ClientSessionCache = sessionsAt{a.sessions, addr}
 	}
-	return raw, tls.Client(raw, config), nil
+	return raw, socket.Secure(raw, tls.Client, config), nil
 }
 
 // mayBeLoopback judges an address before it is dialled. A name is judged afterward, by the address that

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/socket"
 )
 
 func TestATLSSessionIsResumedAfterARestartButNotPastItsCertificate(t *testing.T) {
@@ -45,7 +46,7 @@ func TestATLSSessionIsResumedAfterARestartButNotPastItsCertificate(t *testing.T)
 		check(err)
 		defer conn.Close()
 		_, err = io.ReadFull(conn, make([]byte, 1))
-		if check(err); conn.(*tls.Conn).ConnectionState().DidResume != want {
+		if check(err); conn.(socket.TLS).ConnectionState().DidResume != want {
 			t.Errorf("at %s, resumed is not %v", addr, want)
 		}
 	}

@@ -9,6 +9,6 @@ package socket
 // NowWriter is a connection that can take bytes without ever blocking.
 type NowWriter interface {
 	// WriteNow returns how many bytes it took. It reports no error: the next Write does. It must
-	// not overlap a Write.
+	// not overlap a Write, and the next write of either kind must begin with all that it did not take.
 	WriteNow(p []byte) int
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -155,7 +156,7 @@ func (n *Network) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 	if n.config.TLS == nil {
 		return raw, nil, nil
 	}
-	conn := side(raw, n.config.TLS.PeerTLS())
+	conn := socket.Secure(raw, side, n.config.TLS.PeerTLS())
 	var id security.Identity
 	err := conn.Handshake()
 	if err == nil {

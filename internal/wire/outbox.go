@@ -14,7 +14,7 @@ import (
 // outbox has no goroutine. It closes the connection when a write fails or the queue passes its limit.
 type Outbox struct {
 	conn  io.WriteCloser
-	now   socket.NowWriter // conn, or nil if it is not one, as under TLS
+	now   socket.NowWriter // conn, or nil if it is not one
 	limit int
 	drain func() // o.flush, bound once
 
