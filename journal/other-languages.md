@@ -31,11 +31,12 @@ quote, but the order was clear. Over JSON, 16 readers got a sixth of the Go clie
 Two gaps remain. Each CLI call starts a process, and `--version` alone took about 60% of a small read's time. And unary calls can
 overtake each other, so an HTTP client keeps one append in flight for each shard, where the Go client pipelines. A bidirectional
 stream would close that gap for gRPC, at the price of a second append path; batching serves most users, so we did not build it.
+That proved wrong: see [Many appends in one call](many-appends.md).
 
 ## The examples
 
 The Python worker uses asyncio, so that a session's state needs no locks. It resends a renewal unchanged and counts from the first
-copy, which is simpler than the Go client's new number for each try, and can only shorten its hold. conda-forge has no type stubs
+copy, which is simpler than the Go client's new number for each try, and can only shorten its hold. A [package](python-client.md) has since replaced it. conda-forge has no type stubs
 for `grpcio`, so one small file touches it and mypy takes that import as untyped.
 
 In PostgreSQL the check is an `UPDATE`, for its row lock. That lock lets a frozen holder block its successor, hence the idle

@@ -85,6 +85,7 @@ func lostRepliesStoreOnce(w *world) {
 	w.equal("the stream", w.text("dock"), "[warm a b]")
 	w.equal("the cursor", string(w.describe("dock").Cursor), "c2")
 	w.equal("the token", acquiring.succeeds().Token, w.describe("yard").Token)
+	w.equal("held", d.holds("yard"), true)
 }
 
 func aLostLeaseSettlesItsAppends(w *world) {

@@ -37,6 +37,9 @@ func (jsonCodec) Unmarshal(data []byte, m any) error {
 	if len(data) == 0 {
 		return nil
 	}
+	if req, ok := m.(*pb.AppendManyRequest); ok && parseManyJSON(data, req) {
+		return nil
+	}
 	err := protojson.Unmarshal(data, m.(proto.Message))
 	if err == nil {
 		return nil

@@ -40,3 +40,6 @@ func (w *impatient) limit(write func()) {
 		<-expired // the response must not be touched once its handler has returned
 	}
 }
+
+// Unwrap is for http.ResponseController.
+func (w *impatient) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -123,7 +123,9 @@ func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb
 	for {
 		if now := clock.Steady(s.clock).Wall(); deadline.Sub(now) < streamSilence {
 			deadline = now.Add(streamSilence + time.Second)
-			_ = http.NewResponseController(body.reply).SetReadDeadline(deadline)
+			if err := http.NewResponseController(body.reply).SetReadDeadline(deadline); err != nil {
+				return err
+			}
 		}
 		req, err := stream.Receive()
 		if errors.Is(err, io.EOF) {

@@ -1,0 +1,49 @@
+# Many appends in one call
+
+Over HTTP and gRPC each append was a call. A gateway spent 125 to 178 µs on an event, against 6 for the Go client. Calls can overtake
+each other, so a shard had one append in flight, and got 300 a second. The target was a gateway's CPU for an event within three times
+Go's, at a like batch size.
+
+## The interface
+
+| Option | Verdict |
+| --- | --- |
+| Speak the native protocol from each language | The cheapest, but it would freeze a private format. It also trusts a client never to give a number to other bytes |
+| A stream with one append in each message | It keeps order, but each message still costs a frame, a wake-up and a write |
+| Requests of many batches, as a call (`AppendMany`) and as a stream (`AppendStream`) | Chosen. One message type serves both, and JSON can use the first |
+
+Replies come in order and list only the failures, so the usual reply is a few bytes. The price is that one slow storage set delays the
+replies for a stream's other shards, though not their storing. A repeated batch is compared with what was stored, as for `Append`.
+
+## The cost
+
+`go run ./internal/web/bench -gateway` sends events of 200 B to 1,000 shards through one gateway, and reads that process's CPU time.
+Other work kept the load average between 16 and 130 on 32 cores, and the door was rebuilt for storage sets between the first two rows,
+which doubled Go's own figure. So only ratios within a run count, and the parser's own gain is not known apart from that change.
+
+| `AppendStream` over Go | 1 event a batch, 50,000 a second | 1 event a batch, flat out | 100 events a batch |
+| --- | --- | --- | --- |
+| First version | 3.1 | 3.5 | 2.9 |
+| With our own parser for the request (19% of the profile was the library's) | 2.0 | 2.1 | 1.9 |
+| With one sender for the stream | 2.3 | 1.6 | 2.2 |
+| The same, three more runs | 2.2 to 2.4 | 1.3 to 1.8 | 2.3 to 2.5 |
+
+In those three runs Go took 5.7 to 6.7, 1.2 to 1.3 and 0.5 to 0.7 µs. At the paced rate about a sixth of the stream's cost is HTTP/2's writes.
+
+| `AppendMany` over Go, 1,000 events a call, one call at a time | 1 event a batch | 100 events a batch |
+| --- | --- | --- |
+| gRPC | 1.9 to 2.8 | 3.5 to 4.5 |
+| JSON, through protojson | 6.8 | 7.4 |
+| JSON, with our own parser | 2.3 to 3.6 | 3.3 to 4.0 |
+
+So the stream meets the target and single calls partly miss it. They ran at a quarter to an eighth of Go's rate, at which each event carries more of
+the fixed costs; we did not measure Go at that rate. Both parsers take only the usual spelling and leave the rest to the library, and fuzz tests
+compare them with it.
+
+## What was wrong at first
+
+- Each batch was a sender of its own in the door. The door shares its memory among senders, so a flooding stream was never turned back, and
+  shrank every connection's share. A stream is now one sender for each storage set.
+- A request body is charged to the door's budget until its call ends, so 37 long streams would have used it up. A stream's message is now charged until it is answered.
+- The server's read timeout covers a whole body. The code that moved the deadline failed silently behind a wrapper, so every stream broke after
+  60 s. The clients hid that by reconnecting, and only counting the streams of a 68 s run showed it. A failure to move the deadline now fails the stream, and so the tests.
