@@ -67,6 +67,8 @@ type Status struct {
 	ServiceTime time.Duration
 	// Totals says how fresh Sessions, Shards, Events and ServiceTime are.
 	Totals Totals
+	// Sets are the storage sets, in the order of their ids. It is empty if Totals is TotalsUnknown.
+	Sets []StorageSet
 }
 
 // Status asks how the cluster is doing. It needs no quorum.
@@ -85,6 +87,9 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 			Role:   ms.Role, Term: ms.Term, LastIndex: ms.LastIndex, AppliedIndex: ms.AppliedIndex, Lag: ms.Lag, Problem: ms.Problem,
 			DiskFreeBytes: ms.DiskFreeBytes, SealedBytes: ms.SealedBytes, SealedEvents: ms.SealedEvents, Version: ms.Version,
 		})
+	}
+	for _, set := range s.GetSets() {
+		status.Sets = append(status.Sets, setOf(set))
 	}
 	return status, err
 }

@@ -34,13 +34,14 @@ type commands struct {
 	Shards   shardsCmd   `cmd:"" group:"use" help:"List shards."`
 
 	Status    statusCmd    `cmd:"" group:"operate" help:"Show whether the cluster is healthy, and why not."`
-	Verify    verifyCmd    `cmd:"" group:"operate" help:"Check that all servers have the same state and history."`
+	Verify    verifyCmd    `cmd:"" group:"operate" help:"Check that all copies of the state and of the history agree."`
 	Backup    backupCmd    `cmd:"" group:"operate" help:"Copy the whole cluster to a file, while it runs."`
 	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`
 	Revoke    revokeCmd    `cmd:"" group:"operate" help:"End a shard's lease."`
 	Trim      trimCmd      `cmd:"" group:"operate" help:"Delete a stream's oldest events."`
 	Retention retentionCmd `cmd:"" group:"operate" help:"Manage the rules that delete old events."`
 	Member    memberCmd    `cmd:"" group:"operate" help:"Manage the cluster's servers."`
+	Set       setCmd       `cmd:"" group:"operate" help:"Manage the storage sets, which hold the events."`
 	Key       keyCmd       `cmd:"" group:"operate" help:"Manage API keys."`
 
 	Dev     devCmd     `cmd:"" group:"deploy" help:"Run a whole cluster on this machine."`
@@ -50,6 +51,7 @@ type commands struct {
 	Found   foundCmd   `cmd:"" group:"deploy" help:"Create a first server's data folder, once."`
 	Restore restoreCmd `cmd:"" group:"deploy" help:"Make a new cluster from a backup."`
 	Server  serverCmd  `cmd:"" group:"deploy" help:"Run a server."`
+	Storage storageCmd `cmd:"" group:"deploy" help:"Run a storage node."`
 	Gateway gatewayCmd `cmd:"" group:"deploy" help:"Run a gateway."`
 
 	Clock      clockCmd      `cmd:"" group:"tools" help:"Give processes a false clock, for tests."`
@@ -125,7 +127,7 @@ type RunShape struct{ WindowBytes, FanIn int }
 func MainWithRuns(args []string, shape RunShape) int {
 	local.ExitWithParent()
 	var c commands
-	c.Server.shape = shape
+	c.Server.shape, c.Storage.shape = shape, shape
 	parser := newParser(&c)
 	if len(args) == 0 {
 		args = []string{"--help"}

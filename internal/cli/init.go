@@ -34,6 +34,7 @@ type nodeConfig struct {
 	ID           uint64   `toml:"id,omitempty"`
 	Dir          string   `toml:"dir,omitempty"`
 	Listen       string   `toml:"listen,omitempty"`
+	PeerAddr     string   `toml:"peer_addr,omitempty"`
 	PeerListen   string   `toml:"peer_listen,omitempty"`
 	Advertise    string   `toml:"advertise,omitempty"`
 	Member       []string `toml:"member,multiline" comment:"ID=PEER_ADDR,DOOR_ADDR. A running cluster knows of later changes by itself."`
@@ -77,9 +78,30 @@ func (d doorSpec) member(id uint64) memberSpec {
 	return memberSpec{id, d.addr(peerPortAbove), d.addr(0)}
 }
 
+func (d doorSpec) storageNode(id uint64) storageSpec {
+	return storageSpec{ID: id, PeerAddr: d.addr(peerPortAbove)}
+}
+
+// setSpec is a storage set as `init` takes it: its nodes, with commas between.
+type setSpec struct{ nodes []doorSpec }
+
+func (s *setSpec) UnmarshalText(text []byte) error {
+	for node := range strings.SplitSeq(string(text), ",") {
+		var door doorSpec
+		if err := door.UnmarshalText([]byte(node)); err != nil {
+			return err
+		}
+		s.nodes = append(s.nodes, door)
+	}
+	if len(s.nodes) != 3 && len(s.nodes) != 5 {
+		return fmt.Errorf("a set has 3 or 5 storage nodes, not %d", len(s.nodes))
+	}
+	return nil
+}
+
 // issueFlags are those of the commands that make nodes' folders.
 type issueFlags struct {
-	DataDir string   `default:"/var/lib/driftproof" placeholder:"DIR" help:"Where each server keeps its data folder (${default})."`
+	DataDir string   `default:"/var/lib/driftproof" placeholder:"DIR" help:"Where each server and storage node keeps its data folder (${default})."`
 	Name    []string `placeholder:"HOST" help:"One more name for every certificate, such as a load balancer's."`
 	lifetimeFlag
 }
@@ -98,6 +120,20 @@ func (m nodeMaker) server(id uint64, door doorSpec, config nodeConfig) (string, 
 	name := fmt.Sprintf("server-%d", id)
 	config.ID, config.Dir, config.PeerListen = id, filepath.Join(m.DataDir, name), door.listen(peerPortAbove)
 	return m.write(name, door, config)
+}
+
+// storage makes storage nodes with ids from first on, and returns them as `driftproof set` takes them.
+func (m nodeMaker) storage(first uint64, doors []doorSpec) (specs []string, err error) {
+	for i, door := range doors {
+		spec := door.storageNode(first + uint64(i))
+		name := fmt.Sprintf("storage-%d", spec.ID)
+		config := nodeConfig{ID: spec.ID, Dir: filepath.Join(m.DataDir, name), PeerAddr: spec.PeerAddr, PeerListen: door.listen(peerPortAbove)}
+		if _, err := m.write(name, door, config); err != nil {
+			return nil, err
+		}
+		specs = append(specs, spec.String())
+	}
+	return specs, nil
 }
 
 func (m nodeMaker) gateway(number uint64, door doorSpec) (string, error) {
@@ -133,9 +169,10 @@ func (f issueFlags) check() error {
 
 // setupFlags describe a new set-up folder.
 type setupFlags struct {
-	Dir     string     `arg:"" help:"A new folder for all the files."`
-	Server  []doorSpec `required:"" placeholder:"HOST[:PORT]" help:"The servers' doors: 1, 3 or 5. The port is 7400 by default, and the peer port is 50 higher."`
-	Gateway []doorSpec `placeholder:"HOST[:PORT]" help:"The gateways."`
+	Dir        string     `arg:"" help:"A new folder for all the files."`
+	Server     []doorSpec `required:"" placeholder:"HOST[:PORT]" help:"The servers' doors: 1, 3 or 5. The port is 7400 by default, and the peer port is 50 higher."`
+	Gateway    []doorSpec `placeholder:"HOST[:PORT]" help:"The gateways."`
+	StorageSet []setSpec  `sep:"none" placeholder:"HOST[:PORT],..." help:"The 3 or 5 nodes of one storage set. Repeat it for more sets. The port serves metrics, and the peer port is 50 higher."`
 	issueFlags
 }
 
@@ -147,9 +184,10 @@ type initCmd struct {
 func (initCmd) Help() string {
 	return `Writes a CA, an admin key, and a folder for each node with its certificate and config file. Copy each node's folder to its machine. Keep the rest somewhere safe: whoever has ca.key or admin.key controls the cluster.
 
-Example:
+Examples:
 
-    driftproof init harborline --server db1,db2,db3,db4,db5 --gateway gw1,gw2`
+    driftproof init harborline --server db1,db2,db3,db4,db5 --gateway gw1,gw2
+    driftproof init large --server db1,db2,db3 --storage-set st1,st2,st3 --storage-set st4,st5,st6`
 }
 
 func (c initCmd) Run(a *app) error {
@@ -169,7 +207,31 @@ func (c initCmd) Run(a *app) error {
   driftproof gateway --config /etc/driftproof/driftproof.toml   # on each gateway, if any
   . %s && driftproof status --wait   # here
 `, id, c.Dir, shellWords(filepath.Join(c.Dir, clientEnvFile)))
+	c.printSetSteps(a)
 	return nil
+}
+
+// printSetSteps says how to bring in the storage sets, whose nodes' ids follow the servers'.
+func (c setupFlags) printSetSteps(a *app) {
+	if len(c.StorageSet) > 0 {
+		a.out.printf("  driftproof storage --config /etc/driftproof/driftproof.toml   # on each storage node\n")
+	}
+	id := uint64(len(c.Server))
+	for _, set := range c.StorageSet {
+		var specs []string
+		for _, door := range set.nodes {
+			id++
+			specs = append(specs, door.storageNode(id).String())
+		}
+		a.out.printf("  driftproof set add %s   # here\n", shellWords(specs...))
+	}
+}
+
+func (c setupFlags) storageNodes() (doors []doorSpec) {
+	for _, set := range c.StorageSet {
+		doors = append(doors, set.nodes...)
+	}
+	return doors
 }
 
 func (c setupFlags) members() (members []memberSpec) {
@@ -193,6 +255,9 @@ func (c setupFlags) write(a *app, adminSecret string, server nodeConfig) (cluste
 			return "", err
 		}
 	}
+	if _, err := m.storage(uint64(len(c.Server)+1), c.storageNodes()); err != nil {
+		return "", err
+	}
 	for i, door := range c.Gateway {
 		if _, err := m.gateway(uint64(i+1), door); err != nil {
 			return "", err
@@ -210,6 +275,9 @@ func (c setupFlags) check() error {
 		return fmt.Errorf("%s is not empty, and may hold another cluster's keys; name a new folder, or add a node with `driftproof enroll`", c.Dir)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	for _, door := range c.storageNodes() {
+		members = append(members, door.member(uint64(len(members)+1)))
 	}
 	_, repeated := membership(members)
 	return errors.Join(repeated, c.issueFlags.check())
@@ -232,8 +300,9 @@ func (c setupFlags) writeAdminFiles(cluster, secret string, members []memberSpec
 
 type enrollCmd struct {
 	setupDir
-	Server  *doorSpec `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new server's door. It gets an id that no server has had."`
-	Gateway *doorSpec `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new gateway."`
+	Server  *doorSpec  `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new server's door. It gets an id that no node has had."`
+	Storage []doorSpec `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"New storage nodes: 3 or 5 for a new set, or one to replace another."`
+	Gateway *doorSpec  `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new gateway."`
 	issueFlags
 }
 
@@ -241,7 +310,8 @@ func (enrollCmd) Help() string {
 	return `Examples:
 
     driftproof enroll harborline --gateway gw3
-    driftproof enroll harborline --server db6`
+    driftproof enroll harborline --server db6
+    driftproof enroll harborline --storage st1,st2,st3`
 }
 
 func (c enrollCmd) Run(a *app) error {
@@ -268,9 +338,12 @@ func (c enrollCmd) Run(a *app) error {
 		}
 		return err
 	}
-	id, err := c.nextNumber("server")
+	id, err := c.nextNumber("server", "storage") // the two kinds share their ids
 	if err != nil {
 		return err
+	}
+	if c.Server == nil {
+		return c.enrollStorage(a, m, id)
 	}
 	member := c.Server.member(id)
 	// A former member at the same address is of no use as a seed.
@@ -280,4 +353,23 @@ func (c enrollCmd) Run(a *app) error {
 		a.out.printf("Copy %s to its machine, and run `driftproof server` with its config file, but not `driftproof found`. Then:\n\n  driftproof member add %s\n", dir, shellWords(member.String()))
 	}
 	return err
+}
+
+func (c enrollCmd) enrollStorage(a *app, m nodeMaker, first uint64) error {
+	specs, err := m.storage(first, c.Storage)
+	if err != nil {
+		return err
+	}
+	for i, door := range c.Storage {
+		a.out.printf("Copy %s to %s, and run `driftproof storage` with its config file.\n", filepath.Join(c.Dir, fmt.Sprintf("storage-%d", first+uint64(i))), door.host)
+	}
+	a.out.printf("Then:\n\n")
+	if len(specs) == 3 || len(specs) == 5 {
+		a.out.printf("  driftproof set add %s\n", shellWords(specs...))
+		return nil
+	}
+	for _, spec := range specs {
+		a.out.printf("  driftproof set replace OLD_ID %s\n", shellWords(spec))
+	}
+	return nil
 }

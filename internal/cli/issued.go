@@ -30,7 +30,7 @@ func claimName(setup, name string) error {
 	return errors.Join(file.Close(), dir.SyncDir(issuedDir), dir.SyncDir("."))
 }
 
-// highest returns the largest number among the names of a kind, "server" or "gateway", or 0.
+// highest returns the largest number among the names of a kind, such as "server", or 0.
 func highest(kind string, names []string) (highest uint64) {
 	for _, name := range names {
 		if number, ok := strings.CutPrefix(name, kind+"-"); ok {
@@ -43,7 +43,7 @@ func highest(kind string, names []string) (highest uint64) {
 
 // nextNumber returns one above any that the folder has a trace of. A set-up folder from before there was
 // an issuedDir has only the nodes' folders, and the members that their config files list.
-func (s setupDir) nextNumber(kind string) (uint64, error) {
+func (s setupDir) nextNumber(kinds ...string) (uint64, error) {
 	var names []string
 	for _, dir := range []string{s.Dir, filepath.Join(s.Dir, issuedDir)} {
 		entries, err := os.ReadDir(dir)
@@ -62,5 +62,9 @@ func (s setupDir) nextNumber(kind string) (uint64, error) {
 			names = append(names, "server-"+id)
 		}
 	}
-	return highest(kind, names) + 1, nil
+	var last uint64
+	for _, kind := range kinds {
+		last = max(last, highest(kind, names))
+	}
+	return last + 1, nil
 }

@@ -28,13 +28,13 @@ type clusterFlags struct {
 	Member  []memberSpec `required:"" env:"DRIFTPROOF_MEMBER" sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"A server. Give one for each."`
 }
 
-// folderFlags say which server a process is.
+// folderFlags say which server or storage node a process is.
 type folderFlags struct {
-	ID  uint64 `name:"id" required:"" env:"DRIFTPROOF_ID" placeholder:"N" help:"This server's id among the members."`
+	ID  uint64 `name:"id" required:"" env:"DRIFTPROOF_ID" placeholder:"N" help:"This node's id. No other server or storage node has it."`
 	Dir string `required:"" file:"" env:"DRIFTPROOF_DIR" placeholder:"DIR" help:"The data folder."`
 }
 
-// nodeFlags are what servers and gateways share.
+// nodeFlags are what all kinds of node share.
 type nodeFlags struct {
 	clusterFlags
 	TLSCert   string     `name:"tls-cert" file:"" env:"DRIFTPROOF_TLS_CERT" placeholder:"FILE" help:"This node's certificate. The three TLS files are read again when they change."`
@@ -45,7 +45,7 @@ type nodeFlags struct {
 	LogFormat string     `env:"DRIFTPROOF_LOG_FORMAT" default:"text" enum:"text,json" help:"One of text and json."`
 }
 
-// node prepares the server with this id, or with 0 a gateway.
+// node prepares the server or storage node with this id, or with 0 a gateway.
 func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)

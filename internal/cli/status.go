@@ -94,7 +94,11 @@ func printStatus(out *output, s driftproof.Status) error {
 		out.printf("Gateways: %s\n", strings.Join(s.Gateways, ", "))
 	}
 	out.printf("\n")
-	return list(out, format{}, memberHeader, s.Members, viewMember)
+	if err := list(out, format{}, memberHeader, s.Members, viewMember); err != nil || len(s.Sets) < 2 {
+		return err // set 0 alone is the servers, which have just been listed
+	}
+	out.printf("\n")
+	return printSets(out, format{}, s.Sets)
 }
 
 type statusView struct {
@@ -110,16 +114,20 @@ type statusView struct {
 	Events        *uint64           `json:"events"`
 	ServiceTimeMs *int64            `json:"service_time_ms"`
 	Totals        driftproof.Totals `json:"totals"`
+	Sets          []setView         `json:"sets"`
 }
 
 // viewStatus gives lists that are empty, not null.
 func viewStatus(s driftproof.Status) statusView {
 	v := statusView{
 		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
-		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals,
+		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals, Sets: []setView{},
 	}
 	if s.Totals != driftproof.TotalsUnknown {
 		v.Sessions, v.Shards, v.Events, v.ServiceTimeMs = &s.Sessions, &s.Shards, &s.Events, new(s.ServiceTime.Milliseconds())
+	}
+	for _, set := range s.Sets {
+		v.Sets = append(v.Sets, viewSet(set))
 	}
 	for _, m := range s.Members {
 		v.Members = append(v.Members, viewMember(m))

@@ -105,7 +105,11 @@ func (c *conn) serve() {
 		_ = c.raw.Close()
 		return
 	}
-	err = c.handshake()
+	if c.door.cfg.OnlyHTTP {
+		err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this address is a storage node's: clients use a server or a gateway")
+	} else {
+		err = c.handshake()
+	}
 	for err == nil {
 		c.dropAt.Store(0)
 		err = c.handleFrame()

@@ -44,6 +44,8 @@ type Config struct {
 	TLS   *tls.Config // nil for none
 	// NeedsKeys lets no client in while the cluster has no keys.
 	NeedsKeys bool
+	// OnlyHTTP is set in a storage node, whose door only checks the keys of those who ask for its metrics.
+	OnlyHTTP bool
 	// RidingBytes, which only tests set, takes the place of ridingBytes.
 	RidingBytes int
 	Clock       clock.Clock

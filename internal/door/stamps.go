@@ -11,7 +11,7 @@ import (
 )
 
 // maxAdminBytes fits a command with the longest names, and bounds what waits for each stamp.
-const maxAdminBytes = 1 << 10
+const maxAdminBytes = 2 << 10
 
 // stampFor takes a stamp for an administrative command that came without one, and then routes it.
 //

@@ -135,6 +135,7 @@ func fillIn(status *pb.ClusterStatus, views []*pb.ClusterStatus) {
 	slices.Sort(status.Gateways)
 	status.Gateways = slices.Compact(status.Gateways)
 	status.Sessions, status.Shards, status.Events, status.ServiceTimeMs = best.GetSessions(), best.GetShards(), best.GetEvents(), best.GetServiceTimeMs()
+	status.Sets = best.GetSets()
 	if status.Totals = pb.TotalsLastKnown; best == nil {
 		status.Totals = pb.TotalsUnknown
 	}

@@ -24,12 +24,14 @@ import (
 	"github.com/driftproof/driftproof/internal/server"
 )
 
-// Config describes a cluster. When Dir holds one already, Servers and Port must be 0 or as they
-// were, and Drift and Secure are not used.
+// Config describes a cluster. When Dir holds one already, Servers, StorageSets and Port must be 0 or
+// as they were, and SetSize, Drift and Secure are not used.
 type Config struct {
 	Dir string
 	// Servers is 3 by default.
 	Servers, Gateways int
+	// StorageSets is how many sets of storage nodes to make, and SetSize is 3 by default. The caller adds them to the cluster.
+	StorageSets, SetSize int
 	// Port is the first of the cluster's 100 ports. With 0, a new cluster gets DefaultPort, or if
 	// that is 0 too, a free block.
 	Port, DefaultPort int
@@ -45,10 +47,12 @@ type Config struct {
 
 // record is what a folder remembers of its cluster.
 type record struct {
-	Version int    `json:"version"`
-	ID      string `json:"id"`
-	Servers int    `json:"servers"`
-	Port    int    `json:"port"`
+	Version     int    `json:"version"`
+	ID          string `json:"id"`
+	Servers     int    `json:"servers"`
+	Port        int    `json:"port"`
+	StorageSets int    `json:"storage_sets,omitempty"`
+	SetSize     int    `json:"set_size,omitempty"`
 	// Key is the admin key of a secure cluster.
 	Key string `json:"key,omitempty"`
 }
@@ -61,15 +65,17 @@ const (
 // Cluster is a founded cluster, whose folder and ports this process holds until Close.
 type Cluster struct {
 	ID string
-	// Only AddServer changes these.
-	Servers, Gateways []*Node
+	// Only AddServer and AddStorage change these.
+	Servers, Storage, Gateways []*Node
+	// Sets groups the storage nodes that the Config asked for. The first is meant to become set 1.
+	Sets [][]*Node
 	// CAFile and Key, the admin key's secret, are set if the cluster is secure.
 	CAFile, Key string
 
 	config Config
 	port   int
 	held   claims
-	mu     sync.Mutex // guards Servers and held against AddServer while a node starts
+	mu     sync.Mutex // guards the lists of nodes and held against grow while a node starts
 }
 
 // Open founds a cluster in the folder, or resumes the one that is there. It starts nothing.
@@ -97,9 +103,11 @@ func (c *Cluster) open() error {
 	if err != nil {
 		return err
 	}
-	nodes := r.Servers + c.config.Gateways
-	if r.Servers < 1 || c.config.Gateways < 0 || nodes > maxNodes {
-		return fmt.Errorf("a local cluster has at least 1 server and at most %d nodes, not %d servers and %d gateways", maxNodes, r.Servers, c.config.Gateways)
+	storage := r.StorageSets * r.SetSize
+	nodes := r.Servers + storage + c.config.Gateways
+	if r.Servers < 1 || c.config.Gateways < 0 || r.StorageSets < 0 || r.StorageSets > maxNodes || r.SetSize < 0 || nodes > maxNodes {
+		return fmt.Errorf("a local cluster has at least 1 server and at most %d nodes, not %d servers, %d storage sets and %d gateways",
+			maxNodes, r.Servers, r.StorageSets, c.config.Gateways)
 	}
 	if err := c.takePorts(&r, nodes); err != nil {
 		return err
@@ -116,11 +124,13 @@ func (c *Cluster) open() error {
 	if c.Key != "" {
 		c.CAFile = filepath.Join(c.tlsDir(""), security.CAFile)
 	}
-	for i := range nodes {
-		if _, err := c.add(i < r.Servers); err != nil {
+	// Gateways come last, so that another number of them moves no address that the log has.
+	for _, k := range slices.Concat(serverKind.times(r.Servers), storageKind.times(storage), gatewayKind.times(c.config.Gateways)) {
+		if _, err := c.add(k); err != nil {
 			return err
 		}
 	}
+	c.Sets = slices.Collect(slices.Chunk(c.Storage, max(r.SetSize, 1)))
 	if resumed {
 		return nil
 	}
@@ -150,14 +160,15 @@ func (c *Cluster) recall() (r record, resumed bool, err error) {
 		return record{
 			Version: recordVersion, ID: security.NewClusterID(),
 			Servers: cmp.Or(config.Servers, 3), Port: cmp.Or(config.Port, config.DefaultPort),
+			StorageSets: config.StorageSets, SetSize: cmp.Or(config.SetSize, 3),
 		}, false, nil
 	}
 	switch {
 	case err != nil:
 	case json.Unmarshal(data, &r) != nil || r.Version != recordVersion:
 		err = fmt.Errorf("%s is damaged, or not from this version of Driftproof", path)
-	case cmp.Or(config.Servers, r.Servers) != r.Servers || cmp.Or(config.Port, r.Port) != r.Port:
-		err = fmt.Errorf("the folder %s holds a cluster of %d servers on port %d; ask for the same, or use another folder", config.Dir, r.Servers, r.Port)
+	case cmp.Or(config.Servers, r.Servers) != r.Servers || cmp.Or(config.Port, r.Port) != r.Port || cmp.Or(config.StorageSets, r.StorageSets) != r.StorageSets:
+		err = fmt.Errorf("the folder %s holds a cluster of %d servers on port %d, with %d storage sets; ask for the same, or use another folder", config.Dir, r.Servers, r.Port, r.StorageSets)
 	}
 	return r, true, err
 }
@@ -195,28 +206,36 @@ func (c *Cluster) found(r record, genesis *pb.Genesis) error {
 
 // AddServer makes a server that is not yet a member, with an empty folder. It is not started, and
 // the cluster's folder does not remember it.
-func (c *Cluster) AddServer() (*Node, error) {
+func (c *Cluster) AddServer() (*Node, error) { return c.grow(serverKind) }
+
+func (c *Cluster) grow(k kind) (*Node, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	slot := len(c.Servers) + len(c.Gateways)
+	slot := len(c.Servers) + len(c.Storage) + len(c.Gateways)
 	if slot == maxNodes {
 		return nil, fmt.Errorf("a local cluster has at most %d nodes", maxNodes)
 	}
 	if err := c.held.holdNodes(c.port, slot, slot+1); err != nil {
 		return nil, err
 	}
-	return c.add(true)
+	return c.add(k)
 }
 
-func (c *Cluster) add(isServer bool) (*Node, error) {
-	slot := len(c.Servers) + len(c.Gateways)
-	n := &Node{cluster: c, Door: addr(c.port + slot)}
-	if isServer {
+func (c *Cluster) add(k kind) (*Node, error) {
+	slot := len(c.Servers) + len(c.Storage) + len(c.Gateways)
+	n := &Node{cluster: c, kind: k, Door: addr(c.port + slot)}
+	if k != gatewayKind {
+		n.Peer = addr(c.port + maxNodes + slot)
+	}
+	switch k {
+	case serverKind:
 		c.Servers = append(c.Servers, n)
-		n.ID, n.Peer = uint64(len(c.Servers)), addr(c.port+maxNodes+slot)
+		n.ID = uint64(len(c.Servers))
 		n.Name = fmt.Sprintf("server-%d", n.ID)
 		n.Dir, n.WitnessDir = filepath.Join(c.config.Dir, n.Name), filepath.Join(c.witnesses(), n.Name)
-	} else {
+	case storageKind:
+		c.addStorage(n)
+	case gatewayKind:
 		c.Gateways = append(c.Gateways, n)
 		n.Name = fmt.Sprintf("gateway-%d", len(c.Gateways))
 	}
@@ -245,11 +264,11 @@ func (c *Cluster) members() (members []*pb.Member) {
 	return members
 }
 
-// Nodes returns the servers, then the gateways.
+// Nodes returns the servers, then the storage nodes, then the gateways.
 func (c *Cluster) Nodes() []*Node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Concat(c.Servers, c.Gateways)
+	return slices.Concat(c.Servers, c.Storage, c.Gateways)
 }
 
 // Addrs returns the servers' doors, from which a client finds the gateways by itself.

@@ -38,11 +38,21 @@ func ExitWithParent() {
 	}
 }
 
-// Node is a server or gateway, which can be started many times. Its methods are those of its latest Process.
+type kind int
+
+const (
+	serverKind kind = iota
+	storageKind
+	gatewayKind
+)
+
+func (k kind) times(n int) []kind { return slices.Repeat([]kind{k}, n) }
+
+// Node is a server, a storage node or a gateway, which can be started many times. Its methods are those of its latest Process.
 type Node struct {
-	// Name is such as "server-1" or "gateway-1".
+	// Name is such as "server-1", "storage-101" or "gateway-1".
 	Name string
-	// ID, Peer, Dir and WitnessDir are unset for a gateway.
+	// ID, Peer, Dir and WitnessDir are unset for a gateway. A storage node's Door serves only metrics and probes.
 	ID              uint64
 	Door, Peer      string
 	Dir, WitnessDir string
@@ -50,6 +60,7 @@ type Node struct {
 	// Env and Args are added at each Start.
 	Env, Args []string
 
+	kind    kind
 	cluster *Cluster
 	process atomic.Pointer[Process]
 }
@@ -61,7 +72,10 @@ func (n *Node) Member() *pb.Member { return &pb.Member{Id: n.ID, PeerAddr: n.Pee
 func (n *Node) Command() []string {
 	c := n.cluster
 	args := []string{c.config.Program, "gateway", "--listen", n.Door}
-	if n.ID != 0 {
+	switch n.kind {
+	case storageKind:
+		args = []string{c.config.Program, "storage", "--id", strconv.FormatUint(n.ID, 10), "--dir", n.Dir, "--peer-addr", n.Peer, "--listen", n.Door}
+	case serverKind:
 		args = []string{c.config.Program, "server", "--id", strconv.FormatUint(n.ID, 10), "--dir", n.Dir, "--witness-dir", n.WitnessDir}
 	}
 	args = append(args, "--cluster", c.ID)

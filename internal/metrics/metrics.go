@@ -30,11 +30,11 @@ func (s Sink) Gauge(name, help string, v float64, labels ...string) {
 }
 
 // Flag reports a gauge that is 1 or 0.
-func (s Sink) Flag(name, help string, set bool) {
+func (s Sink) Flag(name, help string, set bool, labels ...string) {
 	if set {
-		s.Gauge(name, help, 1)
+		s.Gauge(name, help, 1, labels...)
 	} else {
-		s.Gauge(name, help, 0)
+		s.Gauge(name, help, 0, labels...)
 	}
 }
 

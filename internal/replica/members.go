@@ -10,9 +10,13 @@ import (
 
 const memberTimeout = 10 * time.Second
 
-// changeMembers acts on a member request once the log has given it the turn. That checks its key
-// against the present state, and refuses a copy that comes after its answer or after a later request.
 func (a asked) changeMembers(stamp uint64, req *pb.MemberRequest) error {
+	return a.inMemberTurn(stamp, func(ctx context.Context) error { return a.actOnMembers(ctx, req) })
+}
+
+// inMemberTurn acts on a request about servers or sets once the log has given it the turn. That checks its key
+// against the present state, and refuses a copy that comes after its answer or after a later request.
+func (a asked) inMemberTurn(stamp uint64, act func(context.Context) error) error {
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, memberTimeout)
 	defer cancel()
 	done, err := occupy(ctx, a.changingMembers)
@@ -26,7 +30,7 @@ func (a asked) changeMembers(stamp uint64, req *pb.MemberRequest) error {
 		}
 		return err
 	}
-	err = a.actOnMembers(ctx, req)
+	err = act(ctx)
 	if code := pb.CodeOf(err); err == nil || code != pb.Code_CODE_UNAVAILABLE && code != pb.Code_CODE_UNSPECIFIED {
 		// This fails if the request has made another server the leader, and then it was not refused.
 		_ = a.memberTurn(ctx, stamp, true)
@@ -41,6 +45,9 @@ func (a asked) memberTurn(ctx context.Context, stamp uint64, over bool) error {
 func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error {
 	switch req.GetAction() {
 	case pb.MemberRequest_ACTION_ADD:
+		if err := r.checkNewServer(req.GetMember().GetId()); err != nil {
+			return err
+		}
 		return r.node.AddMember(ctx, req.GetMember())
 	case pb.MemberRequest_ACTION_REMOVE:
 		if err := r.node.RemoveMember(ctx, req.GetMember().GetId()); err != nil {

@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/metrics"
@@ -23,13 +24,24 @@ const (
 var rateBounds = []float64{.5, .9, .92, .95, .99, 1.01, 1.05, 1.08, 1.1, 2}
 
 // fillMeter returns what runs every fillEvery, to measure how fast the disk fills.
-func (r *Replica) fillMeter() func() {
-	free := []int64{int64(r.free.Load())}
+func fillMeter(measure func() uint64, rate *atomic.Int64) func() {
+	free := []int64{int64(measure())}
 	return func() {
-		free = append(free[max(len(free)-fillSamples, 0):], int64(r.free.Load()))
-		r.fillRate.Store((free[0] - free[len(free)-1]) / int64(len(free)-1) / int64(fillEvery.Seconds()))
+		free = append(free[max(len(free)-fillSamples, 0):], int64(measure()))
+		rate.Store((free[0] - free[len(free)-1]) / int64(len(free)-1) / int64(fillEvery.Seconds()))
 	}
 }
+
+func reportDisk(m metrics.Sink, free uint64, fillRate int64) {
+	untilFull := math.Inf(1)
+	if fillRate > 0 || free < diskReserve {
+		untilFull = max(float64(free)-diskReserve, 0) / float64(max(fillRate, 1))
+	}
+	m.Gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(free))
+	m.Gauge("disk_until_full_seconds", "Time until appends are refused, at the rate of the last ten minutes.", untilFull)
+}
+
+const problemHelp = "1 if `driftproof status` names a problem of this node."
 
 // clockWarner returns what runs every clocksEvery, to have the leader warn of odd clocks.
 func (r *Replica) clockWarner() func() {
@@ -68,7 +80,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("leader", "1 on the leader.", node.Leading)
 		m.Flag("has_leader", "1 if the server knows of a leader.", node.Leader != 0)
 		m.Flag("sure", "1 if the server trusts its disk, and so votes.", node.Sure)
-		m.Flag("problem", "1 if `driftproof status` names a problem of this server.", node.Problem != "" || stored.problem != "")
+		m.Flag("problem", problemHelp, node.Problem != "" || stored.problem != "")
 		m.Counter("terms_total", "The Raft term, which rises with each election.", node.Term)
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
 		m.Gauge("unapplied_entries", "Entries that are committed and wait to be applied.", float64(node.Commit-min(node.Applied, node.Commit)))
@@ -79,18 +91,11 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("voter", "1 if the server is a member and not a learner.", slices.ContainsFunc(voters, func(v *pb.Member) bool { return v.Id == r.cfg.ID }))
 		m.Durations("log_sync_seconds", "Time to write and sync one batch of the log.", &r.node.Writes)
 		m.Counter("backups_total", "Backups that this process has sent in full.", r.backups.Load())
-		m.Gauge("sealed_bytes", "Size of the sealed history.", float64(stored.bytes))
-		m.Gauge("sealed_events", "Events in the sealed history.", float64(stored.events))
-		m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(stored.archivedBytes))
-		m.Gauge("runs", "Files that the sealed history is in.", float64(stored.runs))
-		m.Gauge("unsealed_windows", "Windows that are cut and have no run here yet. At 8 in a set's majority, its appends are refused.", float64(stored.unsorted))
-
-		free, untilFull := float64(r.free.Load()), math.Inf(1)
-		if rate := r.fillRate.Load(); rate > 0 || r.diskFull() {
-			untilFull = max(free-diskReserve, 0) / float64(max(rate, 1))
+		stored.report(m)
+		reportDisk(m, r.free.Load(), r.fillRate.Load())
+		if health := r.health.Load(); health != nil {
+			health.report(m)
 		}
-		m.Gauge("disk_free_bytes", "Free space on the data folder's disk.", free)
-		m.Gauge("disk_until_full_seconds", "Time until appends are refused, at the rate of the last ten minutes.", untilFull)
 
 		t, known := r.knownTotals()
 		if !known { // a zero would read as an empty cluster, and as a reset of the counters

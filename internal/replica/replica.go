@@ -155,7 +155,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.dropSilentDoors()
 		})
 	})
-	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, fillEvery, r.fillMeter()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, fillEvery, fillMeter(r.free.Load, &r.fillRate)) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.tasks.Go(r.steward)
 	r.sweep(r.ctx, r.expire)

@@ -36,31 +36,22 @@ func (r *Replica) status() *pb.Response {
 	} else if node.Leading {
 		reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
+	described := r.describeSets()
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
 		Reasons: reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
-		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness,
+		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: described,
 	}}}
 }
 
-// storedHistory sums up the sets on this server's own disk.
-type storedHistory struct {
-	runs, bytes, events, archivedBytes, unsorted uint64
-	problem                                      string
-}
-
+// stored sums up the sets on this server's own disk.
 func (r *Replica) stored() (sum storedHistory) {
 	s := r.standing.Load()
 	views, _ := r.viewSets(s) // before the report, so that what is due was due by then
 	report, _ := r.storage.Report(r.ctx)
-	sum.problem = report.GetProblem()
-	for _, set := range report.GetSets() {
-		sum.runs, sum.bytes, sum.events = sum.runs+set.GetRuns(), sum.bytes+set.GetRunBytes(), sum.events+set.GetRunEvents()
-		sum.archivedBytes, sum.unsorted = sum.archivedBytes+set.GetArchivedBytes(), sum.unsorted+uint64(set.GetUnsortedWindows())
-		sum.problem = cmp.Or(sum.problem, set.GetProblem())
-	}
+	sum = sumUp(report)
 	for _, v := range views {
 		if own := sets.Find(sets.Nodes(v), r.cfg.ID); own != nil && s.Leader != 0 {
 			sum.problem = cmp.Or(sum.problem, v.Trouble(own, sets.Report{NodeReport: report}))

@@ -17,12 +17,6 @@ import (
 
 const reportTimeout = time.Second
 
-// setsHealth is what the steward last found.
-type setsHealth struct {
-	full    []uint32 // the sets with no majority that has disk space
-	reasons []string // about sets, and about nodes that are not servers
-}
-
 func (r *Replica) steward() {
 	for {
 		pulse := r.pulse.wait()
@@ -128,37 +122,6 @@ func (r *Replica) poll(leading context.Context, s *standing, n *storageNode) {
 		n.report.Store(&report)
 		ring(r.news)
 	}
-}
-
-func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]sets.Report) *setsHealth {
-	h := new(setsHealth)
-	for _, v := range views {
-		if len(v.GetNext()) > 0 || v.OnServers && !sets.SameNodes(v.GetMembers(), voters) {
-			h.reasons = append(h.reasons, fmt.Sprintf("set %d: its members are changing", v.ID))
-		}
-		var answering, roomy []*pb.SetMember
-		for _, m := range sets.Nodes(v) {
-			report := reports[m.GetId()]
-			trouble, full := v.Trouble(m, report), report.NodeReport != nil && unclaimed(report.NodeReport) < diskReserve
-			if report.NodeReport != nil {
-				answering = append(answering, m)
-			}
-			if full {
-				trouble = lacksReserve
-			} else {
-				roomy = append(roomy, m)
-			}
-			if trouble != "" && !lists(views[0], m.GetId()) {
-				h.reasons = append(h.reasons, fmt.Sprintf("storage node %d of set %d: %s", m.GetId(), v.ID, trouble))
-			}
-		}
-		if q := sets.QuorumOf(v); !v.OnServers && !q.Met(sets.Receipts(answering)) {
-			h.reasons = append(h.reasons, fmt.Sprintf("set %d: it has no majority, so its shards take no appends", v.ID))
-		} else if !v.OnServers && !q.Met(sets.Receipts(roomy)) {
-			h.full = append(h.full, uint32(v.ID))
-		}
-	}
-	return h
 }
 
 // awaitLeaving waits until no set lists a server that has been removed, so that its disk is no longer needed.

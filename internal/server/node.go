@@ -1,4 +1,4 @@
-// Package server wires the parts of a server or a gateway together.
+// Package server wires the parts of a server, a storage node or a gateway together.
 package server
 
 import (
@@ -24,7 +24,7 @@ import (
 	"github.com/driftproof/driftproof/internal/web"
 )
 
-// Node is what servers and gateways are both configured with.
+// Node is what every kind of node is configured with.
 type Node struct {
 	Cluster string
 	// Members are where the node first looks for the cluster. The log's membership then takes over.
@@ -131,17 +131,29 @@ func (n *Node) serveDatagrams(d *door.Door, addr *net.TCPAddr) {
 	d.ServeDatagrams(datagrams)
 }
 
-// openDoor serves clients, natively and over HTTP on one port, and returns what closes it.
-func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener, backup web.BackupFunc, more ...prometheus.Collector) func() {
+func (n *Node) doorConfig(network *transport.Network, clients net.Listener) door.Config {
 	var config *tls.Config
 	if n.TLS != nil {
 		config = n.TLS.DoorTLS()
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}
-	d := door.Start(door.Config{Cluster: n.Cluster, Server: server, Addr: addr, Seeds: n.Members, Net: network, RidingBytes: n.RidingBytes,
+	return door.Config{Cluster: n.Cluster, Seeds: n.Members, Net: network, RidingBytes: n.RidingBytes,
 		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),
-		TLS:       config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
-	site := web.Start(web.Config{Cluster: n.Cluster, Door: d, Backup: backup, Metrics: n.metrics(append(more, d.Metrics())), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger})
+		TLS:       config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger}
+}
+
+func (n *Node) siteConfig(d *door.Door, parts ...prometheus.Collector) web.Config {
+	return web.Config{Cluster: n.Cluster, Door: d, Metrics: n.metrics(parts), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger}
+}
+
+// openDoor serves clients, natively and over HTTP on one port, and returns what closes it.
+func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener, backup web.BackupFunc, more ...prometheus.Collector) func() {
+	config := n.doorConfig(network, clients)
+	config.Server, config.Addr = server, addr
+	d := door.Start(config)
+	pages := n.siteConfig(d, append(more, d.Metrics())...)
+	pages.Backup = backup
+	site := web.Start(pages)
 	n.serveDatagrams(d, clients.Addr().(*net.TCPAddr))
 	d.Serve(clients, site.Serve)
 	return func() {

@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/web"
 )
 
-// StorageConfig describes a storage node in a process of its own.
+// StorageConfig describes a storage node in a process of its own. Its Listen, if set, is for metrics and probes.
 type StorageConfig struct {
 	Node
 	// ID is no server's and no other storage node's. PeerAddr is where other nodes reach it.
@@ -53,6 +58,13 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 		return nil, err
 	}
 	undo.add(peers.Close)
+	var probes net.Listener
+	if c.Listen != "" {
+		if probes, err = c.listen(c.Listen); err != nil {
+			return nil, err
+		}
+		undo.add(probes.Close)
+	}
 	if folder.empty {
 		if err := folder.writeLabel(); err != nil {
 			return nil, err
@@ -62,7 +74,8 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 	if err != nil {
 		return nil, err
 	}
-	network := c.network(&pb.Member{Id: c.ID, PeerAddr: c.PeerAddr})
+	self := &pb.Member{Id: c.ID, PeerAddr: c.PeerAddr}
+	network := c.network(self)
 	undo.addFunc(network.Close)
 	node, err := storage.Open(storage.Config{ID: c.ID, FS: files, Clock: c.Clock, Logger: c.Logger, Net: network, Options: c.Store})
 	if err != nil {
@@ -70,9 +83,31 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 	}
 	undo.add(node.Close)
 	network.Serve(peers)
+	if err := network.CheckUnique([]*pb.Member{self}); err != nil {
+		return nil, err
+	}
+	caretaker := replica.StartCaretaker(node, files, network, c.Clock, c.Logger)
+	undo.addFunc(caretaker.Stop)
+	if probes != nil {
+		undo.addFunc(c.serveProbes(network, probes, caretaker))
+	}
 	c.Logger.Info("storage node started", "cluster", c.Cluster, "id", c.ID, "peers", peers.Addr().String())
 	return &Storage{stop: sync.OnceValue(undo.run)}, nil
 }
 
 // Stop shuts the node down.
 func (s *Storage) Stop() error { return s.stop() }
+
+// serveProbes serves metrics and probes, and returns what stops that. Keys are checked as at any door, so the node
+// has one for that alone, which takes no clients.
+func (n *Node) serveProbes(network *transport.Network, l net.Listener, caretaker *replica.Caretaker) func() {
+	config := n.doorConfig(network, l)
+	config.OnlyHTTP = true
+	d := door.Start(config)
+	site := web.StartProbes(n.siteConfig(d, caretaker.Metrics()), caretaker.Ready)
+	d.Serve(l, site.Serve)
+	return func() {
+		site.Close()
+		d.Close()
+	}
+}

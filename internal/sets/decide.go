@@ -22,6 +22,8 @@ type View struct {
 	// Due is an index that a node in good health is complete through.
 	Due                uint64
 	OnServers, Drained bool
+	// Slots counts those whose appends the set takes.
+	Slots int
 }
 
 // Report is a node's report as the leader got it.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"net"
 	"slices"
@@ -134,9 +135,17 @@ func (m *Machine) changeSet(key uint64, r *pb.SetRequest) error {
 		}
 		l.Drained = true
 		m.balanceSlots()
+	case pb.SetRequest_ACTION_RESUME:
+		if l.OnServers && r.GetSet() != 0 {
+			return invalid("set %d has been removed: add a new one", r.GetSet())
+		}
+		l.Drained = false
+		m.balanceSlots()
 	case pb.SetRequest_ACTION_REMOVE:
-		if !l.Drained || r.GetSet() == 0 {
-			return invalid("only a drained set other than set 0 can be removed")
+		if r.GetSet() == 0 {
+			return invalid("set 0 is the servers themselves: it can be drained, but not removed")
+		} else if !l.Drained {
+			return invalid("set %d still takes appends: drain it first", r.GetSet())
 		}
 		l.OnServers = true
 		m.beginChange(l, sets.Target(m.ledgers[0].State))
@@ -178,7 +187,7 @@ func (m *Machine) checkMembers(own *ledger, nodes []*pb.SetMember) error {
 			return invalid("each storage node needs its own id above 0, and %d is not that", n.GetId())
 		}
 		for set, l := range m.ledgers {
-			if l != own && sets.Find(sets.Nodes(l.State), n.GetId()) != nil {
+			if known := sets.Find(sets.Nodes(l.State), n.GetId()); known != nil && (l != own || known.PeerAddr != n.GetPeerAddr()) {
 				return invalid("the id %d belongs to a node of set %d", n.GetId(), set)
 			}
 		}
@@ -269,6 +278,9 @@ func (m *Machine) Sets() []sets.View {
 			v.Due = l.verdicts[due-1].Index
 		}
 		v.Due = max(v.Due, l.Restarted)
+		if v.Slots = bytes.Count(m.slotOwners(), []byte{byte(set)}); len(m.owners) == 0 {
+			v.Slots = sets.Slots
+		}
 		// Only the cuts of a log of version 1, which have no digest and come first, are not among the windows.
 		for _, verdict := range l.verdicts {
 			if verdict.Digest != 0 {

@@ -132,9 +132,8 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 		c = adminCommand{kind: "create-key", name: b.CreateKey.GetPrefix() + "\x00" + b.CreateKey.GetName(),
 			run: func() (*pb.Response, error) { return m.createKey(key, b.CreateKey) }}
 	case *pb.Request_ChangeSet:
-		c = adminCommand{kind: "set", name: b.ChangeSet.GetSet(),
-			run:     func() (*pb.Response, error) { return nil, m.changeSet(key, b.ChangeSet) },
-			confirm: func() (*pb.Response, error) { return nil, m.Authorize(key, pb.Role_ROLE_ADMIN, "") }}
+		// A later command need not undo an earlier one, so one that comes late is not confirmed, and its caller sends it again.
+		c = adminCommand{kind: "sets", name: "", run: func() (*pb.Response, error) { return nil, m.changeSet(key, b.ChangeSet) }}
 	case *pb.Request_RevokeKey:
 		c = adminCommand{kind: "revoke-key", name: b.RevokeKey.GetId(), repeatable: true,
 			run: func() (*pb.Response, error) { return nil, m.revokeKey(key, b.RevokeKey.GetId()) }}

@@ -6,12 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/clock"
@@ -43,22 +41,14 @@ type Site struct {
 func Start(c Config) *Site {
 	mux := http.NewServeMux()
 	mux.Handle(apiPath, newAPI(service{door: c.Door, clock: c.Clock}))
-	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
 	mux.Handle("POST "+backup.Path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(http.HandlerFunc(c.serveBackup))))
 	serveStatusPage(mux)
 	serveStandardGRPC(mux, c.Door, c.Clock)
-	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := c.Door.Ready(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = w.Write([]byte("ready\n"))
-	})
-	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		mux.Handle("GET /debug/pprof/"+path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(handler)))
-	}
+	c.serveProbes(mux, c.Door.Ready)
+	return c.start(mux)
+}
 
+func (c Config) start(mux *http.ServeMux) *Site {
 	s := &Site{conns: make(chan net.Conn)}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	// The door has taken off any TLS, so HTTP/2 always looks unencrypted here.

@@ -1,0 +1,202 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+type setCmd struct {
+	List    setListCmd    `cmd:"" help:"List the storage sets and their nodes."`
+	Add     setAddCmd     `cmd:"" help:"Add a set of 3 or 5 storage nodes. It takes an even share of new appends."`
+	Replace setReplaceCmd `cmd:"" help:"Put a new storage node in the place of another, and wait until it has the events."`
+	Drain   setDrainCmd   `cmd:"" help:"Send a set's new appends to the other sets. It keeps its events."`
+	Resume  setResumeCmd  `cmd:"" help:"Give a drained set a share of new appends again."`
+	Remove  setRemoveCmd  `cmd:"" help:"Have the servers copy a drained set's events, and wait until its nodes can go."`
+}
+
+func (setCmd) Help() string {
+	return `A set is 3 or 5 nodes that each hold a copy of some shards' events. Set 0 is the servers themselves. Start new nodes with 'driftproof storage' first. A node that lost its disk needs none of this: start it again, and it catches up. Each command can safely be run again.
+
+Examples:
+
+    driftproof set add 4=st1:7450 5=st2:7450 6=st3:7450
+    driftproof set replace 5 7=st4:7450
+    driftproof set drain 1
+    driftproof set remove 1`
+}
+
+// storageSpec is a storage node as the command line gives it: ID=PEER_ADDR.
+type storageSpec driftproof.StorageNode
+
+func (s *storageSpec) UnmarshalText(text []byte) error {
+	id, addr, _ := strings.Cut(string(text), "=")
+	s.PeerAddr = addr
+	if s.ID, _ = strconv.ParseUint(id, 10, 64); s.ID == 0 || checkAddr(addr) != nil {
+		return fmt.Errorf("%q is not a storage node as ID=PEER_ADDR, such as 4=st1:7450", text)
+	}
+	return nil
+}
+
+func (s storageSpec) String() string { return fmt.Sprintf("%d=%s", s.ID, s.PeerAddr) }
+
+type setListCmd struct{ format }
+
+func (c setListCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		sets, err := client.Admin().Sets(ctx)
+		if err != nil {
+			return err
+		}
+		return printSets(a.out, c.format, sets)
+	})
+}
+
+type setAddCmd struct {
+	Nodes []storageSpec `arg:"" help:"The running nodes, each as ID=PEER_ADDR."`
+}
+
+func (c setAddCmd) Run(a *app) error {
+	var nodes []driftproof.StorageNode
+	for _, n := range c.Nodes {
+		nodes = append(nodes, driftproof.StorageNode(n))
+	}
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		set, err := client.Admin().AddSet(ctx, nodes...)
+		if err == nil {
+			a.out.printf("Added set %d.\n", set)
+		}
+		return err
+	})
+}
+
+type setReplaceCmd struct {
+	Old uint64      `arg:"" help:"The id of the storage node that goes. It may be dead."`
+	New storageSpec `arg:"" help:"The new, running node, as ID=PEER_ADDR."`
+}
+
+const waitsForCopy = "It waits for as long as copying takes. If it is interrupted, the copying goes on: run it again to wait."
+
+func (setReplaceCmd) Help() string { return waitsForCopy }
+
+func (c setReplaceCmd) Run(a *app) error {
+	var id int
+	err := a.call(func(ctx context.Context, client *driftproof.Client) (err error) {
+		id, err = client.Admin().ReplaceStorageNode(ctx, c.Old, driftproof.StorageNode(c.New))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return a.awaitSet(id, fmt.Sprintf("Storage node %d has the events of set %d, and node %d can be stopped.", c.New.ID, id, c.Old), func(set driftproof.StorageSet) bool {
+		return !slices.ContainsFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool { return n.ID == c.Old }) &&
+			slices.ContainsFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool {
+				return n.ID == c.New.ID && n.Problem == "" && n.DiskFreeBytes > 0 // a new leader knows neither at first
+			})
+	})
+}
+
+// awaitSet waits until a leader's account of a set passes a test, and then prints a line.
+func (a *app) awaitSet(id int, line string, passes func(driftproof.StorageSet) bool) error {
+	return a.withClient(func(client *driftproof.Client) error {
+		for clock.Sleep(a.ctx, a.clock, 4*statusEvery) == nil {
+			// An error may be a failover.
+			if s, err := client.Admin().Status(a.ctx); err == nil && s.Totals == driftproof.TotalsCurrent && id < len(s.Sets) && passes(s.Sets[id]) {
+				a.out.printf("%s\n", line)
+				return nil
+			}
+		}
+		return fmt.Errorf("%w while set %d was still being copied; keep its nodes running, and run the command again", errInterrupted, id)
+	})
+}
+
+type setID struct {
+	Set int `arg:"" help:"The set's number."`
+}
+
+func (s setID) act(a *app, action func(driftproof.Admin, context.Context, int) error, done string) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		err := action(client.Admin(), ctx, s.Set)
+		if err == nil {
+			a.out.printf("Set %d %s.\n", s.Set, done)
+		}
+		return err
+	})
+}
+
+type setDrainCmd struct{ setID }
+
+func (c setDrainCmd) Run(a *app) error {
+	return c.act(a, driftproof.Admin.DrainSet, "takes no new appends. It still holds its events, so keep its nodes running")
+}
+
+type setResumeCmd struct{ setID }
+
+func (c setResumeCmd) Run(a *app) error {
+	return c.act(a, driftproof.Admin.ResumeSet, "takes a share of new appends")
+}
+
+type setRemoveCmd struct{ setID }
+
+func (setRemoveCmd) Help() string { return waitsForCopy }
+
+func (c setRemoveCmd) Run(a *app) error {
+	if err := c.act(a, driftproof.Admin.RemoveSet, "is being copied to the servers"); err != nil {
+		return err
+	}
+	if err := a.out.Flush(); err != nil {
+		return err
+	}
+	return a.awaitSet(c.Set, fmt.Sprintf("Set %d is removed. Stop its storage nodes, and delete their data folders.", c.Set),
+		func(set driftproof.StorageSet) bool { return set.State == driftproof.SetRemoved })
+}
+
+type setView struct {
+	ID      int                 `json:"id"`
+	State   driftproof.SetState `json:"state"`
+	Slots   int                 `json:"slots"`
+	Problem string              `json:"problem,omitempty"`
+	Nodes   []storageNodeView   `json:"nodes"`
+}
+
+type storageNodeView struct {
+	ID            uint64 `json:"id"`
+	PeerAddr      string `json:"peer_addr"`
+	Role          string `json:"role"`
+	Problem       string `json:"problem,omitempty"`
+	DiskFreeBytes uint64 `json:"disk_free_bytes"`
+	SealedBytes   uint64 `json:"sealed_bytes"`
+	SealedEvents  uint64 `json:"sealed_events"`
+}
+
+func viewSet(s driftproof.StorageSet) setView {
+	v := setView{ID: s.ID, State: s.State, Slots: s.Slots, Problem: s.Problem, Nodes: []storageNodeView{}}
+	for _, n := range s.Nodes {
+		v.Nodes = append(v.Nodes, storageNodeView{n.ID, n.PeerAddr, n.Role, n.Problem, n.DiskFreeBytes, n.SealedBytes, n.SealedEvents})
+	}
+	return v
+}
+
+// printSets prints a row for each node, or in JSON a line for each set.
+func printSets(out *output, f format, sets []driftproof.StorageSet) error {
+	rows := [][]any{{"SET", "STATE", "SLOTS", "NODE", "ROLE", "PEER", "SEALED", "DISK_FREE", "PROBLEM"}}
+	for _, s := range sets {
+		if f.JSON {
+			if err := out.json(viewSet(s)); err != nil {
+				return err
+			}
+		}
+		for _, n := range s.Nodes {
+			rows = append(rows, []any{s.ID, s.State, s.Slots, n.ID, n.Role, n.PeerAddr, orDash(byteSize(n.SealedBytes)), orDash(byteSize(n.DiskFreeBytes)), orDash(n.Problem)})
+		}
+	}
+	if !f.JSON {
+		out.table(rows)
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/metrics"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+)
+
+// setsHealth is what the steward last found.
+type setsHealth struct {
+	sets    []*pb.StorageSet
+	full    []uint32 // the sets with no majority that has disk space
+	reasons []string // about sets, and about nodes that are not servers
+}
+
+func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]sets.Report) *setsHealth {
+	h := &setsHealth{sets: sets.Describe(views)}
+	for i, v := range views {
+		set := h.sets[i]
+		var answering, roomy []*pb.SetMember
+		for j, m := range sets.Nodes(v) {
+			node, report := set.Nodes[j], reports[m.GetId()]
+			node.Problem, node.DiskFreeBytes = v.Trouble(m, report), unclaimed(report.NodeReport)
+			node.SealedBytes, node.SealedEvents = report.Of(v.ID).GetRunBytes(), report.Of(v.ID).GetRunEvents()
+			if report.NodeReport != nil {
+				answering = append(answering, m)
+			}
+			if report.NodeReport != nil && node.DiskFreeBytes < diskReserve {
+				node.Problem = lacksReserve
+			} else {
+				roomy = append(roomy, m)
+			}
+			if node.Problem != "" && !lists(views[0], m.GetId()) {
+				h.reasons = append(h.reasons, fmt.Sprintf("storage node %d of set %d: %s", m.GetId(), v.ID, node.Problem))
+			}
+		}
+		switch q := sets.QuorumOf(v); {
+		case !v.OnServers && !q.Met(sets.Receipts(answering)):
+			set.Problem = sets.NoMajority
+		case !v.OnServers && !q.Met(sets.Receipts(roomy)):
+			set.Problem, h.full = sets.NoSpace, append(h.full, uint32(v.ID))
+		case len(v.GetNext()) > 0 || v.OnServers && !sets.SameNodes(v.GetMembers(), voters):
+			set.Problem = sets.Changing
+		default:
+			continue
+		}
+		h.reasons = append(h.reasons, fmt.Sprintf("set %d: %s", v.ID, set.Problem))
+	}
+	return h
+}
+
+// describeSets gives the leader's findings, or on another server the sets as its state has them.
+func (r *Replica) describeSets() []*pb.StorageSet {
+	if health := r.health.Load(); health != nil {
+		return health.sets
+	}
+	views, _ := r.viewSets(r.standing.Load()) // with no state there are none to tell
+	return sets.Describe(views)
+}
+
+// report gives the figures that only the leader has, since it polls every node.
+func (h *setsHealth) report(m metrics.Sink) {
+	for _, set := range h.sets {
+		id := fmt.Sprint(set.GetId())
+		whole := 0
+		for _, node := range set.GetNodes() {
+			if node.GetProblem() == "" {
+				whole++
+			}
+		}
+		m.Gauge("set_nodes", "Nodes that a storage set lists. Only the leader reports on sets.", float64(len(set.GetNodes())), "set", id)
+		m.Gauge("set_nodes_well", "Those of a set's nodes that are whole and working copies.", float64(whole), "set", id)
+		m.Gauge("set_slots", "How many of the 256 slots send their appends to a set.", float64(set.GetSlots()), "set", id)
+		m.Flag("set_stopped", "1 if a set has no majority that answers and has disk space.", set.GetProblem() == sets.NoMajority || set.GetProblem() == sets.NoSpace, "set", id)
+	}
+}
+
+// storedHistory sums up the sets on one node's disk.
+type storedHistory struct {
+	runs, bytes, events, archivedBytes, logBytes, unsorted uint64
+	problem                                                string
+}
+
+func sumUp(report *pb.NodeReport) storedHistory {
+	sum := storedHistory{problem: report.GetProblem()}
+	for _, set := range report.GetSets() {
+		sum.runs, sum.bytes, sum.events = sum.runs+set.GetRuns(), sum.bytes+set.GetRunBytes(), sum.events+set.GetRunEvents()
+		sum.archivedBytes, sum.logBytes = sum.archivedBytes+set.GetArchivedBytes(), sum.logBytes+set.GetLogBytes()
+		sum.unsorted += uint64(set.GetUnsortedWindows())
+	}
+	return sum
+}
+
+func (s storedHistory) report(m metrics.Sink) {
+	m.Gauge("sealed_bytes", "Size of the sealed history.", float64(s.bytes))
+	m.Gauge("sealed_events", "Events in the sealed history.", float64(s.events))
+	m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(s.archivedBytes))
+	m.Gauge("runs", "Files that the sealed history is in.", float64(s.runs))
+	m.Gauge("bundle_log_bytes", "Size of the bundle log, which holds events until they are sealed.", float64(s.logBytes))
+	m.Gauge("unsealed_windows", "Windows that are cut and have no run here yet. At 8 in a set's majority, its appends are refused.", float64(s.unsorted))
+}

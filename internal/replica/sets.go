@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+// changeSets acts on an operator's request about the sets. It takes turns with changes of the servers, so that
+// the two cannot give out one id.
+func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response, error) {
+	changed := new(pb.Response_Set)
+	return &pb.Response{Body: changed}, a.inMemberTurn(stamp, func(ctx context.Context) error {
+		s := a.standing.Load()
+		views, err := a.viewSets(s)
+		if err != nil {
+			return err
+		}
+		command, fresh, err := sets.Plan(views, req)
+		if err != nil {
+			return err
+		}
+		for _, node := range fresh {
+			if err := a.checkNewNode(ctx, node); err != nil {
+				return err
+			}
+		}
+		if err := a.submit(ctx, s, &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_ChangeSet{ChangeSet: command}}); err != nil {
+			if ctx.Err() != nil {
+				return a.unavailable("cannot commit to the log: see `driftproof status`")
+			}
+			return err
+		}
+		if views, err = a.viewSets(s); err == nil {
+			changed.Set = sets.Describe(views)[command.GetSet()]
+		}
+		return err
+	})
+}
+
+// checkNewNode refuses a node that could not serve. A set of such nodes would stop its share of all appends.
+func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember) error {
+	if slices.ContainsFunc(r.Members(), func(m *pb.Member) bool { return m.GetId() == node.GetId() }) || node.GetId() == 0 {
+		return pb.Errorf(pb.Code_CODE_INVALID, "a storage node needs an id above 0 that no server has, and %d is not that", node.GetId())
+	}
+	asking, cancel := clock.WithTimeout(ctx, r.cfg.Clock, 2*reportTimeout)
+	defer cancel()
+	remote := storage.Dial(r.cfg.Net, r.cfg.Clock, node)
+	defer remote.Close()
+	report, err := remote.Report(asking)
+	var trouble string
+	switch {
+	case ctx.Err() != nil:
+		return r.unavailable("ran out of time while it checked the new storage nodes")
+	case err != nil:
+		trouble = fmt.Sprintf("does not answer at %s (%v): start it with `driftproof storage` first", node.GetPeerAddr(), err)
+	case slices.ContainsFunc(report.GetSets(), func(s *pb.SetReport) bool { return s.GetSet() == 0 }):
+		trouble = "has a server's data folder: start it on an empty one"
+	case unclaimed(report) < diskReserve:
+		trouble = lacksReserve
+	default:
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because storage node %d %s", node.GetId(), trouble)
+}
+
+// checkNewServer refuses a server the id of a storage node.
+func (r *Replica) checkNewServer(id uint64) error {
+	views, err := r.viewSets(r.standing.Load())
+	if v := sets.Listing(views, id); v != nil && v.ID != 0 {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the id %d belongs to a storage node of set %d: give the server its own with `driftproof enroll`", id, v.ID)
+	}
+	return err
+}

@@ -1,0 +1,45 @@
+package sets
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// These are a set's problems.
+const (
+	NoMajority = "it has no majority, so its shards take no appends"
+	NoSpace    = "too few of its nodes have disk space, so its shards take no appends"
+	Changing   = "its members are changing"
+)
+
+// Describe says what the state machine knows of each set. It leaves out what only the nodes' reports can tell.
+func Describe(views []View) (all []*pb.StorageSet) {
+	for _, v := range views {
+		set := &pb.StorageSet{Id: uint32(v.ID), State: v.stage(views[0]), Slots: uint32(v.Slots)}
+		for _, m := range Nodes(v) {
+			node := &pb.StorageNodeStatus{Node: &pb.StorageNode{Id: m.GetId(), PeerAddr: m.GetPeerAddr()}, Role: pb.NodeMember}
+			if Find(v.GetMembers(), m.GetId()) == nil {
+				node.Role = pb.NodeJoining
+			} else if Find(Target(v), m.GetId()) == nil {
+				node.Role = pb.NodeLeaving
+			}
+			set.Nodes = append(set.Nodes, node)
+		}
+		all = append(all, set)
+	}
+	return all
+}
+
+func (v View) stage(servers View) string {
+	isOwnNode := func(m *pb.SetMember) bool { return Find(Nodes(servers), m.GetId()) == nil }
+	switch {
+	case !v.Drained:
+		return pb.SetActive
+	case !v.OnServers || v.ID == 0:
+		return pb.SetDrained
+	case slices.ContainsFunc(v.GetMembers(), isOwnNode):
+		return pb.SetRemoving
+	}
+	return pb.SetRemoved
+}

@@ -1,0 +1,26 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Lack says what keeps the node from being a whole copy of the sets that it has files of, or returns "".
+func (n *Node) Lack() string {
+	n.mu.RLock()
+	sets := slices.Collect(maps.Values(n.sets))
+	n.mu.RUnlock()
+	for _, s := range sets {
+		s.mu.Lock()
+		known, sealed := s.chain.Known, s.chain.Sealed
+		s.mu.Unlock()
+		switch {
+		case !n.current(known):
+			return fmt.Sprintf("has not heard from the leader that it is a member of set %d", s.id)
+		case s.completeThrough() < sealed:
+			return fmt.Sprintf("is copying the events of set %d that it lacks", s.id)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,34 @@
+package web
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// serveProbes adds what every kind of node shows of itself.
+func (c Config) serveProbes(mux *http.ServeMux, ready func() error) {
+	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = w.Write([]byte("ready\n"))
+	})
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("GET /debug/pprof/"+path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(handler)))
+	}
+}
+
+// StartProbes returns a Site for a storage node, with only metrics, probes and profiles. The door only checks keys.
+func StartProbes(c Config, ready func() error) *Site {
+	mux := http.NewServeMux()
+	c.serveProbes(mux, ready)
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "this is a storage node, which serves only /metrics, /livez and /readyz: clients use a server or a gateway", http.StatusNotFound)
+	})
+	return c.start(mux)
+}
