@@ -78,7 +78,7 @@ func (r *Replica) firstToKeep(id wire.ShardID) wire.Seq {
 	if first := r.firstKept(id); r.keepTrimmed.Load() == 0 {
 		return first
 	}
-	return 1
+	return 0
 }
 
 func (r *Replica) sweep(ctx context.Context, sweep func()) {

@@ -116,7 +116,7 @@ type Retention struct {
 
 // Trims says which events may be dropped.
 type Trims struct {
-	// First returns a stream's first kept number. While a backup or a digest needs trimmed events, it returns 1.
+	// First returns a stream's first kept number. While a backup or a digest needs trimmed events, it returns 0.
 	First func(wire.ShardID) wire.Seq
 	// Last changes whenever First does, and is zero if nothing is to be dropped.
 	Last uint64

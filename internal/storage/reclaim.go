@@ -26,6 +26,8 @@ type survey struct {
 	kept, dead uint64
 	marks      uint64 // spans whose events have been left out
 	indexBytes int64
+	// partial says that the run was replaced meanwhile, or that trims were held back. Such a survey must not be kept.
+	partial bool
 }
 
 // reclaim frees the space of trimmed events. It rewrites each run that is at least half trimmed, so
@@ -53,7 +55,9 @@ func (s *set) reclaim(ctx context.Context, trims Trims) error {
 			v.lastTrim = lastTrim
 		}
 		if err == nil {
-			surveys[r.Info] = v
+			if !v.partial {
+				surveys[r.Info] = v
+			}
 			if v.dead > 0 && v.dead*keptPerDead >= v.kept {
 				err = s.shrink(ctx, r, v, trims.First)
 			}
@@ -88,7 +92,7 @@ func (s *set) shrink(ctx context.Context, r catalog.Run, v survey, first firstKe
 
 func (s *set) survey(ctx context.Context, r catalog.Run, firstOf firstKept) (v survey, _ error) {
 	err := s.attempt(ctx, func(*layout) error {
-		if v = (survey{}); !s.catalog.Has(r) {
+		if v = (survey{partial: !s.catalog.Has(r)}); v.partial {
 			return nil
 		}
 		c, err := s.seek(ctx, r, scan, 0, 0)
@@ -106,6 +110,7 @@ func (s *set) survey(ctx context.Context, r catalog.Run, firstOf firstKept) (v s
 			}
 			if first == 0 || span.Shard != shard {
 				shard, first = span.Shard, firstOf(span.Shard)
+				v.partial = v.partial || first == 0
 			}
 			count, gone := uint64(span.End-span.First), uint64(min(max(first, span.First), span.End)-span.First)
 			size := span.Bytes/count + eventCost
