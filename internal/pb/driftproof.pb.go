@@ -4434,6 +4434,143 @@ func (x *ClusterStatus) GetSets() []*StorageSet {
 	return nil
 }
 
+// EraseRequest starts any unfinished erasure afresh.
+type EraseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseRequest) Reset() {
+	*x = EraseRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseRequest) ProtoMessage() {}
+
+func (x *EraseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
+func (*EraseRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+}
+
+type GetErasureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasureRequest) Reset() {
+	*x = GetErasureRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasureRequest) ProtoMessage() {}
+
+func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
+func (*GetErasureRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+}
+
+// Erasure is the progress of the latest erasure.
+type Erasure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index at which it was asked for, or 0 if none ever was.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Every event that was trimmed before this log index is gone. An erasure is done once this has reached its index.
+	Done uint64 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	// What it is waiting for. Only GetErasure says.
+	Waiting       []string `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *Erasure) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Erasure) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *Erasure) GetWaiting() []string {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
 type ActivityResponse_HotShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -4445,7 +4582,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4457,7 +4594,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4635,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4647,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +5010,13 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	" \x01(\x04R\x06events\x12&\n" +
 	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs\x12\x16\n" +
 	"\x06totals\x18\f \x01(\tR\x06totals\x12-\n" +
-	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets*\xf1\x02\n" +
+	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\x0e\n" +
+	"\fEraseRequest\"\x13\n" +
+	"\x11GetErasureRequest\"M\n" +
+	"\aErasure\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x18\n" +
+	"\awaiting\x18\x03 \x03(\tR\awaiting*\xf1\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +
@@ -4899,7 +5042,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xc4\x0f\n" +
+	"ROLE_ADMIN\x10\x032\xca\x10\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -4928,7 +5071,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
 	"\x04Trim\x12\x1a.driftproof.v1.TrimRequest\x1a\x18.driftproof.v1.ShardInfo\x12A\n" +
 	"\fPutRetention\x12\x1c.driftproof.v1.RetentionRule\x1a\x13.driftproof.v1.Done\x12Z\n" +
-	"\rListRetention\x12#.driftproof.v1.ListRetentionRequest\x1a$.driftproof.v1.ListRetentionResponse\x12K\n" +
+	"\rListRetention\x12#.driftproof.v1.ListRetentionRequest\x1a$.driftproof.v1.ListRetentionResponse\x12<\n" +
+	"\x05Erase\x12\x1b.driftproof.v1.EraseRequest\x1a\x16.driftproof.v1.Erasure\x12F\n" +
+	"\n" +
+	"GetErasure\x12 .driftproof.v1.GetErasureRequest\x1a\x16.driftproof.v1.Erasure\x12K\n" +
 	"\bListSets\x12\x1e.driftproof.v1.ListSetsRequest\x1a\x1f.driftproof.v1.ListSetsResponse\x12I\n" +
 	"\n" +
 	"ChangeSets\x12 .driftproof.v1.ChangeSetsRequest\x1a\x19.driftproof.v1.StorageSetB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
@@ -4946,7 +5092,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(Role)(0),                         // 1: driftproof.v1.Role
@@ -5015,8 +5161,11 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ActivityResponse)(nil),          // 64: driftproof.v1.ActivityResponse
 	(*MemberStatus)(nil),              // 65: driftproof.v1.MemberStatus
 	(*ClusterStatus)(nil),             // 66: driftproof.v1.ClusterStatus
-	(*ActivityResponse_HotShard)(nil), // 67: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 68: driftproof.v1.ActivityResponse.OddClock
+	(*EraseRequest)(nil),              // 67: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 68: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 69: driftproof.v1.Erasure
+	(*ActivityResponse_HotShard)(nil), // 70: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 71: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -5057,8 +5206,8 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	54, // 35: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
 	4,  // 36: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
 	60, // 37: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	67, // 38: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	68, // 39: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	70, // 38: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	71, // 39: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
 	60, // 40: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
 	65, // 41: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
 	56, // 42: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
@@ -5087,37 +5236,41 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	46, // 65: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
 	47, // 66: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
 	48, // 67: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	57, // 68: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	59, // 69: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	17, // 70: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	17, // 71: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	6,  // 72: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	17, // 73: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	17, // 74: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	17, // 75: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	17, // 76: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	20, // 77: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	23, // 78: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	23, // 79: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	27, // 80: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	41, // 81: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	41, // 82: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	44, // 83: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	30, // 84: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	32, // 85: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	38, // 86: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	66, // 87: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	64, // 88: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	34, // 89: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	38, // 90: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	6,  // 91: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	30, // 92: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	6,  // 93: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	49, // 94: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	58, // 95: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	56, // 96: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	70, // [70:97] is the sub-list for method output_type
-	43, // [43:70] is the sub-list for method input_type
+	67, // 68: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	68, // 69: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	57, // 70: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	59, // 71: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	17, // 72: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	17, // 73: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	6,  // 74: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	17, // 75: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	17, // 76: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	17, // 77: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	17, // 78: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	20, // 79: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	23, // 80: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	23, // 81: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	27, // 82: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	41, // 83: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	41, // 84: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	44, // 85: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	30, // 86: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	32, // 87: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	38, // 88: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	66, // 89: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	64, // 90: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	34, // 91: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	38, // 92: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	6,  // 93: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	30, // 94: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	6,  // 95: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	49, // 96: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	69, // 97: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	69, // 98: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	58, // 99: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	56, // 100: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	72, // [72:101] is the sub-list for method output_type
+	43, // [43:72] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
 	43, // [43:43] is the sub-list for extension extendee
 	0,  // [0:43] is the sub-list for field type_name
@@ -5138,7 +5291,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   64,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

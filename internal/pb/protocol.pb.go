@@ -191,6 +191,7 @@ type Request struct {
 	//	*Request_Verify
 	//	*Request_TakeStamp
 	//	*Request_ChangeSet
+	//	*Request_Erase
 	//	*Request_TrimMany
 	//	*Request_Archive
 	//	*Request_MemberTurn
@@ -207,6 +208,7 @@ type Request struct {
 	//	*Request_Status
 	//	*Request_Member
 	//	*Request_ChangeSets
+	//	*Request_GetErasure
 	//	*Request_Digest
 	//	*Request_Activity
 	//	*Request_Incarnation
@@ -435,6 +437,15 @@ func (x *Request) GetChangeSet() *SetRequest {
 	return nil
 }
 
+func (x *Request) GetErase() *EraseRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Erase); ok {
+			return x.Erase
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTrimMany() *TrimMany {
 	if x != nil {
 		if x, ok := x.Body.(*Request_TrimMany); ok {
@@ -579,6 +590,15 @@ func (x *Request) GetChangeSets() *ChangeSetsRequest {
 	return nil
 }
 
+func (x *Request) GetGetErasure() *GetErasureRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetErasure); ok {
+			return x.GetErasure
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetDigest() *DigestRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Digest); ok {
@@ -711,6 +731,10 @@ type Request_ChangeSet struct {
 	ChangeSet *SetRequest `protobuf:"bytes,80,opt,name=change_set,json=changeSet,proto3,oneof"` // no body
 }
 
+type Request_Erase struct {
+	Erase *EraseRequest `protobuf:"bytes,130,opt,name=erase,proto3,oneof"` // erasure
+}
+
 type Request_TrimMany struct {
 	// Commands that only a server proposes.
 	TrimMany *TrimMany `protobuf:"bytes,20,opt,name=trim_many,json=trimMany,proto3,oneof"` // no body
@@ -777,6 +801,10 @@ type Request_ChangeSets struct {
 	ChangeSets *ChangeSetsRequest `protobuf:"bytes,110,opt,name=change_sets,json=changeSets,proto3,oneof"` // set
 }
 
+type Request_GetErasure struct {
+	GetErasure *GetErasureRequest `protobuf:"bytes,131,opt,name=get_erasure,json=getErasure,proto3,oneof"` // erasure
+}
+
 type Request_Digest struct {
 	Digest *DigestRequest `protobuf:"bytes,49,opt,name=digest,proto3,oneof"` // digest
 }
@@ -838,6 +866,8 @@ func (*Request_TakeStamp) isRequest_Body() {}
 
 func (*Request_ChangeSet) isRequest_Body() {}
 
+func (*Request_Erase) isRequest_Body() {}
+
 func (*Request_TrimMany) isRequest_Body() {}
 
 func (*Request_Archive) isRequest_Body() {}
@@ -869,6 +899,8 @@ func (*Request_Status) isRequest_Body() {}
 func (*Request_Member) isRequest_Body() {}
 
 func (*Request_ChangeSets) isRequest_Body() {}
+
+func (*Request_GetErasure) isRequest_Body() {}
 
 func (*Request_Digest) isRequest_Body() {}
 
@@ -905,6 +937,7 @@ type Response struct {
 	//	*Response_Stamp
 	//	*Response_Verdict
 	//	*Response_Set
+	//	*Response_Erasure
 	//	*Response_Compared
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// A door adds this to its answer to an open or a renewal, if the client lacks the latest.
@@ -1103,6 +1136,15 @@ func (x *Response) GetSet() *StorageSet {
 	return nil
 }
 
+func (x *Response) GetErasure() *Erasure {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Erasure); ok {
+			return x.Erasure
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetCompared() uint32 {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Compared); ok {
@@ -1191,6 +1233,10 @@ type Response_Set struct {
 	Set *StorageSet `protobuf:"bytes,110,opt,name=set,proto3,oneof"`
 }
 
+type Response_Erasure struct {
+	Erasure *Erasure `protobuf:"bytes,130,opt,name=erasure,proto3,oneof"`
+}
+
 type Response_Compared struct {
 	Compared uint32 `protobuf:"varint,80,opt,name=compared,proto3,oneof"` // the append's status
 }
@@ -1228,6 +1274,8 @@ func (*Response_Stamp) isResponse_Body() {}
 func (*Response_Verdict) isResponse_Body() {}
 
 func (*Response_Set) isResponse_Body() {}
+
+func (*Response_Erasure) isResponse_Body() {}
 
 func (*Response_Compared) isResponse_Body() {}
 
@@ -2497,7 +2545,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\x8c\x14\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\"\x88\x15\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2525,7 +2573,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"take_stamp\x18= \x01(\v2\x1b.driftproof.v1.StampRequestH\x00R\ttakeStamp\x12@\n" +
 	"\n" +
-	"change_set\x18P \x01(\v2\x1f.driftproof.internal.SetRequestH\x00R\tchangeSet\x12<\n" +
+	"change_set\x18P \x01(\v2\x1f.driftproof.internal.SetRequestH\x00R\tchangeSet\x124\n" +
+	"\x05erase\x18\x82\x01 \x01(\v2\x1b.driftproof.v1.EraseRequestH\x00R\x05erase\x12<\n" +
 	"\ttrim_many\x18\x14 \x01(\v2\x1d.driftproof.internal.TrimManyH\x00R\btrimMany\x12>\n" +
 	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12B\n" +
 	"\vmember_turn\x18> \x01(\v2\x1f.driftproof.internal.MemberTurnH\x00R\n" +
@@ -2545,7 +2594,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06status\x18' \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\x06status\x126\n" +
 	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12C\n" +
 	"\vchange_sets\x18n \x01(\v2 .driftproof.v1.ChangeSetsRequestH\x00R\n" +
-	"changeSets\x12<\n" +
+	"changeSets\x12D\n" +
+	"\vget_erasure\x18\x83\x01 \x01(\v2 .driftproof.v1.GetErasureRequestH\x00R\n" +
+	"getErasure\x12<\n" +
 	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
 	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12K\n" +
 	"\vincarnation\x18? \x01(\v2'.driftproof.internal.IncarnationRequestH\x00R\vincarnation\x12N\n" +
@@ -2554,7 +2605,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
 	"checkAdmin\x12?\n" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompareB\x06\n" +
-	"\x04body\"\x82\b\n" +
+	"\x04body\"\xb7\b\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -2573,7 +2624,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bactivity\x18\x19 \x01(\v2\x1f.driftproof.v1.ActivityResponseH\x00R\bactivity\x124\n" +
 	"\x05stamp\x18< \x01(\v2\x1c.driftproof.v1.StampResponseH\x00R\x05stamp\x12;\n" +
 	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12-\n" +
-	"\x03set\x18n \x01(\v2\x19.driftproof.v1.StorageSetH\x00R\x03set\x12\x1c\n" +
+	"\x03set\x18n \x01(\v2\x19.driftproof.v1.StorageSetH\x00R\x03set\x123\n" +
+	"\aerasure\x18\x82\x01 \x01(\v2\x16.driftproof.v1.ErasureH\x00R\aerasure\x12\x1c\n" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04passB\x06\n" +
 	"\x04body\"0\n" +
@@ -2715,38 +2767,41 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*RevokeKeyRequest)(nil),      // 36: driftproof.v1.RevokeKeyRequest
 	(*StampRequest)(nil),          // 37: driftproof.v1.StampRequest
 	(*SetRequest)(nil),            // 38: driftproof.internal.SetRequest
-	(*SetSteps)(nil),              // 39: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 40: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 41: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 42: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 43: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 44: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 45: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 46: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 47: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 48: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 49: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 50: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 51: driftproof.v1.ChangeSetsRequest
-	(*ActivityRequest)(nil),       // 52: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 53: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 54: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 55: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 56: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 57: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 58: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 59: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 60: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 61: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 62: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 63: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 64: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 65: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 66: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 67: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 68: driftproof.v1.StorageSet
-	(*Member)(nil),                // 69: driftproof.v1.Member
-	(*Layout)(nil),                // 70: driftproof.internal.Layout
+	(*EraseRequest)(nil),          // 39: driftproof.v1.EraseRequest
+	(*SetSteps)(nil),              // 40: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 41: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 42: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 43: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 44: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 45: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 46: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 47: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 48: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 49: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 50: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 51: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 52: driftproof.v1.ChangeSetsRequest
+	(*GetErasureRequest)(nil),     // 53: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 54: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 55: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 56: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 57: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 58: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 59: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 60: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 61: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 62: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 63: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 64: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 65: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 66: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 67: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 68: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 69: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 70: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 71: driftproof.v1.Erasure
+	(*Member)(nil),                // 72: driftproof.v1.Member
+	(*Layout)(nil),                // 73: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	25, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -2765,63 +2820,66 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	16, // 13: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
 	37, // 14: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
 	38, // 15: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	9,  // 16: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	14, // 17: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	10, // 18: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	39, // 19: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	40, // 20: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	41, // 21: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	42, // 22: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	43, // 23: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	44, // 24: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	45, // 25: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	46, // 26: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	47, // 27: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	48, // 28: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	49, // 29: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	50, // 30: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	51, // 31: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	17, // 32: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	52, // 33: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	11, // 34: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	7,  // 35: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	49, // 36: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	53, // 37: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	54, // 38: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	55, // 39: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	56, // 40: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	57, // 41: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	58, // 42: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	59, // 43: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	60, // 44: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	61, // 45: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	62, // 46: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	63, // 47: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	35, // 48: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	64, // 49: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	65, // 50: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	18, // 51: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	66, // 52: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	67, // 53: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	8,  // 54: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	68, // 55: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	4,  // 56: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	2,  // 57: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 58: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	55, // 59: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	13, // 60: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	19, // 61: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	18, // 62: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	35, // 63: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	69, // 64: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	70, // 65: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	69, // 66: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	23, // 67: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	39, // 16: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	9,  // 17: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	14, // 18: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	10, // 19: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	40, // 20: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	41, // 21: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	42, // 22: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	43, // 23: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	44, // 24: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	45, // 25: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	46, // 26: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	47, // 27: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	48, // 28: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	49, // 29: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	50, // 30: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	51, // 31: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	52, // 32: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	53, // 33: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	17, // 34: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	54, // 35: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	11, // 36: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	7,  // 37: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	50, // 38: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	55, // 39: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	56, // 40: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	57, // 41: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	58, // 42: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	59, // 43: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	60, // 44: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	61, // 45: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	62, // 46: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	63, // 47: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	64, // 48: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	65, // 49: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	35, // 50: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	66, // 51: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	67, // 52: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	18, // 53: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	68, // 54: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	69, // 55: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	8,  // 56: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	70, // 57: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	71, // 58: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	4,  // 59: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	2,  // 60: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 61: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	57, // 62: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	13, // 63: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	19, // 64: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	18, // 65: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	35, // 66: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	72, // 67: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	73, // 68: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	72, // 69: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	23, // 70: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2848,6 +2906,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Verify)(nil),
 		(*Request_TakeStamp)(nil),
 		(*Request_ChangeSet)(nil),
+		(*Request_Erase)(nil),
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
 		(*Request_MemberTurn)(nil),
@@ -2864,6 +2923,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Status)(nil),
 		(*Request_Member)(nil),
 		(*Request_ChangeSets)(nil),
+		(*Request_GetErasure)(nil),
 		(*Request_Digest)(nil),
 		(*Request_Activity)(nil),
 		(*Request_Incarnation)(nil),
@@ -2890,6 +2950,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Stamp)(nil),
 		(*Response_Verdict)(nil),
 		(*Response_Set)(nil),
+		(*Response_Erasure)(nil),
 		(*Response_Compared)(nil),
 	}
 	file_driftproof_internal_protocol_proto_msgTypes[9].OneofWrappers = []any{}

@@ -159,7 +159,10 @@ type SetSteps struct {
 	// The nodes hold everything through this index, at which the present change of members began.
 	Copied []*SetSteps_Reached `protobuf:"bytes,4,rep,name=copied,proto3" json:"copied,omitempty"`
 	// Unless it is 0, the weight at which windows are cut from now on. Only tests set it.
-	WindowBytes   uint64 `protobuf:"varint,5,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	WindowBytes uint64 `protobuf:"varint,5,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// The erasure of this index has ended on every node's disk, and in the archive.
+	ErasedDisks   uint64 `protobuf:"varint,20,opt,name=erased_disks,json=erasedDisks,proto3" json:"erased_disks,omitempty"`
+	ErasedArchive uint64 `protobuf:"varint,21,opt,name=erased_archive,json=erasedArchive,proto3" json:"erased_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +228,20 @@ func (x *SetSteps) GetCopied() []*SetSteps_Reached {
 func (x *SetSteps) GetWindowBytes() uint64 {
 	if x != nil {
 		return x.WindowBytes
+	}
+	return 0
+}
+
+func (x *SetSteps) GetErasedDisks() uint64 {
+	if x != nil {
+		return x.ErasedDisks
+	}
+	return 0
+}
+
+func (x *SetSteps) GetErasedArchive() uint64 {
+	if x != nil {
+		return x.ErasedArchive
 	}
 	return 0
 }
@@ -432,6 +449,7 @@ type SetsRecord struct {
 	WindowBytes uint64        `protobuf:"varint,3,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	// Set from a snapshot of version 1 until the first entry of a later version.
 	Released      *SetsRecord_ReleasedWindow `protobuf:"bytes,4,opt,name=released,proto3" json:"released,omitempty"`
+	Erasure       *ErasureState              `protobuf:"bytes,20,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +508,13 @@ func (x *SetsRecord) GetWindowBytes() uint64 {
 func (x *SetsRecord) GetReleased() *SetsRecord_ReleasedWindow {
 	if x != nil {
 		return x.Released
+	}
+	return nil
+}
+
+func (x *SetsRecord) GetErasure() *ErasureState {
+	if x != nil {
+		return x.Erasure
 	}
 	return nil
 }
@@ -1045,13 +1070,15 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x0eACTION_REPLACE\x10\x02\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x04\x12\x11\n" +
-	"\rACTION_RESUME\x10\x05\"\xed\x03\n" +
+	"\rACTION_RESUME\x10\x05\"\xb7\x04\n" +
 	"\bSetSteps\x12A\n" +
 	"\brestarts\x18\x01 \x03(\v2%.driftproof.internal.SetSteps.RestartR\brestarts\x126\n" +
 	"\x06voters\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x06voters\x12=\n" +
 	"\x06sealed\x18\x03 \x03(\v2%.driftproof.internal.SetSteps.ReachedR\x06sealed\x12=\n" +
 	"\x06copied\x18\x04 \x03(\v2%.driftproof.internal.SetSteps.ReachedR\x06copied\x12!\n" +
-	"\fwindow_bytes\x18\x05 \x01(\x04R\vwindowBytes\x1a\\\n" +
+	"\fwindow_bytes\x18\x05 \x01(\x04R\vwindowBytes\x12!\n" +
+	"\ferased_disks\x18\x14 \x01(\x04R\verasedDisks\x12%\n" +
+	"\x0eerased_archive\x18\x15 \x01(\x04R\rerasedArchive\x1a\\\n" +
 	"\aRestart\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\x06R\x03old\x12\x10\n" +
@@ -1084,13 +1111,14 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"SlotOwners\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04sets\x18\x02 \x01(\fR\x04sets\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xc9\x02\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\x86\x03\n" +
 	"\n" +
 	"SetsRecord\x122\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1e.driftproof.internal.SetRecordR\x04sets\x127\n" +
 	"\x06owners\x18\x02 \x03(\v2\x1f.driftproof.internal.SlotOwnersR\x06owners\x12!\n" +
 	"\fwindow_bytes\x18\x03 \x01(\x04R\vwindowBytes\x12J\n" +
-	"\breleased\x18\x04 \x01(\v2..driftproof.internal.SetsRecord.ReleasedWindowR\breleased\x1a_\n" +
+	"\breleased\x18\x04 \x01(\v2..driftproof.internal.SetsRecord.ReleasedWindowR\breleased\x12;\n" +
+	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x1a_\n" +
 	"\x0eReleasedWindow\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12\x18\n" +
@@ -1146,6 +1174,7 @@ var file_driftproof_internal_sets_proto_goTypes = []any{
 	(*Layout_Extent)(nil),             // 13: driftproof.internal.Layout.Extent
 	(*SetMember)(nil),                 // 14: driftproof.internal.SetMember
 	(*SetState)(nil),                  // 15: driftproof.internal.SetState
+	(*ErasureState)(nil),              // 16: driftproof.internal.ErasureState
 }
 var file_driftproof_internal_sets_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.SetRequest.action:type_name -> driftproof.internal.SetRequest.Action
@@ -1159,16 +1188,17 @@ var file_driftproof_internal_sets_proto_depIdxs = []int32{
 	3,  // 8: driftproof.internal.SetsRecord.sets:type_name -> driftproof.internal.SetRecord
 	4,  // 9: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
 	11, // 10: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
-	12, // 11: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
-	13, // 12: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
-	14, // 13: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
-	14, // 14: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
-	14, // 15: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 11: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
+	12, // 12: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
+	13, // 13: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
+	14, // 14: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
+	14, // 15: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
+	14, // 16: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_sets_proto_init() }

@@ -232,7 +232,10 @@ type SetState struct {
 	// The names of the runs in object storage.
 	Archived []string `protobuf:"bytes,6,rep,name=archived,proto3" json:"archived,omitempty"`
 	// A node that has other work and should sort last: the leader.
-	Spared        uint64 `protobuf:"varint,7,opt,name=spared,proto3" json:"spared,omitempty"`
+	Spared  uint64        `protobuf:"varint,7,opt,name=spared,proto3" json:"spared,omitempty"`
+	Erasure *ErasureState `protobuf:"bytes,20,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	// The log index at which the sender had this state.
+	AsOf          uint64 `protobuf:"varint,21,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +319,100 @@ func (x *SetState) GetSpared() uint64 {
 	return 0
 }
 
+func (x *SetState) GetErasure() *ErasureState {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
+}
+
+func (x *SetState) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+// ErasureState is how far the latest erasure has come.
+type ErasureState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index of the request, and the service time then. Every set has a cut there.
+	Index   uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	BeganMs int64  `protobuf:"varint,2,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	// Every set has a second cut at this index, or it is still 0. Once that is sealed, no earlier bundle can count.
+	Cut uint64 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
+	// The indexes of the latest erasures that have ended on every node's disk, and in the archive too.
+	Disks         uint64 `protobuf:"varint,4,opt,name=disks,proto3" json:"disks,omitempty"`
+	Done          uint64 `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasureState) Reset() {
+	*x = ErasureState{}
+	mi := &file_driftproof_internal_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureState) ProtoMessage() {}
+
+func (x *ErasureState) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureState.ProtoReflect.Descriptor instead.
+func (*ErasureState) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ErasureState) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ErasureState) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
+}
+
+func (x *ErasureState) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *ErasureState) GetDisks() uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return 0
+}
+
+func (x *ErasureState) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
 // LedgerUpdate brings a storage node's copy of one set's ledger up to a log index. A feeder's first update has
 // the state and starts at `sealed`. Each later one starts where the last ended, or at a `sealed` that is past that.
 type LedgerUpdate struct {
@@ -337,7 +434,7 @@ type LedgerUpdate struct {
 
 func (x *LedgerUpdate) Reset() {
 	*x = LedgerUpdate{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[3]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +446,7 @@ func (x *LedgerUpdate) String() string {
 func (*LedgerUpdate) ProtoMessage() {}
 
 func (x *LedgerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[3]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +459,7 @@ func (x *LedgerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerUpdate.ProtoReflect.Descriptor instead.
 func (*LedgerUpdate) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{3}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LedgerUpdate) GetSet() uint32 {
@@ -423,14 +520,16 @@ type NodeReport struct {
 	Sets        []*SetReport `protobuf:"bytes,3,rep,name=sets,proto3" json:"sets,omitempty"`
 	FreeBytes   uint64       `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// Receipts, reads or background work are failing for this reason.
-	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The index of the latest erasure that has ended in a server's Raft log and snapshots.
+	LogErased     uint64 `protobuf:"varint,20,opt,name=log_erased,json=logErased,proto3" json:"log_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[4]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +541,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[4]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +554,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{4}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeReport) GetNode() uint64 {
@@ -493,6 +592,13 @@ func (x *NodeReport) GetProblem() string {
 	return ""
 }
 
+func (x *NodeReport) GetLogErased() uint64 {
+	if x != nil {
+		return x.LogErased
+	}
+	return 0
+}
+
 // SetReport is what a storage node has of one set.
 type SetReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -514,13 +620,16 @@ type SetReport struct {
 	// Windows that are cut and have no run here yet.
 	UnsortedWindows uint32 `protobuf:"varint,12,opt,name=unsorted_windows,json=unsortedWindows,proto3" json:"unsorted_windows,omitempty"`
 	Problem         string `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The indexes of the latest erasures that have ended in the node's files of the set, and that it has seen end in the archive.
+	Erased        uint64 `protobuf:"varint,30,opt,name=erased,proto3" json:"erased,omitempty"`
+	ArchiveErased uint64 `protobuf:"varint,31,opt,name=archive_erased,json=archiveErased,proto3" json:"archive_erased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetReport) Reset() {
 	*x = SetReport{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +641,7 @@ func (x *SetReport) String() string {
 func (*SetReport) ProtoMessage() {}
 
 func (x *SetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +654,7 @@ func (x *SetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReport.ProtoReflect.Descriptor instead.
 func (*SetReport) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetReport) GetSet() uint32 {
@@ -639,6 +748,20 @@ func (x *SetReport) GetProblem() string {
 	return ""
 }
 
+func (x *SetReport) GetErased() uint64 {
+	if x != nil {
+		return x.Erased
+	}
+	return 0
+}
+
+func (x *SetReport) GetArchiveErased() uint64 {
+	if x != nil {
+		return x.ArchiveErased
+	}
+	return 0
+}
+
 // FeedPlace is a place in one set's part of the feed. It names no run, so it means the same on every node.
 type FeedPlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -656,7 +779,7 @@ type FeedPlace struct {
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +791,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +804,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedPlace) GetAfter() uint64 {
@@ -733,7 +856,7 @@ type ListRuns struct {
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +868,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +881,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRuns) GetSet() uint32 {
@@ -805,7 +928,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +940,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +953,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunList) GetFiles() []string {
@@ -893,13 +1016,14 @@ type HistoryCall struct {
 	MinAge        int64    `protobuf:"varint,18,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
 	BySize        bool     `protobuf:"varint,19,opt,name=by_size,json=bySize,proto3" json:"by_size,omitempty"`
 	Archived      []string `protobuf:"bytes,20,rep,name=archived,proto3" json:"archived,omitempty"`
+	Erase         uint64   `protobuf:"varint,40,opt,name=erase,proto3" json:"erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1035,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1048,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryCall) GetSet() uint32 {
@@ -1067,6 +1191,13 @@ func (x *HistoryCall) GetArchived() []string {
 	return nil
 }
 
+func (x *HistoryCall) GetErase() uint64 {
+	if x != nil {
+		return x.Erase
+	}
+	return 0
+}
+
 var File_driftproof_internal_storage_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_storage_proto_rawDesc = "" +
@@ -1089,7 +1220,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\tSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x90\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xe2\x02\n" +
 	"\bSetState\x128\n" +
 	"\amembers\x18\x01 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x122\n" +
 	"\x04next\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x04next\x12\x16\n" +
@@ -1097,7 +1228,15 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\rsealed_digest\x18\x04 \x01(\x06R\fsealedDigest\x12%\n" +
 	"\x0esealed_windows\x18\x05 \x01(\x04R\rsealedWindows\x12\x1a\n" +
 	"\barchived\x18\x06 \x03(\tR\barchived\x12\x16\n" +
-	"\x06spared\x18\a \x01(\x04R\x06spared\"\xf2\x01\n" +
+	"\x06spared\x18\a \x01(\x04R\x06spared\x12;\n" +
+	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12\x13\n" +
+	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\"{\n" +
+	"\fErasureState\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
+	"\bbegan_ms\x18\x02 \x01(\x03R\abeganMs\x12\x10\n" +
+	"\x03cut\x18\x03 \x01(\x04R\x03cut\x12\x14\n" +
+	"\x05disks\x18\x04 \x01(\x04R\x05disks\x12\x12\n" +
+	"\x04done\x18\x05 \x01(\x04R\x04done\"\xf2\x01\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +
@@ -1106,7 +1245,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\x04R\athrough\x12\x1d\n" +
 	"\n" +
 	"service_ms\x18\x06 \x01(\x03R\tserviceMs\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"\xaf\x01\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"\xce\x01\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12 \n" +
@@ -1114,7 +1253,9 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04sets\x18\x03 \x03(\v2\x1e.driftproof.internal.SetReportR\x04sets\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x04 \x01(\x04R\tfreeBytes\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x94\x03\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1d\n" +
+	"\n" +
+	"log_erased\x18\x14 \x01(\x04R\tlogErased\"\xd3\x03\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\x04R\x05known\x12\x1a\n" +
@@ -1130,7 +1271,9 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	" \x01(\x04R\blogBytes\x12%\n" +
 	"\x0eunsorted_bytes\x18\v \x01(\x04R\runsortedBytes\x12)\n" +
 	"\x10unsorted_windows\x18\f \x01(\rR\x0funsortedWindows\x12\x18\n" +
-	"\aproblem\x18\r \x01(\tR\aproblem\"y\n" +
+	"\aproblem\x18\r \x01(\tR\aproblem\x12\x16\n" +
+	"\x06erased\x18\x1e \x01(\x04R\x06erased\x12%\n" +
+	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\"y\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05milli\x18\x02 \x01(\x03R\x05milli\x12\x18\n" +
@@ -1147,7 +1290,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xfa\x03\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\x90\x04\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1169,7 +1312,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x03now\x18\x11 \x01(\x03R\x03now\x12\x17\n" +
 	"\amin_age\x18\x12 \x01(\x03R\x06minAge\x12\x17\n" +
 	"\aby_size\x18\x13 \x01(\bR\x06bySize\x12\x1a\n" +
-	"\barchived\x18\x14 \x03(\tR\barchivedB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\barchived\x18\x14 \x03(\tR\barchived\x12\x14\n" +
+	"\x05erase\x18( \x01(\x04R\x05eraseB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_storage_proto_rawDescOnce sync.Once
@@ -1183,31 +1327,33 @@ func file_driftproof_internal_storage_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_storage_proto_rawDescData
 }
 
-var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_driftproof_internal_storage_proto_goTypes = []any{
 	(*Verdict)(nil),      // 0: driftproof.internal.Verdict
 	(*SetMember)(nil),    // 1: driftproof.internal.SetMember
 	(*SetState)(nil),     // 2: driftproof.internal.SetState
-	(*LedgerUpdate)(nil), // 3: driftproof.internal.LedgerUpdate
-	(*NodeReport)(nil),   // 4: driftproof.internal.NodeReport
-	(*SetReport)(nil),    // 5: driftproof.internal.SetReport
-	(*FeedPlace)(nil),    // 6: driftproof.internal.FeedPlace
-	(*ListRuns)(nil),     // 7: driftproof.internal.ListRuns
-	(*RunList)(nil),      // 8: driftproof.internal.RunList
-	(*HistoryCall)(nil),  // 9: driftproof.internal.HistoryCall
+	(*ErasureState)(nil), // 3: driftproof.internal.ErasureState
+	(*LedgerUpdate)(nil), // 4: driftproof.internal.LedgerUpdate
+	(*NodeReport)(nil),   // 5: driftproof.internal.NodeReport
+	(*SetReport)(nil),    // 6: driftproof.internal.SetReport
+	(*FeedPlace)(nil),    // 7: driftproof.internal.FeedPlace
+	(*ListRuns)(nil),     // 8: driftproof.internal.ListRuns
+	(*RunList)(nil),      // 9: driftproof.internal.RunList
+	(*HistoryCall)(nil),  // 10: driftproof.internal.HistoryCall
 }
 var file_driftproof_internal_storage_proto_depIdxs = []int32{
 	1, // 0: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
 	1, // 1: driftproof.internal.SetState.next:type_name -> driftproof.internal.SetMember
-	2, // 2: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
-	0, // 3: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
-	5, // 4: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
-	6, // 5: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 2: driftproof.internal.SetState.erasure:type_name -> driftproof.internal.ErasureState
+	2, // 3: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
+	0, // 4: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
+	6, // 5: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
+	7, // 6: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_storage_proto_init() }
@@ -1221,7 +1367,7 @@ func file_driftproof_internal_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_storage_proto_rawDesc), len(file_driftproof_internal_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,6 +85,10 @@ const (
 	// DriftproofListRetentionProcedure is the fully-qualified name of the Driftproof's ListRetention
 	// RPC.
 	DriftproofListRetentionProcedure = "/driftproof.v1.Driftproof/ListRetention"
+	// DriftproofEraseProcedure is the fully-qualified name of the Driftproof's Erase RPC.
+	DriftproofEraseProcedure = "/driftproof.v1.Driftproof/Erase"
+	// DriftproofGetErasureProcedure is the fully-qualified name of the Driftproof's GetErasure RPC.
+	DriftproofGetErasureProcedure = "/driftproof.v1.Driftproof/GetErasure"
 	// DriftproofListSetsProcedure is the fully-qualified name of the Driftproof's ListSets RPC.
 	DriftproofListSetsProcedure = "/driftproof.v1.Driftproof/ListSets"
 	// DriftproofChangeSetsProcedure is the fully-qualified name of the Driftproof's ChangeSets RPC.
@@ -124,6 +128,9 @@ type DriftproofClient interface {
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
 	PutRetention(context.Context, *pb.RetentionRule) (*pb.Done, error)
 	ListRetention(context.Context, *pb.ListRetentionRequest) (*pb.ListRetentionResponse, error)
+	// Erase begins to remove all events trimmed so far from every disk and from the archive. GetErasure says when that is done.
+	Erase(context.Context, *pb.EraseRequest) (*pb.Erasure, error)
+	GetErasure(context.Context, *pb.GetErasureRequest) (*pb.Erasure, error)
 	ListSets(context.Context, *pb.ListSetsRequest) (*pb.ListSetsResponse, error)
 	// ChangeSets returns once the change has begun. ListSets shows when any copying has ended.
 	ChangeSets(context.Context, *pb.ChangeSetsRequest) (*pb.StorageSet, error)
@@ -290,6 +297,18 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("ListRetention")),
 			connect.WithClientOptions(opts...),
 		),
+		erase: connect.NewClient[pb.EraseRequest, pb.Erasure](
+			httpClient,
+			baseURL+DriftproofEraseProcedure,
+			connect.WithSchema(driftproofMethods.ByName("Erase")),
+			connect.WithClientOptions(opts...),
+		),
+		getErasure: connect.NewClient[pb.GetErasureRequest, pb.Erasure](
+			httpClient,
+			baseURL+DriftproofGetErasureProcedure,
+			connect.WithSchema(driftproofMethods.ByName("GetErasure")),
+			connect.WithClientOptions(opts...),
+		),
 		listSets: connect.NewClient[pb.ListSetsRequest, pb.ListSetsResponse](
 			httpClient,
 			baseURL+DriftproofListSetsProcedure,
@@ -332,6 +351,8 @@ type driftproofClient struct {
 	trim          *connect.Client[pb.TrimRequest, pb.ShardInfo]
 	putRetention  *connect.Client[pb.RetentionRule, pb.Done]
 	listRetention *connect.Client[pb.ListRetentionRequest, pb.ListRetentionResponse]
+	erase         *connect.Client[pb.EraseRequest, pb.Erasure]
+	getErasure    *connect.Client[pb.GetErasureRequest, pb.Erasure]
 	listSets      *connect.Client[pb.ListSetsRequest, pb.ListSetsResponse]
 	changeSets    *connect.Client[pb.ChangeSetsRequest, pb.StorageSet]
 }
@@ -553,6 +574,24 @@ func (c *driftproofClient) ListRetention(ctx context.Context, req *pb.ListRetent
 	return nil, err
 }
 
+// Erase calls driftproof.v1.Driftproof.Erase.
+func (c *driftproofClient) Erase(ctx context.Context, req *pb.EraseRequest) (*pb.Erasure, error) {
+	response, err := c.erase.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetErasure calls driftproof.v1.Driftproof.GetErasure.
+func (c *driftproofClient) GetErasure(ctx context.Context, req *pb.GetErasureRequest) (*pb.Erasure, error) {
+	response, err := c.getErasure.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListSets calls driftproof.v1.Driftproof.ListSets.
 func (c *driftproofClient) ListSets(ctx context.Context, req *pb.ListSetsRequest) (*pb.ListSetsResponse, error) {
 	response, err := c.listSets.CallUnary(ctx, connect.NewRequest(req))
@@ -604,6 +643,9 @@ type DriftproofHandler interface {
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
 	PutRetention(context.Context, *pb.RetentionRule) (*pb.Done, error)
 	ListRetention(context.Context, *pb.ListRetentionRequest) (*pb.ListRetentionResponse, error)
+	// Erase begins to remove all events trimmed so far from every disk and from the archive. GetErasure says when that is done.
+	Erase(context.Context, *pb.EraseRequest) (*pb.Erasure, error)
+	GetErasure(context.Context, *pb.GetErasureRequest) (*pb.Erasure, error)
 	ListSets(context.Context, *pb.ListSetsRequest) (*pb.ListSetsResponse, error)
 	// ChangeSets returns once the change has begun. ListSets shows when any copying has ended.
 	ChangeSets(context.Context, *pb.ChangeSetsRequest) (*pb.StorageSet, error)
@@ -766,6 +808,18 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("ListRetention")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofEraseHandler := connect.NewUnaryHandlerSimple(
+		DriftproofEraseProcedure,
+		svc.Erase,
+		connect.WithSchema(driftproofMethods.ByName("Erase")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftproofGetErasureHandler := connect.NewUnaryHandlerSimple(
+		DriftproofGetErasureProcedure,
+		svc.GetErasure,
+		connect.WithSchema(driftproofMethods.ByName("GetErasure")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftproofListSetsHandler := connect.NewUnaryHandlerSimple(
 		DriftproofListSetsProcedure,
 		svc.ListSets,
@@ -830,6 +884,10 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofPutRetentionHandler.ServeHTTP(w, r)
 		case DriftproofListRetentionProcedure:
 			driftproofListRetentionHandler.ServeHTTP(w, r)
+		case DriftproofEraseProcedure:
+			driftproofEraseHandler.ServeHTTP(w, r)
+		case DriftproofGetErasureProcedure:
+			driftproofGetErasureHandler.ServeHTTP(w, r)
 		case DriftproofListSetsProcedure:
 			driftproofListSetsHandler.ServeHTTP(w, r)
 		case DriftproofChangeSetsProcedure:
@@ -941,6 +999,14 @@ func (UnimplementedDriftproofHandler) PutRetention(context.Context, *pb.Retentio
 
 func (UnimplementedDriftproofHandler) ListRetention(context.Context, *pb.ListRetentionRequest) (*pb.ListRetentionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.ListRetention is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) Erase(context.Context, *pb.EraseRequest) (*pb.Erasure, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Erase is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) GetErasure(context.Context, *pb.GetErasureRequest) (*pb.Erasure, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.GetErasure is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) ListSets(context.Context, *pb.ListSetsRequest) (*pb.ListSetsResponse, error) {
