@@ -22,5 +22,5 @@ export TYPESCRIPT_PROGRAMS=$typescript_project/dist
     awk '/^```/ { file = $0 == "```ts" ? "examples/manual" ++n ".ts" : ""; next } file { print > file }' "$manual" &&
     echo '{"type": "module"}' >package.json &&
     npm install ./driftproof-*.tgz @types/node@20 &&
-    "$package/node_modules/.bin/tsc"
+    "$package/node_modules/.bin/tsc" --skipLibCheck false
 )

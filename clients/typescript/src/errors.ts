@@ -92,6 +92,7 @@ const codes: Partial<Record<pb.Code, ErrorCode>> = {
   [pb.Code.CONFLICT]: "conflict",
 };
 
+/** @internal */
 export function fromService(error: pb.Error | undefined): DriftproofError {
   if (!error) return new DriftproofError("other", "the service gave no reason");
   if (error.code === pb.Code.TRIMMED) return new TrimmedError(error.message, Number(error.first));
@@ -99,7 +100,7 @@ export function fromService(error: pb.Error | undefined): DriftproofError {
   return new DriftproofError(codes[error.code] ?? "other", error.message);
 }
 
-/** Says whether the same request may succeed if it is sent again. */
+/** @internal Says whether the same request may succeed if it is sent again. */
 export function isTemporary(code: pb.Code): boolean {
   return code === pb.Code.UNAVAILABLE || code === pb.Code.OUT_OF_ORDER || code === pb.Code.INTERNAL;
 }

@@ -80,6 +80,7 @@ function stored(shard: string, { seq, token, timeUnixMs, data }: Event): StoredE
   return { shard, seq: Number(seq), token: Number(token), timeMs: Number(timeUnixMs), data: asBuffer(data) };
 }
 
+/** @internal */
 export async function* read(doors: Doors, shard: string, options: ReadOptions): AsyncGenerator<StoredEvent, void> {
   const { signal, follow } = options;
   const stale = Boolean(options.stale);
@@ -115,6 +116,7 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
   }
 }
 
+/** @internal */
 export async function* feed(doors: Doors, options: FeedOptions): AsyncGenerator<FeedPage, void> {
   const { signal, prefix = "", share = { index: 0, of: 1 }, follow } = options;
   const skipTrimmed = Boolean(options.skipTrimmed);
@@ -143,6 +145,7 @@ export async function* feed(doors: Doors, options: FeedOptions): AsyncGenerator<
   }
 }
 
+/** @internal */
 export async function describe(doors: Doors, shard: string, { signal }: Abortable): Promise<ShardInfo> {
   checkName(shard);
   const info = await doors.call((service, call) => service.describe({ shard }, call), { signal, traffic: "reads" });

@@ -25,7 +25,7 @@ export function shutdownSignal(): AbortSignal {
   return controller.signal;
 }
 
-/** Runs a handler for each shard that a pool deals. */
+/** @internal Runs a handler for each shard that a pool deals. */
 export class Worker {
   /** Resolves once the shards are handed on. */
   readonly done: Promise<void>;

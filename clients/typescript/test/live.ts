@@ -31,7 +31,7 @@ async function proxy(allowance = () => Infinity) {
   const sockets: Socket[] = [];
   const server = createServer((near) => {
     const far = connect(Number(port), hostname);
-    for (const socket of [near, far]) sockets.push(socket.on("error", () => {}));
+    for (const socket of [near, far]) sockets.push(socket.setNoDelay().on("error", () => {}));
     let left = allowance();
     const cut = new Transform({
       transform(chunk: Buffer, _, done) {
