@@ -34,6 +34,9 @@ type Pool struct {
 	MaxPerWorker int
 	// RebalanceDelay is how long membership must be calm before shards are moved. 0 means the default.
 	RebalanceDelay time.Duration
+	// Partitions, if set, makes a pool for WorkBlocks: it has this many equal blocks, one for each partition
+	// of a source. It must divide Shards. Such a pool grows by whole blocks.
+	Partitions int
 }
 
 // PoolInfo describes a pool.
@@ -53,12 +56,12 @@ func (a Admin) PutPool(ctx context.Context, p Pool) error {
 	if err := checkNames(p.Name); err != nil {
 		return err
 	}
-	if !fitsUint32(p.Shards, p.Block, p.MaxPerWorker, int(ceilMillis(p.RebalanceDelay))) {
+	if !fitsUint32(p.Shards, p.Block, p.Partitions, p.MaxPerWorker, int(ceilMillis(p.RebalanceDelay))) {
 		return invalid(fmt.Errorf("a setting of pool %q is negative or too large", p.Name))
 	}
 	return a.do(ctx, &pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{
 		Name: p.Name, Shards: uint32(p.Shards), Block: uint32(p.Block), MaxPerWorker: uint32(p.MaxPerWorker),
-		RebalanceDelayMs: uint32(ceilMillis(p.RebalanceDelay)),
+		RebalanceDelayMs: uint32(ceilMillis(p.RebalanceDelay)), Partitions: uint32(p.Partitions),
 	}}})
 }
 
@@ -87,7 +90,7 @@ func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
 		s := p.GetSpec()
 		pools = append(pools, PoolInfo{
 			Pool: Pool{Name: s.GetName(), Shards: int(s.GetShards()), Block: int(s.GetBlock()),
-				MaxPerWorker: int(s.GetMaxPerWorker()), RebalanceDelay: millis(s.GetRebalanceDelayMs())},
+				MaxPerWorker: int(s.GetMaxPerWorker()), RebalanceDelay: millis(s.GetRebalanceDelayMs()), Partitions: int(s.GetPartitions())},
 			Workers: int(p.Workers), Held: int(p.Held), Recalling: int(p.Recalling),
 			LeastPerWorker: int(p.LeastPerWorker), MostPerWorker: int(p.MostPerWorker), Grants: p.Grants,
 		})

@@ -11,13 +11,14 @@ import (
 
 // Append stores the events as one atomic batch, and returns the first one's number once a majority
 // has synced them. The cursor, which may be nil, is stored with them and handed to the next
-// holder. Once a stream has a cursor, every append must carry one.
+// holder. Once a stream has a cursor, every append must carry one. With no events, Append saves
+// the cursor alone, and returns the stream's next number.
 //
 // Append waits out failovers and suspensions and takes no context, because giving up would not
 // withdraw the append. To bound the wait, use Send and Flush. Any error is an *AppendError.
 func (l *Lease) Append(cursor []byte, events ...[]byte) (Seq, error) {
 	f := newFlush()
-	if err := l.send(context.Background(), cursor, events, f); err != nil {
+	if err := l.send(context.Background(), &batch{cursor: cursor, events: events}, f); err != nil {
 		return 0, err
 	}
 	<-f.done
@@ -34,30 +35,55 @@ func (l *Lease) Append(cursor []byte, events ...[]byte) (Seq, error) {
 // Send waits only while the lease is suspended, or about 4 MiB of the client's appends are
 // unanswered. Any error, from ctx too, is an *AppendError and means that nothing was sent.
 func (l *Lease) Send(ctx context.Context, cursor []byte, events ...[]byte) error {
-	return l.send(ctx, cursor, events, nil)
+	return l.send(ctx, &batch{cursor: cursor, events: events}, nil)
 }
 
 // TrySend is Send that returns ErrSuspended or ErrWindowFull instead of waiting. The tag comes
 // back in the Result that Hooks.Appended is given.
 func (l *Lease) TrySend(tag uint64, cursor []byte, events ...[]byte) error {
-	if err := wire.CheckAppend(cursor, events); err != nil {
+	b := batch{cursor: cursor, events: events}
+	if err := b.check(); err != nil {
 		return l.refuse(invalid(err))
 	}
 	l.session.client.lockToAppend()
-	err := l.core.Append(tag, cursor, events)
+	err := b.bind(&l.core, tag)
 	l.unlock()
 	return l.refuse(err)
 }
 
+// batch is an append, or with no events a save, which has items if it is a block's.
+type batch struct {
+	cursor  []byte
+	events  [][]byte
+	items   []Item
+	ofBlock bool
+}
+
+func (b *batch) isSave() bool { return len(b.events) == 0 && (len(b.cursor) > 0 || b.ofBlock) }
+
+func (b *batch) check() error {
+	if b.isSave() {
+		return wire.CheckSave(b.cursor, b.items)
+	}
+	return wire.CheckAppend(b.cursor, b.events)
+}
+
+func (b *batch) bind(l *holder.Lease, tag uint64) error {
+	if b.isSave() {
+		return l.Save(tag, b.cursor, b.items)
+	}
+	return l.Append(tag, b.cursor, b.events)
+}
+
 // send binds the events to their numbers, and has f, unless it is nil, wait for their outcome.
-func (l *Lease) send(ctx context.Context, cursor []byte, events [][]byte, f *flush) error {
-	if err := wire.CheckAppend(cursor, events); err != nil {
+func (l *Lease) send(ctx context.Context, b *batch, f *flush) error {
+	if err := b.check(); err != nil {
 		return l.refuse(invalid(err))
 	}
 	for ctx.Err() == nil {
 		l.session.client.lockToAppend()
 		l.session.client.link.callerWaits = f != nil
-		err := l.core.Append(0, cursor, events)
+		err := b.bind(&l.core, 0)
 		if !errors.Is(err, holder.ErrSuspended) && !errors.Is(err, holder.ErrWindowFull) {
 			if err == nil && f != nil {
 				l.enlist(f)
@@ -100,6 +126,7 @@ func (l *Lease) Flush(ctx context.Context) (Seq, error) {
 	l.lock()
 	defer l.unlock()
 	end := l.core.Next()
+	_, saves := l.core.Saves()
 	if l.core.Pending() {
 		f := newFlush()
 		l.enlist(f)
@@ -112,18 +139,19 @@ func (l *Lease) Flush(ctx context.Context) (Seq, error) {
 			return stored, &AppendError{Shard: l.Shard(), Token: l.Token(), Seq: stored, Unknown: true, Err: l.session.client.withObstacles(err)}
 		}
 	}
-	if l.core.Stored() >= end {
+	if saved, _ := l.core.Saves(); l.core.Stored() >= end && saved >= saves {
 		return Seq(end), nil
 	}
 	failure := *l.waits.failure
 	return failure.Seq, &failure
 }
 
-// A flush waits for the outcome of the batch whose numbers stop at end.
+// A flush waits for the outcome of a batch, whose numbers stop at end.
 type flush struct {
-	end  wire.Seq
-	err  error
-	done chan struct{}
+	batch holder.Ticket
+	end   wire.Seq
+	err   error
+	done  chan struct{}
 }
 
 func newFlush() *flush { return &flush{done: make(chan struct{})} }
@@ -131,7 +159,7 @@ func newFlush() *flush { return &flush{done: make(chan struct{})} }
 // enlist has f wait for the latest batch.
 func (l *Lease) enlist(f *flush) {
 	w := l.needWaits()
-	f.end, w.flushes = l.core.Next(), append(w.flushes, f)
+	f.batch, f.end, w.flushes = l.core.Latest(), l.core.Next(), append(w.flushes, f)
 }
 
 // answered wakes those who wait for a batch, and returns its error.
@@ -143,7 +171,7 @@ func (l *Lease) answered(a holder.Answer) (err error) {
 		}
 		err = &failure
 	}
-	for w := l.waits; w != nil && len(w.flushes) > 0 && w.flushes[0].end <= a.Seq+wire.Seq(a.Count); {
+	for w := l.waits; w != nil && len(w.flushes) > 0 && w.flushes[0].batch == a.Ticket; {
 		w.flushes[0].err = err
 		close(w.flushes[0].done)
 		w.flushes[0], w.flushes = nil, w.flushes[1:]

@@ -71,7 +71,7 @@ func (l *Lease) Session() *Session { return l.session }
 // Token returns the fencing token. Give it to any other store that must refuse a stale holder.
 func (l *Lease) Token() Token { return Token(l.core.Token) }
 
-// Cursor returns the cursor of the last append that was stored before this grant, or nil.
+// Cursor returns the last cursor that was stored before this grant, or nil.
 // The caller must not change it.
 func (l *Lease) Cursor() []byte { return l.core.Cursor() }
 

@@ -205,22 +205,22 @@ func (s *Session) Join(ctx context.Context, pool string) error {
 	if s.hooks.Granted == nil {
 		return invalid(errors.New("a session needs Hooks.Granted to join a pool; Client.Work needs no hooks"))
 	}
-	return s.changePool(ctx, pool, s.core.Join)
+	return s.changePool(ctx, pool, (*holder.Session).Join)
 }
 
 // Leave stops a pool from dealing to the session. The shards that it holds stay until they are released.
 func (s *Session) Leave(ctx context.Context, pool string) error {
-	return s.changePool(ctx, pool, s.core.Leave)
+	return s.changePool(ctx, pool, (*holder.Session).Leave)
 }
 
-func (s *Session) changePool(ctx context.Context, pool string, change func(string, func(error))) error {
+func (s *Session) changePool(ctx context.Context, pool string, change joinFunc) error {
 	if err := checkNames(pool); err != nil {
 		return err
 	}
 	var refusal error
 	done := make(chan struct{})
 	s.client.lock()
-	change(pool, func(err error) {
+	change(s.core, pool, func(err error) {
 		refusal = err
 		s.client.hooks.add(func() { close(done) }) // after the hooks of the grants that came before
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/holder"
 )
 
 const (
@@ -28,6 +29,13 @@ const (
 // and returns nil. If the cluster is out of reach for a whole lease then, it gives up with
 // ErrUnavailable, after two leases at most. It also returns an error if there is no such pool or the key is refused.
 func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) error) error {
+	return c.work(ctx, pool, (*holder.Session).Join, handler)
+}
+
+// joinFunc is how a session joins a pool.
+type joinFunc func(s *holder.Session, pool string, done func(error))
+
+func (c *Client) work(ctx context.Context, pool string, join joinFunc, handler func(*Lease) error) error {
 	if err := checkNames(pool); err != nil {
 		return err
 	}
@@ -48,7 +56,7 @@ func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) err
 	defer cancel()
 	defer context.AfterFunc(c.closing, cancel)()
 
-	w := &worker{client: c, pool: pool, handler: handler, backOff: map[string]time.Duration{}}
+	w := &worker{client: c, pool: pool, join: join, handler: handler, backOff: map[string]time.Duration{}}
 	running, stopped := context.WithCancel(context.Background())
 	defer stopped()
 	defer context.AfterFunc(ctx, func() { w.giveUpIfCutOff(running) })()
@@ -74,6 +82,7 @@ func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) err
 type worker struct {
 	client   *Client
 	pool     string
+	join     joinFunc
 	handler  func(*Lease) error
 	handlers sync.WaitGroup
 
@@ -98,7 +107,7 @@ func (w *worker) serve(ctx context.Context) error {
 	w.client.lock()
 	w.sessions = append(slices.DeleteFunc(w.sessions, (*Session).finished), s)
 	w.client.unlock()
-	if err := s.Join(ctx, w.pool); err != nil && ctx.Err() == nil {
+	if err := s.changePool(ctx, w.pool, w.join); err != nil && ctx.Err() == nil {
 		s.abandon()
 		return err
 	}

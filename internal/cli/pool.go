@@ -22,13 +22,15 @@ func (poolCmd) Help() string {
 Examples:
 
     driftproof pool create scans --shards 1024 --block 8
+    driftproof pool create parcels --shards 2000000 --partitions 64
     driftproof pool grow scans --shards 2048`
 }
 
 type poolCreateCmd struct {
 	Name           string        `arg:"" help:"The pool's name."`
 	Shards         int           `required:"" placeholder:"N" help:"How many shards it has."`
-	Block          int           `default:"1" help:"How many adjacent shards go to one worker together. It cannot change."`
+	Block          int           `placeholder:"N" help:"How many adjacent shards go to one worker together: 1 unless given. It cannot change."`
+	Partitions     int           `placeholder:"N" help:"Split the shards into this many equal blocks, one for each partition of a source. Each is dealt as one lease with one cursor."`
 	MaxPerWorker   int           `placeholder:"N" help:"The most shards that one worker gets."`
 	RebalanceDelay time.Duration `placeholder:"DURATION" help:"How long the set of workers must be calm before shards move."`
 }
@@ -41,7 +43,8 @@ func (c poolCreateCmd) Run(a *app) error {
 		} else if err != nil && !errors.Is(err, driftproof.ErrNotFound) {
 			return err
 		}
-		return putPool(ctx, a, client, driftproof.Pool{Name: c.Name, Shards: c.Shards, Block: c.Block, MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay})
+		return putPool(ctx, a, client, driftproof.Pool{Name: c.Name, Shards: c.Shards, Block: c.Block, Partitions: c.Partitions,
+			MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay})
 	})
 }
 
@@ -59,7 +62,11 @@ func (c poolGrowCmd) Run(a *app) error {
 		if c.Shards < info.Shards {
 			return fmt.Errorf("the pool %q has %d shards and cannot shrink; --shards is the new total", c.Name, info.Shards)
 		}
-		info.Shards = c.Shards
+		if info.Shards = c.Shards; info.Partitions > 0 {
+			if info.Partitions = c.Shards / info.Block; c.Shards%info.Block != 0 {
+				return fmt.Errorf("the pool %q has partitions, so it grows by whole blocks of %d shards", c.Name, info.Block)
+			}
+		}
 		return putPool(ctx, a, client, info.Pool)
 	})
 }
@@ -76,6 +83,7 @@ type poolView struct {
 	Name             string `json:"name"`
 	Shards           int    `json:"shards"`
 	Block            int    `json:"block"`
+	Partitions       int    `json:"partitions"`
 	MaxPerWorker     int    `json:"max_per_worker"`
 	RebalanceDelayMs int64  `json:"rebalance_delay_ms"`
 	Workers          int    `json:"workers"`
@@ -87,7 +95,7 @@ type poolView struct {
 }
 
 func viewPool(p driftproof.PoolInfo) poolView {
-	return poolView{p.Name, p.Shards, p.Block, p.MaxPerWorker, p.RebalanceDelay.Milliseconds(), p.Workers, p.Held, p.Recalling, p.LeastPerWorker, p.MostPerWorker, p.Grants}
+	return poolView{p.Name, p.Shards, p.Block, p.Partitions, p.MaxPerWorker, p.RebalanceDelay.Milliseconds(), p.Workers, p.Held, p.Recalling, p.LeastPerWorker, p.MostPerWorker, p.Grants}
 }
 
 func (p poolView) cells() []any { return []any{p.Name, p.Shards, p.Held, p.Workers} }
@@ -119,7 +127,8 @@ func (c poolDescribeCmd) Run(a *app) error {
 			return a.out.json(viewPool(p))
 		}
 		a.out.table([][]any{
-			{"pool", p.Name}, {"shards", p.Shards}, {"block", p.Block}, {"max per worker", orDash(p.MaxPerWorker)}, {"rebalance delay", p.RebalanceDelay},
+			{"pool", p.Name}, {"shards", p.Shards}, {"block", p.Block}, {"partitions", orDash(p.Partitions)},
+			{"max per worker", orDash(p.MaxPerWorker)}, {"rebalance delay", p.RebalanceDelay},
 			{"workers", p.Workers}, {"held", p.Held}, {"recalling", p.Recalling},
 			{"per worker", fmt.Sprintf("%d to %d", p.LeastPerWorker, p.MostPerWorker)}, {"grants so far", p.Grants},
 		})

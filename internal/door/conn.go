@@ -210,7 +210,7 @@ func (c *conn) onAppends(body []byte) error {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 		}
 		t.Secret = t.Secret.Bound(binding)
-		size += int(t.Count) * eventCost
+		size += t.Events() * eventCost
 	}
 	c.senders.add(c.door.sets.layout.Load(), c.out, c.parsed, size)
 	return nil

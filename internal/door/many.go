@@ -19,10 +19,13 @@ const (
 	comparisonsAtOnce = 256
 )
 
-// Batch is one append of many. Its sender sets the first two fields, and Appends.Wait the others.
+// Batch is one append of many. Appends.Wait sets its Status and Err.
 type Batch struct {
 	wire.Append
 	Events [][]byte
+	// Save is the number of a save, which has Items or none in place of Events.
+	Save  uint64
+	Items []wire.Item
 
 	// Status and Err are what Door.Append would return. A batch that already has an Err is not sent.
 	Status wire.Status
@@ -70,9 +73,7 @@ func (s *AppendStream) Start(batches []Batch) *Appends {
 	for i := range batches {
 		if b := &batches[i]; b.Err != nil {
 			continue
-		} else if err := wire.CheckAppend(b.Cursor, b.Events); err != nil {
-			b.Err = pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
-		} else {
+		} else if b.Err = b.check(); b.Err == nil {
 			a.left++
 		}
 	}
@@ -86,15 +87,12 @@ func (s *AppendStream) Start(batches []Batch) *Appends {
 	defer codedRequests.Put(coded)
 	coded.events = coded.events[:0]
 	for i := range batches {
-		b, start := &batches[i], len(coded.events)
+		b := &batches[i]
 		if b.Err != nil {
 			continue
 		}
-		for _, e := range b.Events {
-			coded.events = wire.AppendEvent(coded.events, e)
-		}
-		t := tagged{Append: b.Append, tag: number | uint32(i), events: coded.events[start:]}
-		t.Secret, t.Count = b.Secret.Bound(binding), uint32(len(b.Events))
+		t := tagged{tag: number | uint32(i)}
+		coded.events = b.code(&t, coded.events, binding)
 		lane := s.door.sets.laneOf(b.Shard)
 		coded.parts[lane] = append(coded.parts[lane], t)
 	}
@@ -127,7 +125,7 @@ func (s *AppendStream) add(lane *appendLane, part []tagged) {
 	}
 	size := commandOverhead
 	for i := range part {
-		size += wire.AckSize + len(part[i].Cursor) + len(part[i].events) + int(part[i].Count)*eventCost
+		size += part[i].cost()
 	}
 	if refused := lane.add(s.senders[lane], part, size); refused != 0 {
 		s.answer(len(part), func(i int) (uint32, wire.Status) { return part[i].tag, refused })
@@ -170,7 +168,7 @@ func (a *Appends) Wait(ctx context.Context) {
 	var comparisons errgroup.Group
 	comparisons.SetLimit(comparisonsAtOnce)
 	for i := range a.batches {
-		if b := &a.batches[i]; b.Status == wire.Repeated {
+		if b := &a.batches[i]; b.needsComparing() {
 			comparisons.Go(func() error {
 				b.Status, b.Err = s.door.compare(ctx, s.key, &b.Append, b.Events)
 				return nil

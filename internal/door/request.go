@@ -75,26 +75,23 @@ func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Resp
 
 // Append sends one append as if a client with this key had, and waits for the answer. After an
 // error of CODE_UNAVAILABLE it may still be stored.
-func (d *Door) Append(ctx context.Context, key *pb.Key, a wire.Append, events [][]byte) (wire.Status, error) {
+func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, error) {
 	if err := mayAppend(key); err != nil {
 		return 0, err
 	}
-	if err := wire.CheckAppend(a.Cursor, events); err != nil {
-		return 0, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+	if err := b.check(); err != nil {
+		return 0, err
 	}
-	t := tagged{Append: a}
-	t.Secret, t.Count = a.Secret.Bound(wire.BindingOf(key)), uint32(len(events))
-	for _, e := range events {
-		t.events = wire.AppendEvent(t.events, e)
-	}
+	var t tagged
+	b.code(&t, nil, wire.BindingOf(key))
 	from := &sender{status: make(chan wire.Status, 1)}
 	for pause := firstRepeatPause; ; pause *= 2 {
-		if refused := d.sets.laneOf(a.Shard).add(from, []tagged{t}, len(t.events)+len(events)*eventCost+commandOverhead); refused != 0 {
+		if refused := d.sets.laneOf(b.Shard).add(from, []tagged{t}, t.cost()+commandOverhead); refused != 0 {
 			return refused, nil
 		}
 		status, err := receive(ctx, d, from.status)
-		if status == wire.Repeated {
-			status, err = d.compare(ctx, key, &a, events)
+		if b.Status = status; b.needsComparing() {
+			status, err = d.compare(ctx, key, &b.Append, b.Events)
 		}
 		if status != wire.Busy || pause > lastRepeatPause || clock.Sleep(ctx, d.cfg.Clock, pause) != nil {
 			return status, err

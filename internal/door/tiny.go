@@ -10,7 +10,7 @@ const (
 // tinyEvents counts the events of long batches that cost more for their number than for their bytes.
 func tinyEvents(appends []tagged) (n int) {
 	for i := range appends {
-		if count := int(appends[i].Count); count >= longBatch && len(appends[i].events) < count*eventCost {
+		if count := appends[i].Events(); count >= longBatch && len(appends[i].events) < count*eventCost {
 			n += count
 		}
 	}

@@ -92,8 +92,8 @@ func (s *Session) grant(change *pb.Change) {
 	l := s.core.host.NewLease(s)
 	l.Shard, l.ID, l.Token, l.Index = change.Shard, wire.ShardID(change.ShardId), wire.Token(change.Token), -1
 	l.session, l.next, l.stored = s, wire.Seq(change.Next), wire.Seq(change.Next)
-	if len(change.Cursor) > 0 {
-		l.cursor, l.hasCursor = new(change.Cursor), true
+	if l.hasCursor = len(change.Cursor) > 0; l.hasCursor || change.BlockShards > 0 {
+		l.granted = &granted{change.Cursor, int(change.BlockShards)}
 	}
 	var want *Want
 	if change.Pool != "" {

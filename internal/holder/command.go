@@ -31,28 +31,32 @@ const (
 	acquireOrWait
 	release
 	join
+	joinBlocks
 	leave
 )
 
 // Join asks a pool to deal to the session. It calls done once, under the same rules as a Host's methods.
-func (s *Session) Join(pool string, done func(error)) { s.changePool(pool, false, done) }
+func (s *Session) Join(pool string, done func(error)) { s.changePool(pool, join, done) }
+
+// JoinBlocks is Join for a pool with partitions.
+func (s *Session) JoinBlocks(pool string, done func(error)) { s.changePool(pool, joinBlocks, done) }
 
 // Leave undoes Join. Every grant from the pool is told before done is called.
-func (s *Session) Leave(pool string, done func(error)) { s.changePool(pool, true, done) }
+func (s *Session) Leave(pool string, done func(error)) { s.changePool(pool, leave, done) }
 
-func (s *Session) changePool(pool string, leaving bool, done func(error)) {
+func (s *Session) changePool(pool string, kind commandKind, done func(error)) {
 	if err := s.Refusal(); err != nil {
 		done(err)
 		return
 	}
-	s.joinPool(pool, leaving, done)
+	s.joinPool(pool, kind, done)
 }
 
-func (s *Session) joinPool(pool string, leaving bool, done func(error)) {
-	cmd := &command{kind: leave, pool: pool, joined: done}
+func (s *Session) joinPool(pool string, kind commandKind, done func(error)) {
+	cmd := &command{kind: kind, pool: pool, joined: done}
 	s.pools = slices.DeleteFunc(s.pools, func(p string) bool { return p == pool })
-	if !leaving {
-		cmd.kind, s.pools = join, append(s.pools, pool)
+	if kind != leave {
+		s.pools = append(s.pools, pool)
 	}
 	s.commands = append(s.commands, cmd)
 	s.sendSoon()
@@ -63,7 +67,7 @@ func (s *Session) joinPool(pool string, leaving bool, done func(error)) {
 func (s *Session) commandFor(kind commandKind, shard string) *command {
 	s.sendSoon()
 	for _, cmd := range slices.Backward(s.commands) {
-		if cmd.sent || cmd.kind == join || cmd.kind == leave {
+		if cmd.sent || cmd.kind >= join {
 			break
 		}
 		if cmd.kind == kind && len(cmd.shards)+len(cmd.releases) < wire.MaxShardsPerCall {
@@ -118,7 +122,7 @@ func (s *Session) request(cmd *command) *pb.Request {
 		return &pb.Request{Body: &pb.Request_Release{Release: r}}
 	default:
 		return &pb.Request{Body: &pb.Request_JoinPool{JoinPool: &pb.JoinPoolRequest{
-			Session: s.id, Counter: s.counter, Have: s.have, Pool: cmd.pool, Leave: cmd.kind == leave,
+			Session: s.id, Counter: s.counter, Have: s.have, Pool: cmd.pool, Leave: cmd.kind == leave, Blocks: cmd.kind == joinBlocks,
 		}}}
 	}
 }

@@ -30,8 +30,8 @@ type Lease struct {
 	Index int32 // in its pool, or -1
 
 	session *Session
-	cursor  *[]byte // nil if the stream had none
-	err     *error  // why it was lost
+	granted *granted // nil for a shard with no cursor
+	rare    *rare    // nil until it saves or is lost
 
 	// The numbers from the grant's first up to stored are known to be stored. Those from there up
 	// to next are each bound to a batch, for good.
@@ -51,13 +51,51 @@ type Lease struct {
 	phase     Phase
 }
 
+// granted never changes.
+type granted struct {
+	cursor      []byte
+	blockShards int
+}
+
+type rare struct {
+	err error // why it was lost
+	// The saves numbered up to saved are known to be stored, and those up to saves are bound.
+	saved, saves uint64
+}
+
+func (l *Lease) needRare() *rare {
+	if l.rare == nil {
+		l.rare = new(rare)
+	}
+	return l.rare
+}
+
 // Cursor returns the stream's cursor at the grant, which never changes.
 func (l *Lease) Cursor() []byte {
-	if l.cursor == nil {
+	if l.granted == nil {
 		return nil
 	}
-	return *l.cursor
+	return l.granted.cursor
 }
+
+// BlockShards returns how many shards a block has, or 0 if the lease is not a block's. It never changes.
+func (l *Lease) BlockShards() int {
+	if l.granted == nil {
+		return 0
+	}
+	return l.granted.blockShards
+}
+
+// Saves returns how many of the lease's saves are known to be stored, and how many it has made.
+func (l *Lease) Saves() (stored, made uint64) {
+	if l.rare == nil {
+		return 0, 0
+	}
+	return l.rare.saved, l.rare.saves
+}
+
+// Latest returns the Ticket that the Answer to the latest pending batch will have.
+func (l *Lease) Latest() Ticket { return Ticket(l.tail) }
 
 // Session returns the lease's session.
 func (l *Lease) Session() *Session { return l.session }
@@ -83,7 +121,7 @@ func (l *Lease) Err() error {
 	case PhaseLive:
 		return nil
 	case PhaseLost:
-		return *l.err
+		return l.rare.err
 	default:
 		return ErrReleased
 	}
@@ -92,6 +130,40 @@ func (l *Lease) Err() error {
 // Append copies the events and binds the next numbers to them. The caller has checked the limits
 // with wire.CheckAppend. After an error nothing is bound; otherwise one Answer with this tag follows.
 func (l *Lease) Append(tag uint64, cursor []byte, events [][]byte) error {
+	if err := l.admit(cursor); err != nil {
+		return err
+	}
+	c := l.session.core
+	a := wire.Append{Seq: l.next, Count: uint32(len(events)), Size: wire.CodedSize(events), Cursor: cursor}
+	b := c.bind(l, tag, &a)
+	for _, e := range events {
+		b.item = wire.AppendEvent(b.item, e)
+	}
+	l.next += wire.Seq(a.Count)
+	c.send(l)
+	return nil
+}
+
+// Save is Append for a cursor, with items if the lease is a block's. It binds the next number of a save.
+// The caller has checked the limits with wire.CheckSave, and that the items are for the block's shards.
+func (l *Lease) Save(tag uint64, cursor []byte, items []wire.Item) error {
+	if err := l.admit(cursor); err != nil {
+		return err
+	}
+	c := l.session.core
+	l.needRare().saves++
+	a := wire.Save{Number: l.rare.saves, Next: l.next, Cursor: cursor}.Head(c.window.scratch[:0], items)
+	b := c.bind(l, tag, &a)
+	for _, e := range items {
+		b.item = wire.AppendEvent(b.item, e.Data)
+	}
+	c.window.scratch = a.Cursor
+	c.send(l)
+	return nil
+}
+
+// admit says why the lease takes no batch now.
+func (l *Lease) admit(cursor []byte) error {
 	s := l.session
 	switch {
 	case l.phase != PhaseLive:
@@ -103,9 +175,7 @@ func (l *Lease) Append(tag uint64, cursor []byte, events [][]byte) error {
 	case !s.core.admit(s):
 		return ErrWindowFull
 	}
-	s.core.bind(l, tag, cursor, events)
 	l.hasCursor = len(cursor) > 0
-	s.core.send(l)
 	return nil
 }
 
@@ -145,7 +215,7 @@ func (l *Lease) lose(cause error) {
 		return
 	}
 	s := l.session
-	l.phase, l.err = PhaseLost, new(cause)
+	l.phase, l.needRare().err = PhaseLost, cause
 	s.forget(l)
 	s.tell(Event{Kind: Lost, Lease: l})
 	if l.Pending() {

@@ -28,12 +28,16 @@ const (
 	Unknown
 )
 
-// Answer is the outcome of the append that has the numbers from Seq on.
+// Ticket tells a batch from the others that are pending.
+type Ticket slot
+
+// Answer is the outcome of the append that has the numbers from Seq on, or of a save, whose Count is 0.
 type Answer struct {
 	Lease   *Lease
 	Tag     uint64
 	Seq     wire.Seq
 	Count   uint32
+	Ticket  Ticket
 	Outcome Outcome
 	Err     error // the cause, unless it was stored
 }
@@ -75,7 +79,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	switch ack.Status {
 	case wire.Stored:
 		w.pause = min(w.pause, firstPause)
-		for end := b.end(); l.Pending() && l.stored < end && !w.slots[l.head].rejected; {
+		for b.lease != nil && !w.slots[l.head].rejected {
 			w.allowed = min(w.allowed+len(w.slots[l.head].item)/4, windowBytes)
 			c.answer(l, Stored, nil)
 		}
@@ -84,7 +88,7 @@ func (c *Core) Ack(ack wire.Ack) {
 			l.lose(errRevoked)
 			l.session.fetchChanges() // the whole session may have ended
 		}
-	case wire.Conflict:
+	case wire.Conflict, wire.Misplaced:
 		b.rejected = true
 		l.giveUp(ErrConflict)
 	case wire.CursorRequired:

@@ -109,7 +109,7 @@ func (s *Session) Close() {
 		s.refuseWants(ErrClosed)
 		if s.pending > 0 {
 			for _, pool := range slices.Clone(s.pools) { // or it would be dealt what it releases
-				s.joinPool(pool, true, func(error) {})
+				s.joinPool(pool, leave, func(error) {})
 			}
 		}
 		for _, l := range s.Leases() {

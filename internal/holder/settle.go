@@ -74,7 +74,7 @@ func (c *Core) settled(settlements []*pb.Settlement) {
 			b := &c.window.slots[l.head]
 			conflict = conflict || b.rejected
 			switch {
-			case b.rejected || !b.everSent || b.end() > wire.Seq(settlements[i].End):
+			case b.rejected || !b.everSent || !b.within(settlements[i]):
 				c.answer(l, NotStored, l.Err())
 			case conflict:
 				c.answer(l, Unknown, l.Err())
@@ -86,6 +86,15 @@ func (c *Core) settled(settlements []*pb.Settlement) {
 	if len(st.leases) > 0 {
 		c.set(&st.timer, next)
 	}
+}
+
+// within says whether an ended token got as far as its lease's first pending batch. A save that a
+// stored append overtook counts, since that append has a later cursor.
+func (b *batch) within(s *pb.Settlement) bool {
+	if b.isSave() {
+		return b.seq <= wire.SaveSeq(s.GetSaves()) || b.lease.stored < wire.Seq(s.GetEnd())
+	}
+	return b.end() <= wire.Seq(s.GetEnd())
 }
 
 // abandonSettling answers what is pending when the service can no longer be asked.

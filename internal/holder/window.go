@@ -40,12 +40,16 @@ type batch struct {
 
 func (b *batch) end() wire.Seq { return b.seq + wire.Seq(b.count) }
 
+// isSave says that seq is wire.SaveSeq of the save's number.
+func (b *batch) isSave() bool { return b.count == 0 }
+
 // window holds the pending batches of all leases. It allocates nothing once it is warm.
 type window struct {
 	slots []batch
 	// Free slots are used again in the order in which they were freed, which is mostly that of memory.
 	firstFree, lastFree slot
 	arena               arena
+	scratch             []byte
 	fetched             int // keeps the compiler from dropping the reads of fetchLeases
 
 	blocked []*Session // those owed a Writable
@@ -81,8 +85,8 @@ func (c *Core) admit(s *Session) bool {
 	return false
 }
 
-// bind makes a batch with the lease's next numbers.
-func (c *Core) bind(l *Lease, tag uint64, cursor []byte, events [][]byte) {
+// bind makes a batch of a head. The caller appends the coded events to its item, which has just the room for them.
+func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 	w := &c.window
 	at := w.firstFree
 	if at == none {
@@ -90,17 +94,13 @@ func (c *Core) bind(l *Lease, tag uint64, cursor []byte, events [][]byte) {
 	}
 	w.firstFree = w.slots[at].next
 
-	a := wire.Append{Secret: l.session.secret, Token: l.Token, Seq: l.next, Shard: l.ID, Count: uint32(len(events)),
-		Size: wire.CodedSize(events), Cursor: cursor}
-	ch := w.arena.reserve(headRoom + len(cursor) + int(a.Size))
+	a.Secret, a.Token, a.Shard = l.session.secret, l.Token, l.ID
+	ch := w.arena.reserve(headRoom + len(a.Cursor) + int(a.Size))
 	start := len(ch.bytes)
-	ch.bytes = wire.AppendTagged(ch.bytes, uint32(at), &a)
-	for _, e := range events {
-		ch.bytes = wire.AppendEvent(ch.bytes, e)
-	}
-	w.slots[at] = batch{lease: l, chunk: ch, item: ch.bytes[start:], seq: l.next, tag: tag, count: a.Count}
+	head := wire.AppendTagged(ch.bytes, uint32(at), a)
+	ch.bytes = head[:len(head)+int(a.Size)]
+	w.slots[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count}
 
-	l.next += wire.Seq(a.Count)
 	l.session.pending++
 	if l.head == none {
 		l.head = at
@@ -111,6 +111,7 @@ func (c *Core) bind(l *Lease, tag uint64, cursor []byte, events [][]byte) {
 	if l.unsent == none {
 		l.unsent = at
 	}
+	return &w.slots[at]
 }
 
 // answer ends the lease's first batch with its outcome.
@@ -119,10 +120,14 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	at := l.head
 	b := &w.slots[at]
 	c.land(b)
-	if outcome == Stored {
+	a := Answer{Lease: l, Tag: b.tag, Seq: b.seq, Count: b.count, Ticket: Ticket(at), Outcome: outcome, Err: cause}
+	if b.isSave() {
+		if a.Seq = l.stored; outcome == Stored {
+			l.rare.saved++
+		}
+	} else if outcome == Stored {
 		l.stored = b.end()
 	}
-	a := Answer{Lease: l, Tag: b.tag, Seq: b.seq, Count: b.count, Outcome: outcome, Err: cause}
 
 	l.head = b.next
 	if l.unsent == at {

@@ -37,7 +37,8 @@ type Verdict struct {
 	Body []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
 	// The places in the bundle, from 0 and ascending, of the appends that did not count.
 	Skipped []uint32 `protobuf:"varint,7,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
-	// The token ranges that ended, as five numbers each: shard id, token, first, end, saves.
+	// The token ranges that ended, as four numbers each: shard id, token, first, end. A token that saved has
+	// one more just before its range, whose first is 0 and whose end is the number of its last save.
 	Ended []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	// A window ends with this entry.
 	Cut bool `protobuf:"varint,9,opt,name=cut,proto3" json:"cut,omitempty"`

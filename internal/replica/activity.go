@@ -25,11 +25,7 @@ type sample struct {
 }
 
 func (s *sample) take(out *state.Outcome) {
-	for i, status := range out.Statuses {
-		if status != wire.Stored {
-			continue
-		}
-		a := &out.Bundle.Appends[i]
+	for a := range out.Counted {
 		for s.skip -= int(a.Count); s.skip < 0; s.skip += sampleEvery {
 			s.shards[s.taken%len(s.shards)] = a.Shard
 			s.taken++

@@ -74,7 +74,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 		r.answer(e, out)
 	}
 	if out.Weight > 0 {
-		r.followers.wake(out.Bundle.Appends, out.Statuses)
+		r.followers.wake(out)
 	}
 	r.maybeSnapshot(e, now)
 	return nil

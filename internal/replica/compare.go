@@ -18,10 +18,11 @@ import (
 func (a asked) compare(req *pb.CompareRequest) (*pb.Response, error) {
 	var s stream
 	var latest []byte
+	var replaced bool
 	end := wire.Seq(req.GetSeq()) + wire.Seq(len(req.GetSums()))
 	_, err := a.view(func(m *state.Machine) error {
 		s, latest = streamOf(m, wire.ShardID(req.GetShard())), bytes.Clone(m.Cursor(wire.ShardID(req.GetShard())))
-		if end > s.end {
+		if replaced = m.SavedAtEnd(s.id); end > s.end {
 			return pb.Errorf(pb.Code_CODE_INVALID, "stream %d has no event %d to compare with", s.id, end-1)
 		}
 		return nil
@@ -37,7 +38,7 @@ func (a asked) compare(req *pb.CompareRequest) (*pb.Response, error) {
 			return err
 		}
 		// A stream that has no cursor never had one.
-		cursor, known := latest, len(latest) == 0 || end == s.end
+		cursor, known := latest, len(latest) == 0 || end == s.end && !replaced
 		if !known && lastIndex != 0 {
 			cursor, known, err = a.earlierCursor(ctx, s, lastIndex, end)
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -39,7 +40,7 @@ func TestARepeatThatCannotBeComparedIsNotConfirmed(t *testing.T) {
 		}
 		a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token),
 			Seq: step.seq, Cursor: []byte(step.cursor)}
-		if got := must(r.door.Append(r.ctx, r.root, a, events)); got != step.want {
+		if got := must(r.door.Append(r.ctx, r.root, &door.Batch{Append: a, Events: events})); got != step.want {
 			t.Errorf("step %d: %v, not %v", i, got, step.want)
 		}
 	}

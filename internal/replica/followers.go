@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -65,12 +66,14 @@ func (fs *followers) leave(id wire.ShardID, f *following) {
 }
 
 // wake tells the followers of the streams that a bundle stored to.
-func (fs *followers) wake(appends []wire.Append, statuses []wire.Status) {
+func (fs *followers) wake(out *state.Outcome) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	for i := 0; i < len(appends) && len(fs.streams) > 0; i++ {
-		a := &appends[i]
-		if f := fs.streams[a.Shard]; f != nil && statuses[i] == wire.Stored {
+	for a := range out.Counted {
+		if len(fs.streams) == 0 {
+			return
+		}
+		if f := fs.streams[a.Shard]; f != nil {
 			f.next = a.Seq + wire.Seq(a.Count)
 			close(f.grew)
 			delete(fs.streams, a.Shard)

@@ -190,7 +190,7 @@ func (r *rig) append(l lease, seq wire.Seq, events ...string) wire.Status {
 		data = append(data, []byte(e))
 	}
 	a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: seq}
-	return must(r.door.Append(r.ctx, r.root, a, data))
+	return must(r.door.Append(r.ctx, r.root, &door.Batch{Append: a, Events: data}))
 }
 
 func read(shard string) *pb.Request {

@@ -82,8 +82,8 @@ func (a asked) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, e
 	return first, nil
 }
 
-// endOf returns one past the last number that an ended token stored, or 0 if it stored nothing.
-func (a asked) endOf(ctx context.Context, s stream, token wire.Token) (end wire.Seq, failure error) {
+// endOf returns what an ended token stored, or the zero Range if it stored nothing.
+func (a asked) endOf(ctx context.Context, s stream, token wire.Token) (_ wire.Range, failure error) {
 	for _, src := range s.sources {
 		var found wire.Range
 		err := a.ask(ctx, src, a.local, func(h storage.History) (err error) {
@@ -93,8 +93,8 @@ func (a asked) endOf(ctx context.Context, s stream, token wire.Token) (end wire.
 		if err != nil {
 			failure = err
 		} else if found.Token == token {
-			return found.End, nil
+			return found, nil
 		}
 	}
-	return 0, failure
+	return wire.Range{}, failure
 }

@@ -139,10 +139,14 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 			if resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld() {
 				return nil
 			}
-			if !resp.GetShard().GetHeld() {
-				return []topic{{shard: known.GetShard()}}
+			lease := topic{shard: known.GetShard()}
+			if id, ok := m.Lookup(lease.shard); ok {
+				lease.shard = string(m.AppendName(nil, m.LeaseOf(id)))
 			}
-			return []topic{{shard: known.GetShard()}, {ended: m.Holder(wire.ShardID(resp.GetShard().GetShardId()))}}
+			if !resp.GetShard().GetHeld() {
+				return []topic{lease}
+			}
+			return []topic{lease, {ended: m.Holder(wire.ShardID(resp.GetShard().GetShardId()))}}
 		})
 	}
 	// The rest are lists, which take long enough to need a turn.
@@ -284,13 +288,15 @@ func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
 	for i, l := range leases {
 		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
 		var ended, older bool
-		var end wire.Seq
+		var stored wire.Range
 		var s stream
 		_, err := a.view(func(m *state.Machine) error {
 			if int(id) >= m.Shards() {
 				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
 			}
-			if ended, end, older = m.Settle(id, token); older {
+			id = m.LeaseOf(id)
+			stored.Saves = m.Saves(id, token)
+			if ended, stored.End, older = m.Settle(id, token); older {
 				s = streamOf(m, id)
 			}
 			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
@@ -298,14 +304,14 @@ func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
 		if err == nil && older {
 			a.awaitOwn(a.ctx, s.sources[0])
 			err = a.inTurn(0, func(ctx context.Context) (err error) {
-				end, err = a.endOf(ctx, s, token)
+				stored, err = a.endOf(ctx, s, token)
 				return err
 			})
 		}
 		if err != nil {
 			return nil, err
 		}
-		settlements[i] = &pb.Settlement{Ended: ended || older, End: uint64(end)}
+		settlements[i] = &pb.Settlement{Ended: ended || older, End: uint64(stored.End), Saves: stored.Saves}
 	}
 	return &pb.Response{Body: &pb.Response_Settle{Settle: &pb.SettleResponse{Settlements: settlements}}}, nil
 }

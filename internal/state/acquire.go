@@ -47,7 +47,7 @@ func (m *Machine) acquireOne(s *session, name string, wait bool) error {
 		return err
 	}
 	if p, _ := m.poolNamed(name); p != nil {
-		return invalid("%q belongs to the pool %q, which deals it: join the pool", name, p.name)
+		return invalid("%q belongs to the pool %q, which deals it: join the pool", name, p.named().name)
 	}
 	id, _, ok := m.names.find(name)
 	if !ok {
@@ -161,6 +161,7 @@ func (m *Machine) revokeByName(key uint64, r *pb.RevokeRequest) error {
 	if err != nil {
 		return err
 	}
+	id = m.LeaseOf(id)
 	switch sh, token := m.shard(id), wire.Token(r.GetToken()); {
 	case token == 0 || token > sh.token:
 		return invalid("%q was never granted with token %d; its latest token is %d", r.GetShard(), token, sh.token)

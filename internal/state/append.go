@@ -100,6 +100,8 @@ func (m *Machine) applyBundle(version uint8, set wire.SetID) {
 			m.totals.Fenced++
 		case m.setOf(a.Shard) != set:
 			statuses[i] = wire.Busy // the door has yet to hear that the slot has moved
+		case a.IsSave() && version > wire.FirstEntryVersion:
+			statuses[i] = m.save(a, sh, i)
 		default:
 			statuses[i] = m.number(a, sh)
 		}
@@ -113,6 +115,8 @@ func (m *Machine) number(a *wire.Append, sh *shard) wire.Status {
 	switch {
 	case count == 0 || count > wire.MaxAppendEvents || len(a.Cursor) > wire.MaxCursorBytes:
 		return wire.Conflict // doors let no such append through
+	case sh.last == 0 && m.isBlock(a.Shard):
+		return wire.Misplaced
 	case a.Seq > sh.last+1:
 		return wire.OutOfOrder
 	case a.Seq > sh.before && a.Seq+count-1 <= sh.last:

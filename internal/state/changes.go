@@ -149,7 +149,9 @@ func (m *Machine) page(s *session, have uint64, limit int) *pb.SessionUpdate {
 			msg.Cursor = []byte(c.cursor)
 		}
 		if p, index := m.poolOf(c.shard); p != nil {
-			msg.Pool, msg.PoolIndex = p.name, index
+			if msg.Pool, msg.PoolIndex = p.named().name, index; p.outer != nil {
+				msg.BlockShards = p.outer.block
+			}
 		}
 	}
 	return u

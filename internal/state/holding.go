@@ -50,7 +50,9 @@ func (m *Machine) holdingOf(id wire.ShardID) *holding {
 }
 
 // Holder returns the secret of the session that holds a shard, which must be held.
-func (m *Machine) Holder(id wire.ShardID) wire.Secret { return m.sessions[m.shard(id).holder].secret }
+func (m *Machine) Holder(id wire.ShardID) wire.Secret {
+	return m.sessions[m.shard(m.LeaseOf(id)).holder].secret
+}
 
 // setPhase is the only way in which a shard changes phase or holder. It returns the edited record.
 func (m *Machine) setPhase(h *holding, id wire.ShardID, to phase) *shard {
@@ -107,12 +109,16 @@ func one(b bool) int {
 // grant starts a shard's next token. Nobody can still believe that they hold the last one.
 func (m *Machine) grant(h *holding, id wire.ShardID) {
 	sh := m.setPhase(h, id, held)
-	if sh.last > sh.before {
-		m.recordEnded(wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1})
+	saves := m.Saves(id, sh.token)
+	if saves > 0 {
+		m.saves.at(uint32(id)).number = 0
 	}
-	if m.upgraded != 0 && sh.token > m.floor {
+	if sh.last > sh.before || saves > 0 {
+		m.recordEnded(wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1, Saves: saves})
+	}
+	if m.upgraded != 0 && sh.token > m.floor && saves == 0 {
 		sh.earlier = sh.earlier.add(sh.last > sh.before)
-	} else { // the tokens jump, or the entry is one of version 1
+	} else { // the tokens jump, the entry is one of version 1, or only the history has room for the answer
 		sh.earlier = 0
 	}
 	sh.token, sh.before, sh.granted = max(sh.token, m.floor)+1, sh.last, m.seconds()

@@ -24,7 +24,7 @@ const (
 	// A window is cut at this weight: its coded events, and what sorting needs for each event, ended range and verdict.
 	defaultWindowWeight                     = 256 << 20
 	eventWeight, endedWeight, verdictWeight = 32, 128, 2 << 10
-	// It is also cut once the bundles that rode with their heads, which voters keep, are this large.
+	// It is also cut once what voters keep of it is this large: the bundles that rode with their heads, and the numbers of parts.
 	windowRiding = 16 << 20
 	// A set's bundles are refused while it has this many times either amount unsealed.
 	unsealedWindows = 8
@@ -119,10 +119,16 @@ func (m *Machine) recordAppends(l *ledger, size int) *pb.Verdict {
 			skipped = append(skipped, uint32(i))
 		}
 	}
+	for i := range m.out.Parts {
+		events += int(m.out.Parts[i].Count)
+	}
 	if events == 0 {
 		return nil
 	}
 	v := m.verdict(l)
+	if len(m.numbered) > 0 {
+		v.Parts = slices.Clone(m.numbered)
+	}
 	v.Skipped, m.out.Weight = skipped, size+events*eventWeight
 	return v
 }
@@ -131,6 +137,9 @@ func (m *Machine) recordAppends(l *ledger, size int) *pb.Verdict {
 func (m *Machine) recordEnded(r wire.Range) {
 	m.out.Ended = append(m.out.Ended, r)
 	v := m.verdict(m.ledgers[m.setOf(r.Shard)])
+	if r.Saves > 0 {
+		v.Ended = append(v.Ended, uint64(r.Shard), uint64(r.Token), 0, r.Saves)
+	}
 	v.Ended = append(v.Ended, uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End))
 }
 
@@ -196,7 +205,7 @@ func (m *Machine) weigh(l *ledger, v *pb.Verdict) {
 		l.OpenedMs = v.ServiceMs
 	}
 	w.Weight += uint64(m.out.Weight + len(v.Ended)/4*endedWeight + verdictWeight)
-	w.Riding, w.Stored = w.Riding+uint64(len(v.Body)), w.Stored || v.Name != nil
+	w.Riding, w.Stored = w.Riding+uint64(len(v.Body)+len(v.Parts)), w.Stored || v.Name != nil
 	if v.Cut = v.Cut || w.Weight >= m.windowWeight || w.Riding >= windowRiding; v.Cut {
 		w.Cut, l.StoredBefore = v.Index, w.Stored
 		l.Windows, m.out.Sets = append(l.Windows, new(pb.SetRecord_Window)), true
@@ -208,7 +217,7 @@ func (m *Machine) digest(previous uint64, v *pb.Verdict) uint64 {
 	for _, i := range v.Skipped {
 		b = varint.Append(b, uint64(i))
 	}
-	m.scratch = varint.Append(appendBytes(b, v.Name), v.Ended...)
+	m.scratch = append(varint.Append(appendBytes(b, v.Name), v.Ended...), v.Parts...)
 	return xxhash.Sum64(m.scratch)
 }
 

@@ -31,7 +31,8 @@ type Machine struct {
 
 	shardCount int
 	shards     table[shard]
-	appended   table[uint64] // by shard: the log index of its last event. It changes only after editShard.
+	appended   table[uint64]   // by shard: the log index of its last event. It changes only after editShard.
+	saves      table[lastSave] // likewise
 	cursors    cursorSlabs
 	names      names
 	leases     int // shards in a writable phase
@@ -79,6 +80,7 @@ type Machine struct {
 	noticed  []*session // to be sent a notice
 	judged   []*ledger  // with a pending verdict
 	heads    wire.Heads
+	numbered []byte // the Parts of the entry's verdict
 	scratch  []byte
 }
 
@@ -89,6 +91,8 @@ type Outcome struct {
 	// Bundle and Statuses are a KindAppends or KindHeads entry's appends and their answers.
 	Bundle   wire.Bundle
 	Statuses []wire.Status
+	// Parts are what the blocks' saves among them stored, as appends without events.
+	Parts []wire.Append
 	// Weight is what those that counted add to their set's window.
 	Weight int
 	// Responses answer the requests of a KindRenewals or KindCommands entry.
@@ -110,6 +114,20 @@ type Outcome struct {
 	Cuts []uint64
 	// Verdicts says that some ledger grew, and Sets that the result of Layout, SetState or Archived changed.
 	Verdicts, Sets bool
+}
+
+// Counted yields the appends and the parts whose events the entry stored.
+func (o *Outcome) Counted(yield func(*wire.Append) bool) {
+	for i, status := range o.Statuses {
+		if a := &o.Bundle.Appends[i]; status == wire.Stored && !a.IsSave() && !yield(a) {
+			return
+		}
+	}
+	for i := range o.Parts {
+		if !yield(&o.Parts[i]) {
+			return
+		}
+	}
 }
 
 const (
@@ -155,12 +173,12 @@ func New(g *pb.Genesis) *Machine {
 // would act on it, so this one must stop.
 func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	*out = Outcome{Quiet: out.Quiet, Bundle: wire.Bundle{Appends: out.Bundle.Appends[:0]},
-		Statuses: out.Statuses[:0], Notices: out.Notices[:0], Ended: out.Ended[:0], Moved: out.Moved[:0], Closed: out.Closed[:0]}
+		Statuses: out.Statuses[:0], Parts: out.Parts[:0], Notices: out.Notices[:0], Ended: out.Ended[:0], Moved: out.Moved[:0], Closed: out.Closed[:0]}
 	e, err := wire.ParseEntry(entry)
 	if errors.Is(err, wire.ErrVersion) {
 		return fmt.Errorf("log entry %d: %w", index, err)
 	}
-	m.index, m.out = index, out
+	m.index, m.out, m.numbered = index, out, m.numbered[:0]
 	if m.upgraded == 0 && e.Version > wire.FirstEntryVersion {
 		m.upgraded = index
 	}

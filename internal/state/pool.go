@@ -36,6 +36,8 @@ type pool struct {
 	recallAt time.Duration
 	// Whoever joins before waryUntil is on probation.
 	waryUntil time.Duration
+	// A pool with partitions has an inner one, which comes next in order. See blocks.go.
+	inner, outer *pool
 
 	// The rest are indexes.
 	number  int // in the order of creation
@@ -174,7 +176,7 @@ func (m *Machine) findPool(key uint64, role pb.Role, name string) (*pool, error)
 	if err := m.checkPoolAccess(key, role, name); err != nil {
 		return nil, err
 	}
-	if p := m.poolsBy[name]; p != nil {
+	if p := m.poolsBy[name]; p != nil && p.outer == nil {
 		return p, nil
 	}
 	return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no pool %q: create it first", name)
@@ -189,21 +191,30 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 		return nil, err
 	}
 	if p == nil {
-		p = m.addPool(spec.GetName(), max(spec.GetBlock(), 1))
+		if p = m.addPool(spec.GetName(), max(blockOf(spec), 1)); spec.GetPartitions() > 0 {
+			p.setInner(m.addPool(p.name+blocksSuffix, 1))
+		}
 	}
-	p.delay = cmp.Or(time.Duration(spec.GetRebalanceDelayMs())*time.Millisecond, defaultRebalanceDelay)
-	if size := p.size; spec.GetShards() > size {
-		m.addExtent(p, wire.ShardID(m.shardCount), spec.GetShards()-size)
+	p.dealt().delay = cmp.Or(time.Duration(spec.GetRebalanceDelayMs())*time.Millisecond, defaultRebalanceDelay)
+	m.resize(p, spec.GetShards(), spec.GetMaxPerWorker())
+	if p.inner != nil {
+		m.resize(p.inner, spec.GetPartitions(), spec.GetMaxPerWorker()/p.block)
+	}
+	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
+}
+
+func (m *Machine) resize(p *pool, shards, maxPerWorker uint32) {
+	if size := p.size; shards > size {
+		m.addExtent(p, wire.ShardID(m.shardCount), shards-size)
 		m.shardCount, m.out.Sets = m.shardCount+int(p.size-size), true
 		m.recall(p, size/p.block) // a short last block has gained vacant shards
 	}
-	if p.maxPerWorker != spec.GetMaxPerWorker() {
-		p.maxPerWorker = spec.GetMaxPerWorker()
+	if p.maxPerWorker != maxPerWorker {
+		p.maxPerWorker = maxPerWorker
 		for _, h := range p.givers.items {
 			m.editSession(h.session)
 		}
 	}
-	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
 }
 
 // confirmPool answers a spec that a later one has replaced. A pool never shrinks, so one that is smaller
@@ -213,7 +224,8 @@ func (m *Machine) confirmPool(key uint64, spec *pb.PoolSpec) (*pb.Response, erro
 	if err != nil {
 		return nil, err
 	}
-	if spec.GetShards() == 0 || spec.GetShards() > p.size || cmp.Or(spec.GetBlock(), p.block) != p.block || cmp.Or(spec.GetMaxPerWorker(), p.block) < p.block {
+	if spec.GetShards() == 0 || spec.GetShards() > p.size || cmp.Or(blockOf(spec), p.block) != p.block || m.checkPartitions(p, spec) != nil ||
+		cmp.Or(spec.GetMaxPerWorker(), p.block) < p.block {
 		return nil, superseded()
 	}
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
@@ -221,9 +233,15 @@ func (m *Machine) confirmPool(key uint64, spec *pb.PoolSpec) (*pb.Response, erro
 
 // checkSpec says why a spec cannot create a pool, or change p if it is not nil.
 func (m *Machine) checkSpec(p *pool, spec *pb.PoolSpec) error {
-	name, size, block := spec.GetName(), uint32(0), max(spec.GetBlock(), 1)
+	if err := m.checkPartitions(p, spec); err != nil {
+		return err
+	}
+	name, size, block := spec.GetName(), uint32(0), max(blockOf(spec), 1)
+	pools, blocks := 1+one(spec.GetPartitions() > 0), int(spec.GetPartitions()) // the blocks that it adds count as shards
 	if p != nil {
-		size, block = p.size, p.block
+		if size, block = p.size, p.block; p.inner != nil {
+			blocks -= int(p.inner.size)
+		}
 	} else if id, _, ok := m.names.findStem(name); ok {
 		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "the shard %q has a name that the pool %q would need: choose another name", m.name(id), name)
 	}
@@ -234,17 +252,17 @@ func (m *Machine) checkSpec(p *pool, spec *pb.PoolSpec) error {
 		return invalid("a pool needs at least one shard")
 	case added < 0:
 		return invalid("the pool %q has %d shards and cannot shrink to %d", name, size, spec.GetShards())
-	case spec.GetBlock() != 0 && spec.GetBlock() != block:
+	case blockOf(spec) != 0 && blockOf(spec) != block:
 		return invalid("the pool %q has blocks of %d shards, and that cannot change", name, block)
-	case block > maxBlock:
-		return invalid("a block is at most %d shards, and this one has %d", maxBlock, block)
+	case block > maxBlock && spec.GetPartitions() == 0:
+		return invalid("a block is at most %d shards, and this one has %d: a pool with partitions has blocks of any size", maxBlock, block)
 	case spec.GetMaxPerWorker() != 0 && spec.GetMaxPerWorker() < block:
 		return invalid("a cap of %d shards for each worker leaves no room for a block of %d", spec.GetMaxPerWorker(), block)
-	case m.shardCount+added > maxShards:
-		return invalid("a cluster has at most %d shards, and this would make %d", maxShards, m.shardCount+added)
-	case p == nil && len(m.pools) == maxPools:
+	case m.shardCount+added+blocks > maxShards:
+		return invalid("a cluster has at most %d shards, and this would make %d", maxShards, m.shardCount+added+blocks)
+	case p == nil && len(m.pools)+pools > maxPools:
 		return invalid("the cluster has its limit of %d pools", maxPools)
-	case added > 0 && len(m.extents) == maxExtents:
+	case added > 0 && len(m.extents)+pools > maxExtents:
 		return invalid("pools can be created or grown %d times in all, and this cluster has used them up", maxExtents)
 	}
 	return nil
@@ -252,6 +270,9 @@ func (m *Machine) checkSpec(p *pool, spec *pb.PoolSpec) error {
 
 func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 	p, err := m.findPool(s.key, pb.Role_ROLE_WRITE, r.GetPool())
+	if err == nil {
+		p, err = p.dealt(), p.checkJoin(r)
+	}
 	if err != nil {
 		if full := s.log.checkRoom(); full != nil {
 			return full
@@ -284,6 +305,9 @@ func (m *Machine) setMember(h *holding, member bool) {
 
 // info gives the least and most shards among the members that are fit to work.
 func (p *pool) info() *pb.PoolInfo {
+	if p.inner != nil {
+		return p.partitionedInfo()
+	}
 	info := &pb.PoolInfo{
 		Spec: &pb.PoolSpec{Name: p.name, Shards: p.size, Block: p.block, MaxPerWorker: p.maxPerWorker,
 			RebalanceDelayMs: uint32(p.delay.Milliseconds())},

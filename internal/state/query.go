@@ -68,7 +68,7 @@ func shardResponse(info *pb.ShardInfo) *pb.Response {
 }
 
 func (m *Machine) info(id wire.ShardID) *pb.ShardInfo {
-	sh := m.shard(id)
+	sh := m.shard(m.LeaseOf(id))
 	first, next := m.Bounds(id)
 	info := &pb.ShardInfo{Shard: m.name(id), ShardId: uint32(id), Held: m.live(sh), Token: uint64(sh.token),
 		First: uint64(first), Next: uint64(next), Waiters: uint32(len(m.queues[id]))}
@@ -76,7 +76,7 @@ func (m *Machine) info(id wire.ShardID) *pb.ShardInfo {
 		info.Cursor = bytes.Clone(m.cursors.get(sh))
 	}
 	if p, _ := m.poolOf(id); p != nil {
-		info.Pool = p.name
+		info.Pool = p.named().name
 	}
 	if info.Held {
 		s := m.sessions[sh.holder]
@@ -133,7 +133,7 @@ func (m *Machine) listPools(key uint64, name string) (*pb.Response, error) {
 	}
 	var infos []*pb.PoolInfo
 	for _, p := range m.pools {
-		if m.checkPoolAccess(key, pb.Role_ROLE_READ, p.name) == nil {
+		if p.outer == nil && m.checkPoolAccess(key, pb.Role_ROLE_READ, p.name) == nil {
 			infos = append(infos, p.info())
 		}
 	}

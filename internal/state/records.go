@@ -27,7 +27,8 @@ func (m *Machine) appendHead(b []byte) []byte {
 		uint64(m.shardCount), uint64(len(m.pools)))
 	for _, p := range m.pools {
 		b = varint.Append(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
-			uint64(p.gather.began), uint64(p.gather.ends), uint64(p.calm.began), uint64(p.calm.ends), uint64(p.recallAt), uint64(p.waryUntil))
+			uint64(p.gather.began), uint64(p.gather.ends), uint64(p.calm.began), uint64(p.calm.ends), uint64(p.recallAt), uint64(p.waryUntil),
+			uint64(one(p.outer != nil)))
 	}
 	b = varint.Append(b, uint64(m.nextPool), uint64(len(m.extents)))
 	for _, e := range m.extents {
@@ -43,7 +44,7 @@ func (m *Machine) readHead(d *decoder) counts {
 	n := counts{keys: d.count(), rules: d.upTo(maxRules), runs: d.count(), slots: d.upTo(maxSessions)}
 	m.shardCount = int(d.upTo(maxShards))
 	for range d.upTo(maxPools) {
-		name, block := d.name(), uint32(d.upTo(maxBlock))
+		name, block := d.name(), uint32(d.upTo(maxShards))
 		if !d.require(m.poolsBy[name] == nil && len(name) <= maxPoolName && block > 0, "a pool is not valid") {
 			break
 		}
@@ -52,6 +53,9 @@ func (m *Machine) readHead(d *decoder) counts {
 		p.gather, p.calm = lull{d.duration(), d.duration()}, lull{d.duration(), d.duration()}
 		if d.version >= 2 {
 			p.recallAt, p.waryUntil = d.duration(), d.duration()
+			if d.bool() && d.require(p.number > 0, "blocks belong to no pool") {
+				m.pools[p.number-1].setInner(p)
+			}
 		}
 	}
 	m.nextPool = int(d.below(max(len(m.pools), 1)))
@@ -64,6 +68,7 @@ func (m *Machine) readHead(d *decoder) counts {
 		m.addExtent(m.pools[pool], wire.ShardID(id), uint32(count))
 		end = id + count
 	}
+	m.checkBlocks(d)
 	if d.version >= 2 {
 		m.rulesVersion, m.stamps.issued, m.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
 		m.upgraded = d.upTo(m.index)
@@ -82,7 +87,7 @@ func (m *Machine) appendShard(b []byte, id wire.ShardID) []byte {
 	if sh.trimmed > 0 {
 		b = varint.Append(b, m.recordedTrim(id))
 	}
-	b = varint.Append(b, uint64(sh.phase), uint64(sh.strikes), uint64(sh.earlier))
+	b = appendSave(varint.Append(b, uint64(sh.phase), uint64(sh.strikes), uint64(sh.earlier)), m.saves.peek(uint32(id)))
 	return appendBytes(b, m.cursors.get(sh))
 }
 
@@ -114,6 +119,7 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(maxStrikes))
 	if d.version >= 2 {
 		sh.earlier = earlierTokens(d.upTo(math.MaxUint8))
+		m.readSave(d, id, last)
 	}
 	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
 	d.require((sh.phase == vacant) == (sh.holder == 0), "a shard's phase does not match its holder")

@@ -221,7 +221,7 @@ func (m *Machine) slotOwners() []byte {
 }
 
 func (e *extent) placed() sets.Extent {
-	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.number), ShardsABlock: e.pool.block}
+	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.named().number), ShardsABlock: e.pool.block}
 }
 
 func (m *Machine) slotOf(id wire.ShardID) int {

@@ -12,7 +12,7 @@ const maxShards = 1 << 26
 
 // shard is one cache line without pointers. The zero value is a shard that was never granted.
 type shard struct {
-	// token is that of the latest grant. It only grows, and only grant changes it.
+	// token is that of the latest grant. It only grows, and only grant changes it, or for a block's shard an append.
 	token wire.Token
 	// last is the number of the last event. It only grows, and only an append changes it.
 	last wire.Seq

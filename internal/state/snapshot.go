@@ -166,7 +166,7 @@ func (s *Snapshot) saveShard(id wire.ShardID) {
 		saved.has[i/64] |= 1 << (i % 64)
 		b := append(binary.LittleEndian.AppendUint16(saved.records, uint16(i)), 0)
 		saved.records = s.m.appendShard(b, id)
-		saved.records[len(b)-1] = byte(len(saved.records) - len(b)) // at most 210
+		saved.records[len(b)-1] = byte(len(saved.records) - len(b)) // at most 240
 	}
 }
 

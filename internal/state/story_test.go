@@ -140,6 +140,9 @@ func (s *story) report() {
 	}
 	for _, r := range s.out.Ended {
 		s.say("token %d of %s stored [%d, %d)", r.Token, s.m.name(r.Shard), r.First, r.End)
+		if r.Saves > 0 {
+			s.say("and %d saves", r.Saves)
+		}
 	}
 }
 
@@ -152,9 +155,14 @@ func (s *story) step(verb, name string) {
 		s.apply(bundleEntry(wire.Append{Secret: s.boundSecret(s.actor(name)), Shard: s.shardID(s.words[2]), Token: wire.Token(s.number("token")),
 			Seq: wire.Seq(s.number("seq")), Count: uint32(max(s.number("count"), 1)), Cursor: []byte(s.options["cursor"])}))
 		s.say("%v", s.out.Statuses[0])
+	case "save":
+		s.save(s.actor(name), s.shardID(s.words[2]))
 	case "settle":
 		ended, end, older := s.m.Settle(s.shardID(name), wire.Token(s.number("token")))
 		s.say("ended=%v end=%d older=%v", ended, end, older)
+		if saves := s.m.Saves(s.shardID(name), wire.Token(s.number("token"))); saves > 0 {
+			s.say("saves=%d", saves)
+		}
 	case "retention":
 		rule := s.m.Retention(s.shardID(name))
 		s.say("rule=%q age=%d", rule.GetName(), rule.GetMaxAgeMs())
@@ -175,6 +183,22 @@ func (s *story) step(verb, name string) {
 		}
 	default:
 		s.send(0, s.otherBody(verb, name))
+	}
+}
+
+// save sends the save numbered n=, with an event for each shard in items=.
+func (s *story) save(a *actor, id wire.ShardID) {
+	var items []wire.Item
+	for _, shard := range strings.FieldsFunc(s.options["items"], func(r rune) bool { return r == ',' }) {
+		index, _ := strconv.Atoi(shard)
+		items = append(items, wire.Item{Shard: index})
+	}
+	head := wire.Save{Number: s.number("n"), Next: wire.Seq(max(s.number("seq"), 1)), Sum: s.number("sum"), Cursor: []byte(s.options["cursor"])}.Head(nil, items)
+	head.Secret, head.Shard, head.Token = s.boundSecret(a), id, wire.Token(s.number("token"))
+	s.apply(bundleEntry(head))
+	s.say("%v, and the cursor is %q", s.out.Statuses[0], s.m.Cursor(id))
+	for _, p := range s.out.Parts {
+		s.say("%s got [%d, %d)", s.m.name(p.Shard), p.Seq, p.Seq+wire.Seq(p.Count))
 	}
 }
 
@@ -257,7 +281,7 @@ func (s *story) sessionBody(verb string, a *actor) proto.Message {
 		}
 		return r
 	}
-	return &pb.JoinPoolRequest{Session: a.id, Counter: a.counter, Pool: s.words[2], Leave: verb == "leave"}
+	return &pb.JoinPoolRequest{Session: a.id, Counter: a.counter, Pool: s.words[2], Leave: verb == "leave", Blocks: s.options["blocks"] != ""}
 }
 
 func (s *story) otherBody(verb, name string) proto.Message {
@@ -270,7 +294,7 @@ func (s *story) otherBody(verb, name string) proto.Message {
 	case "revoke":
 		return &pb.RevokeRequest{Shard: name, Token: s.number("token")}
 	case "pool":
-		return &pb.PoolSpec{Name: name, Shards: uint32(s.number("shards")), Block: uint32(s.number("block")), MaxPerWorker: uint32(s.number("cap"))}
+		return &pb.PoolSpec{Name: name, Shards: uint32(s.number("shards")), Partitions: uint32(s.number("partitions")), Block: uint32(s.number("block")), MaxPerWorker: uint32(s.number("cap"))}
 	case "trim":
 		return &pb.TrimRequest{Shard: name, Before: s.number("before")}
 	case "rule":

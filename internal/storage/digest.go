@@ -91,7 +91,7 @@ func (d *digester) addEnded(c run.Contents) error {
 		}
 		// A range is recorded when the shard's next token is granted.
 		if token, _ := d.at.Stream(r.Shard); r.Token < token && (r.Index == 0 || r.Index > d.after) {
-			d.Ended += hash(uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End))
+			d.Ended += hash(uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End), r.Saves)
 		}
 	}
 	return nil
@@ -126,7 +126,7 @@ func (t *tally) addRange(r wire.Range, withIndex bool) {
 	if !withIndex {
 		r.Index = 0
 	}
-	t.rangeSum += hash(uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End), r.Index)
+	t.rangeSum += hash(uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End), r.Saves, r.Index)
 }
 
 // giveWay lets other goroutines run now and then, and reports whether it did. Go's scheduler would let this one

@@ -181,7 +181,7 @@ func (h remote) Ended(ctx context.Context, at At, id wire.ShardID, token wire.To
 	if err != nil {
 		return wire.Range{}, err
 	}
-	last := wire.Range{Shard: wire.ShardID(r.Next()), Token: wire.Token(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next())}
+	last := wire.Range{Shard: wire.ShardID(r.Next()), Token: wire.Token(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next()), Saves: r.Next()}
 	return last, garbledUnless(!r.Bad)
 }
 

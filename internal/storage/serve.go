@@ -120,7 +120,7 @@ func (c *historyCall) short(ctx context.Context, t wire.Type) error {
 		return err
 	case typeEnded:
 		r, err := c.Ended(ctx, c.at, id, wire.Token(a.GetToken()))
-		c.result = varint.Append(nil, uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End))
+		c.result = varint.Append(nil, uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End), r.Saves)
 		return err
 	case typeCursor:
 		cursor, found, err := c.Cursor(ctx, c.at, a.GetIndex(), id, wire.Seq(a.GetEnd()))

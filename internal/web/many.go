@@ -22,6 +22,8 @@ const (
 	streamRequests, streamBytes = 256, 8 << 20
 	// batchCost is what a batch takes in memory besides its events, and eventCost what an event takes besides its bytes.
 	batchCost, eventCost = 400, 24
+	// itemCost is the same for an event of a block, which may be a part by itself.
+	itemCost = 150
 	// streamSilence is how long a stream may take to send its next request.
 	streamSilence = time.Minute
 )
@@ -33,8 +35,6 @@ type startedAppends struct {
 	size    int64
 }
 
-var errIncomplete = pb.Errorf(pb.Code_CODE_INVALID, "an append needs the shard_id and token of its grant, and as seq the stream's next number")
-
 func startAppends(to *door.AppendStream, req *pb.AppendManyRequest) (*startedAppends, error) {
 	if req.GetSession().GetSecret() == 0 || req.GetSession().GetOpened() == 0 {
 		return nil, invalid("the request needs the session that OpenSession returned, with both secret and opened")
@@ -45,11 +45,9 @@ func startAppends(to *door.AppendStream, req *pb.AppendManyRequest) (*startedApp
 	a := &startedAppends{batches: make([]door.Batch, len(req.GetBatches()))}
 	for i, b := range req.GetBatches() {
 		batch := &a.batches[i]
-		batch.Append = wire.Append{Secret: wire.Secret(req.GetSession().GetSecret()), Shard: wire.ShardID(b.GetShardId()),
-			Token: wire.Token(b.GetToken()), Seq: wire.Seq(b.GetSeq()), Cursor: b.GetCursor()}
-		batch.Events = b.GetEvents()
-		if b.ShardId == nil || b.GetToken() == 0 || b.GetSeq() == 0 {
-			batch.Err = errIncomplete
+		batch.Err = readBatch(batch, req.GetSession(), b)
+		for _, item := range batch.Items {
+			a.size += int64(len(item.Data)) + itemCost
 		}
 		a.size += batchCost + int64(wire.CodedSize(batch.Events)) + eventCost*int64(len(batch.Events))
 	}
@@ -70,7 +68,7 @@ func (s service) finishAppends(ctx context.Context, a *startedAppends) *pb.Appen
 			continue
 		}
 		if err == nil {
-			err = appendError(b.Status, &pb.AppendRequest{Token: uint64(b.Token), Seq: uint64(b.Seq)})
+			err = appendError(b)
 		}
 		resp.Failures = append(resp.Failures, &pb.BatchFailure{Index: uint32(i), Error: pb.Failure(err).GetError()})
 	}

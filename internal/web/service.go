@@ -58,37 +58,19 @@ func done(*pb.Response) *pb.Done { return &pb.Done{} }
 func (s service) Append(ctx context.Context, req *pb.AppendRequest) (*pb.AppendResponse, error) {
 	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
 	defer cancel()
-	if req.ShardId == nil || req.GetToken() == 0 || req.GetSeq() == 0 {
-		return nil, invalid("an append needs the shard_id and token of its grant, and as seq the stream's next number")
-	}
-	status, err := s.door.Append(ctx, keyOf(ctx), wire.Append{Secret: wire.Secret(req.GetSession().GetSecret()),
-		Shard: wire.ShardID(req.GetShardId()), Token: wire.Token(req.GetToken()), Seq: wire.Seq(req.GetSeq()), Cursor: req.GetCursor()}, req.GetEvents())
+	var b door.Batch
+	err := readBatch(&b, req.GetSession(), &pb.Batch{ShardId: req.ShardId, Token: req.GetToken(), Seq: req.GetSeq(),
+		Events: req.GetEvents(), Cursor: req.GetCursor(), Save: req.GetSave(), Parts: req.GetParts()})
 	if err == nil {
-		err = appendError(status, req)
+		b.Status, err = s.door.Append(ctx, keyOf(ctx), &b)
+	}
+	if err == nil {
+		err = appendError(&b)
 	}
 	if err != nil {
 		return nil, connectError(err)
 	}
 	return &pb.AppendResponse{Seq: req.GetSeq(), Next: req.GetSeq() + uint64(len(req.GetEvents()))}, nil
-}
-
-func appendError(status wire.Status, req *pb.AppendRequest) error {
-	switch status {
-	case wire.Stored:
-		return nil
-	case wire.OutOfOrder:
-		return pb.Errorf(pb.Code_CODE_OUT_OF_ORDER, "the batch before number %d has not arrived: send them again, in order", req.GetSeq())
-	case wire.Fenced:
-		return pb.Errorf(pb.Code_CODE_FENCED, "token %d is not this session's live grant of the shard, or the session belongs to another key: stop writing, and call Settle to learn what was stored", req.GetToken())
-	case wire.Conflict:
-		return pb.Errorf(pb.Code_CODE_CONFLICT, "number %d already belongs to another batch: this one was not stored", req.GetSeq())
-	case wire.Repeated:
-		return pb.Errorf(pb.Code_CODE_TRIMMED, "token %d has stored a batch at number %d, but it is trimmed or too old to be compared with this one: "+
-			"nothing was stored now, and if you sent only this batch with that number, it is the one", req.GetToken(), req.GetSeq())
-	case wire.CursorRequired:
-		return pb.Errorf(pb.Code_CODE_INVALID, "the stream has a cursor, so every append must carry one: this one was not stored")
-	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the append was pushed back (%v): send it again unchanged", status)
 }
 
 // Follow goes on through a failover. If the door stays cut off it fails, so that the caller tries another.

@@ -18,7 +18,7 @@ type Append struct {
 	Token  Token
 	Seq    Seq // the number that the first event must get
 	Shard  ShardID
-	Count  uint32
+	Count  uint32 // 0 for a Save
 	Size   uint32 // of the coded events
 	Cursor []byte // empty if there is none
 }
@@ -48,21 +48,33 @@ func NextEvent(events []byte) (event, rest []byte, ok bool) {
 
 // CheckEvents says why these are not the coded events of a, within the limits.
 func (a *Append) CheckEvents(events []byte) error {
-	count, total := 0, 0
+	if a.IsSave() {
+		return a.checkParts(events)
+	}
+	total, err := measure(events, a.Count)
+	if err != nil {
+		return err
+	}
+	return checkBatch(len(a.Cursor), int(a.Count), total)
+}
+
+// measure returns the size of the payloads of so many coded events.
+func measure(events []byte, claimed uint32) (total int, _ error) {
+	count := 0
 	for len(events) > 0 {
 		event, rest, ok := NextEvent(events)
 		if !ok {
-			return garbled("an event runs past the end of its append")
+			return 0, garbled("an event runs past the end of its append")
 		}
 		if len(event) > MaxEventBytes {
-			return errEventSize(len(event))
+			return 0, errEventSize(len(event))
 		}
 		count, total, events = count+1, total+len(event), rest
 	}
-	if count != int(a.Count) {
-		return garbled("an append claims %d events and holds %d", a.Count, count)
+	if count != int(claimed) {
+		return 0, garbled("an append claims %d events and holds %d", claimed, count)
 	}
-	return checkBatch(len(a.Cursor), count, total)
+	return total, nil
 }
 
 func (a *Append) appendHead(b []byte) []byte {
@@ -136,11 +148,13 @@ const (
 	Busy
 	// DiskFull is push-back until space is freed. Send again unchanged, later.
 	DiskFull
+	// Misplaced means that the events are for a shard that the lease does not cover.
+	Misplaced
 )
 
 func (s Status) String() string {
 	names := [...]string{Stored: "stored", Repeated: "repeated", OutOfOrder: "out of order", Fenced: "fenced",
-		Conflict: "conflict", CursorRequired: "cursor required", Busy: "busy", DiskFull: "disk full"}
+		Conflict: "conflict", CursorRequired: "cursor required", Busy: "busy", DiskFull: "disk full", Misplaced: "misplaced"}
 	if s == 0 || int(s) >= len(names) {
 		return fmt.Sprintf("status %d", uint8(s))
 	}

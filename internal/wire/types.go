@@ -26,6 +26,8 @@ type Range struct {
 	Shard      ShardID
 	Token      Token
 	First, End Seq
+	// Saves is the number of its last save. First equals End if it stored nothing else.
+	Saves uint64
 	// Index is the log entry that ended it, or a later one of the same run. It is zero where that is not kept.
 	Index uint64
 }

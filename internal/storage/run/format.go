@@ -31,7 +31,8 @@
 // The top has one fixed-width pageRef for each span page, then one for each ended page.
 //
 // Version 2 adds to each ended range its log index minus the run's After, and to the top each Cut and then a
-// filter of the streams. It lets a stream lack the stretches during which it was in another set.
+// filter of the streams. It lets a stream lack the stretches during which it was in another set. The range of a token
+// that saved has a 0 and the number of its last save before its first number.
 package run
 
 import (

@@ -139,7 +139,9 @@ func (r *Reader) endedPages(from, end int) iter.Seq2[wire.Range, error] {
 			var e wire.Range
 			for d := (decoder{b: buf}); len(d.b) > 0; {
 				e.Shard += wire.ShardID(d.uvarint())
-				e.Token, e.First = wire.Token(d.uvarint()), wire.Seq(d.uvarint())
+				if e.Token, e.First, e.Saves = wire.Token(d.uvarint()), wire.Seq(d.uvarint()), 0; e.First == 0 {
+					e.Saves, e.First = d.uvarint(), wire.Seq(d.uvarint())
+				}
 				e.End = e.First + wire.Seq(d.uvarint())
 				if r.info.chained() {
 					e.Index = r.info.After + d.uvarint()

@@ -303,7 +303,11 @@ func (w *writer) addEnded(ranges iter.Seq2[wire.Range, error]) error {
 		}
 		last = k
 		w.beginPage(k)
-		w.pages = appendUvarints(w.pages, uint64(r.Shard-w.pageShard), uint64(r.Token), uint64(r.First), uint64(r.End-r.First))
+		w.pages = appendUvarints(w.pages, uint64(r.Shard-w.pageShard), uint64(r.Token))
+		if r.Saves > 0 {
+			w.pages = appendUvarints(w.pages, 0, r.Saves)
+		}
+		w.pages = appendUvarints(w.pages, uint64(r.First), uint64(r.End-r.First))
 		if w.pageShard = r.Shard; w.footer.chained() {
 			w.pages = binary.AppendUvarint(w.pages, r.Index-w.footer.After)
 		}

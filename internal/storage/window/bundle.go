@@ -37,6 +37,9 @@ func (u *Unpacked) unpackTo(dst []byte, v *pb.Verdict, load Loader) ([]byte, err
 		err = u.bundle.Parse(body)
 	}
 	if err == nil {
+		err = checkParts(&u.bundle, v)
+	}
+	if err == nil {
 		dst, err = u.bundle.Events(dst)
 	}
 	if err != nil {
@@ -47,14 +50,7 @@ func (u *Unpacked) unpackTo(dst []byte, v *pb.Verdict, load Loader) ([]byte, err
 
 // Appends yields the appends that counted, in order, each with where its coded events start.
 func (u *Unpacked) Appends(yield func(*wire.Append, int) bool) {
-	offset, skipped := 0, skips(u.verdict.GetSkipped())
-	for i := range u.bundle.Appends {
-		a := &u.bundle.Appends[i]
-		if !skipped.has(i) && !yield(a, offset) {
-			return
-		}
-		offset += int(a.Size)
-	}
+	eachCounted(&u.bundle, u.verdict, yield)
 }
 
 // Events yields the events of the streams that want accepts, in the order in which they were stored, until yield returns false.

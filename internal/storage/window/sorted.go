@@ -62,7 +62,7 @@ func (w *Window) Sort(ctx context.Context, after, through uint64, load Loader) (
 			continue
 		}
 		coded, err := u.unpackTo(s.data[len(s.data):], v, load)
-		if err == nil && (len(coded) > cap(s.data)-len(s.data) || len(u.bundle.Appends) > cap(s.appends)-len(s.appends)) {
+		if err == nil && (len(coded) > cap(s.data)-len(s.data) || mostCounted(&u.bundle, v) > cap(s.appends)-len(s.appends)) {
 			err = errors.New("a bundle is larger than when it was indexed")
 		}
 		if err = errors.Join(err, ctx.Err()); err != nil {

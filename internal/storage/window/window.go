@@ -122,25 +122,23 @@ func (w *Window) Index(b *wire.Bundle, size int) {
 		w.totals = append(w.totals, sum)
 		return
 	}
-	w.totals, w.packed = append(w.totals, total{sum.eventBytes + b.EventBytes(), sum.appends + len(b.Appends)}), w.packed+int64(size)
-	w.makeRoom(len(b.Appends))
-	start, skipped := uint32(len(w.records)), skips(w.verdicts[number].GetSkipped())
-	for i := range b.Appends {
-		a := &b.Appends[i]
-		if skipped.has(i) {
-			continue
-		}
+	v, start := w.verdicts[number], uint32(len(w.records))
+	appends := mostCounted(b, v)
+	w.totals, w.packed = append(w.totals, total{sum.eventBytes + b.EventBytes(), sum.appends + appends}), w.packed+int64(size)
+	w.makeRoom(appends)
+	eachCounted(b, v, func(a *wire.Append, _ int) bool {
 		s := w.slot(a.Shard)
 		if s.record == 0 {
 			s.shard = a.Shard
 			w.streams++
 		} else if s.record > start {
 			w.records[s.record-1].count += a.Count // what one entry counts of a stream is consecutive
-			continue
+			return true
 		}
 		w.records = append(w.records, record{a.Seq, a.Count, uint32(number), s.record})
 		s.record = uint32(len(w.records))
-	}
+		return true
+	})
 }
 
 func (w *Window) slot(shard wire.ShardID) *slot {
@@ -209,7 +207,11 @@ func (w *Window) LastEnded(shard wire.ShardID, token wire.Token) wire.Range {
 func Ranges(v *pb.Verdict) func(yield func(wire.Range) bool) {
 	return func(yield func(wire.Range) bool) {
 		for e := v.GetEnded(); len(e) >= 4; e = e[4:] {
-			if !yield(wire.Range{Shard: wire.ShardID(e[0]), Token: wire.Token(e[1]), First: wire.Seq(e[2]), End: wire.Seq(e[3]), Index: v.GetIndex()}) {
+			var saves uint64
+			if e[2] == 0 && len(e) >= 8 {
+				saves, e = e[3], e[4:]
+			}
+			if !yield(wire.Range{Shard: wire.ShardID(e[0]), Token: wire.Token(e[1]), First: wire.Seq(e[2]), End: wire.Seq(e[3]), Saves: saves, Index: v.GetIndex()}) {
 				return
 			}
 		}

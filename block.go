@@ -1,0 +1,88 @@
+package driftproof
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/holder"
+)
+
+// WorkBlocks is Work for a pool with Partitions. It calls handler once for each block that the pool grants.
+// The handler reads the source's partition Block.Index from Block.Cursor on, and appends to any of the block's shards.
+func (c *Client) WorkBlocks(ctx context.Context, pool string, handler func(*Block) error) error {
+	if handler == nil {
+		return c.Work(ctx, pool, nil)
+	}
+	return c.work(ctx, pool, (*holder.Session).JoinBlocks, func(l *Lease) error { return handler(&Block{l}) })
+}
+
+// Block is one grant of adjacent shards of a pool, with one token and one cursor for them all.
+type Block struct{ lease *Lease }
+
+// Item is an event for one shard of a block. Shard is the shard's index in the pool.
+type Item = struct {
+	Shard int
+	Data  []byte
+}
+
+// Name returns "<pool>/block/<index>". Describe shows the block's holder and cursor under that name.
+func (b *Block) Name() string { return b.lease.Shard() }
+
+// Index returns the block's number in its pool, from 0, which is that of its partition.
+func (b *Block) Index() int { return b.lease.Index() }
+
+// First returns the pool's index of the block's first shard.
+func (b *Block) First() int { return b.Index() * b.Len() }
+
+// Len returns how many shards the block has.
+func (b *Block) Len() int { return b.lease.core.BlockShards() }
+
+// Token returns the fencing token, which every event appended under this grant carries.
+func (b *Block) Token() Token { return b.lease.Token() }
+
+// Cursor returns the cursor of the last batch that was stored before this grant, or nil. The caller must not change it.
+func (b *Block) Cursor() []byte { return b.lease.Cursor() }
+
+// Held is as for a Lease.
+func (b *Block) Held() bool { return b.lease.Held() }
+
+// Draining is as for a Lease.
+func (b *Block) Draining() context.Context { return b.lease.Draining() }
+
+// Append stores the items and the cursor as one batch: all of it, or none. Each shard gets its items in their
+// order. The cursor is required, and with no items it is saved alone. The limits, the waiting and the errors
+// are those of Lease.Append.
+func (b *Block) Append(cursor []byte, items ...Item) error {
+	f := newFlush()
+	if err := b.send(context.Background(), cursor, items, f); err != nil {
+		return err
+	}
+	<-f.done
+	return f.err
+}
+
+// Send is Append without the wait for the outcome, as Lease.Send is. Batches are stored in the order of
+// their calls, and if one is not stored, no later one is.
+func (b *Block) Send(ctx context.Context, cursor []byte, items ...Item) error {
+	return b.send(ctx, cursor, items, nil)
+}
+
+func (b *Block) send(ctx context.Context, cursor []byte, items []Item, f *flush) error {
+	first, end := b.First(), b.First()+b.Len()
+	for _, item := range items {
+		if item.Shard < first || item.Shard >= end {
+			return b.lease.refuse(invalid(fmt.Errorf("the block has the shards %d to %d, and an item is for shard %d", first, end-1, item.Shard)))
+		}
+	}
+	return b.lease.send(ctx, &batch{cursor: cursor, items: items, ofBlock: true}, f)
+}
+
+// Flush waits for the outcome of every batch made so far under the grant. It returns how many of them are known
+// to be stored, which are the earliest, and an error as Lease.Flush does unless they all are.
+func (b *Block) Flush(ctx context.Context) (batches int, err error) {
+	_, err = b.lease.Flush(ctx)
+	b.lease.lock()
+	defer b.lease.unlock()
+	stored, _ := b.lease.core.Saves()
+	return int(stored), err
+}

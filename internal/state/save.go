@@ -1,0 +1,89 @@
+package state
+
+import (
+	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// lastSave is what the state keeps of a shard's latest save. It lies apart from the shard's record, which appends fill.
+type lastSave struct {
+	// number counts the saves of the shard's latest token.
+	number uint64
+	// next is what the stream's next number was, or 0 if there never was a save.
+	next wire.Seq
+	sum  uint64
+}
+
+// Saves returns the number of a token's last save, if it is the shard's latest token, or else 0.
+func (m *Machine) Saves(id wire.ShardID, token wire.Token) uint64 {
+	if m.shard(id).token != token {
+		return 0
+	}
+	return m.saves.peek(uint32(id)).number
+}
+
+// SavedAtEnd reports whether a save has replaced the cursor of the stream's last append.
+func (m *Machine) SavedAtEnd(id wire.ShardID) bool {
+	return m.saves.peek(uint32(id)).next == m.shard(id).last+1
+}
+
+// save decides a save that has passed the fence, and is at a place in its bundle.
+//
+// A block's saves carry events, so each must follow the one before. Any other save only sets the cursor, so
+// one that a later save or append has overtaken has nothing left to do, and counts as stored.
+func (m *Machine) save(a *wire.Append, sh *shard, place int) wire.Status {
+	s, err := a.Save()
+	if err != nil {
+		return wire.Conflict // doors let no such save through
+	}
+	last := m.saves.peek(uint32(a.Shard))
+	shards, block := m.blockAt(a.Shard)
+	switch {
+	case s.HasParts() && !shards.holds(block, &s):
+		return wire.Misplaced
+	case s.Number == last.number && s.Sum != last.sum, s.Next <= sh.before:
+		return wire.Conflict
+	case s.Next > sh.last+1, shards != nil && s.Number > last.number+1:
+		return wire.OutOfOrder
+	case shards != nil && s.Number < last.number:
+		return wire.Repeated
+	case s.Next <= sh.last && sh.cursorLen == 0:
+		return wire.Conflict // the append that overtook it had no cursor
+	case s.Next <= sh.last || s.Number <= last.number:
+		return wire.Stored
+	}
+	m.cursors.set(m.editShard(a.Shard), s.Cursor)
+	*m.saves.at(uint32(a.Shard)) = lastSave{s.Number, s.Next, s.Sum}
+	if s.HasParts() {
+		m.numberParts(shards, &s, a.Token, place)
+	}
+	return wire.Stored
+}
+
+// numberParts gives each part its stream's next numbers. The bundle lacks them, so they go in the verdict.
+func (m *Machine) numberParts(p *pool, s *wire.Save, token wire.Token, place int) {
+	m.numbered = varint.Append(m.numbered, uint64(place))
+	for part := range s.Parts {
+		id := p.id(part.Index)
+		sh := m.editShard(id)
+		m.out.Parts = append(m.out.Parts, wire.Append{Shard: id, Token: token, Seq: sh.last + 1, Count: part.Count})
+		m.numbered = varint.Append(m.numbered, uint64(id), uint64(sh.last+1))
+		sh.token, sh.last = token, sh.last+wire.Seq(part.Count)
+		*m.appended.at(uint32(id)) = m.index
+		m.totals.Events += uint64(part.Count)
+	}
+	m.totals.Appends++
+}
+
+func appendSave(b []byte, s *lastSave) []byte {
+	if s.next == 0 {
+		return append(b, 0)
+	}
+	return varint.Append(b, uint64(s.next), s.number, s.sum)
+}
+
+func (m *Machine) readSave(d *decoder, id wire.ShardID, last uint64) {
+	if next := d.upTo(last + 1); next != 0 {
+		*m.saves.at(uint32(id)) = lastSave{next: wire.Seq(next), number: d.upTo(wire.MaxSave), sum: d.any()}
+	}
+}

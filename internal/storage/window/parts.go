@@ -1,0 +1,66 @@
+package window
+
+import (
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// eachCounted yields the appends of a bundle that its verdict counted, in order, each with where its coded events
+// start. A block's save gives one for each of its parts, which is valid until the next.
+func eachCounted(b *wire.Bundle, v *pb.Verdict, yield func(*wire.Append, int) bool) {
+	offset, skipped := 0, skips(v.GetSkipped())
+	numbered := varint.Reader{Rest: v.GetParts()}
+	for i := range b.Appends {
+		a := &b.Appends[i]
+		if a.IsSave() {
+			if ahead := numbered; len(ahead.Rest) > 0 && ahead.Next() == uint64(i) {
+				if numbered = ahead; !yieldParts(a, &numbered, offset, yield) {
+					return
+				}
+			}
+		} else if !skipped.has(i) && !yield(a, offset) {
+			return
+		}
+		offset += int(a.Size)
+	}
+}
+
+func yieldParts(a *wire.Append, numbered *varint.Reader, offset int, yield func(*wire.Append, int) bool) bool {
+	s, _ := a.Save() // apply has read the same bytes
+	part := &wire.Append{Token: a.Token}
+	for p := range s.Parts {
+		part.Shard, part.Seq, part.Count, part.Size = wire.ShardID(numbered.Next()), wire.Seq(numbered.Next()), p.Count, p.Size
+		if !yield(part, offset) {
+			return false
+		}
+		offset += int(p.Size)
+	}
+	return true
+}
+
+// checkParts keeps a wrong size from making a reader run past the events.
+func checkParts(b *wire.Bundle, v *pb.Verdict) (err error) {
+	if len(v.GetParts()) > 0 {
+		eachCounted(b, v, func(a *wire.Append, offset int) bool {
+			if offset+int(a.Size) > b.EventBytes() {
+				err = fmt.Errorf("%w: a part runs past the end of its bundle", wire.ErrGarbled)
+			}
+			return err == nil
+		})
+	}
+	return err
+}
+
+// mostCounted bounds how many appends eachCounted yields.
+func mostCounted(b *wire.Bundle, v *pb.Verdict) int {
+	numbers := 0
+	for _, c := range v.GetParts() {
+		if c < 0x80 { // it ends a uvarint
+			numbers++
+		}
+	}
+	return len(b.Appends) + numbers/2
+}
