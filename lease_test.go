@@ -52,7 +52,7 @@ func TestLimitsAreRefusedBeforeANumberIsBound(t *testing.T) {
 	must(l.Append(cursor, mib, mib, mib, mib))(t)
 
 	for name, bad := range map[string]func() (driftproof.Seq, error){
-		"no events":    func() (driftproof.Seq, error) { return l.Append(cursor) },
+		"nothing":      func() (driftproof.Seq, error) { return l.Append(nil) },
 		"large event":  func() (driftproof.Seq, error) { return l.Append(cursor, append(mib, 'x')) },
 		"large append": func() (driftproof.Seq, error) { return l.Append(cursor, mib, mib, mib, mib, cursor) },
 		"large cursor": func() (driftproof.Seq, error) { return l.Append(mib[:129], cursor) },
