@@ -21,7 +21,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-var update = flag.Bool("update", false, "write the data folder and the backup in testdata afresh")
+var update = flag.Bool("update", false, "write testdata/v2.backup afresh")
 
 const (
 	keptFolder = "testdata/v1-folder.zip"
@@ -50,8 +50,7 @@ func only(t *testing.T, dir, pattern string) string {
 	return found[0]
 }
 
-// keep makes a folder with 40 events in a snapshot and its run, 20 more in a later run, and 10 only in
-// the log. It is left as after a crash, with a lease held.
+// keep writes the backup of the format that is not yet released.
 func keep(t *testing.T) {
 	first := start(t, local.Config{Servers: 1})
 	client := first.client()
@@ -60,29 +59,8 @@ func keep(t *testing.T) {
 	_, err := client.Admin().Trim(deadline(t), "kept", 5)
 	check(t, errors.Join(err, client.Admin().PutPool(deadline(t), driftproof.Pool{Name: "scans", Shards: 4}),
 		client.Admin().PutRetention(deadline(t), driftproof.Retention{Name: "scans/", IsPrefix: true, MaxAge: time.Hour})))
-	file, restored := first.backup(), filepath.Join(t.TempDir(), "new")
-	succeeds(t, command(nil, "restore", file, restored, "--member", keptMember))
-
-	dir := filepath.Join(restored, "data", "server-1")
-	cmd, config := serveFolder(t, dir)
-	server, err := local.Spawn(cmd)
-	check(t, err)
-	client = dial(t, config)
-	put(t, client, "kept", 20)
-	succeeds(t, command(nil, "backup", filepath.Join(t.TempDir(), "cut"), "--addr", config.Addrs[0], "--no-discovery"))
-	put(t, client, "kept", 10)
-	session, err := client.NewSession(deadline(t), driftproof.SessionConfig{Lease: time.Hour, Worker: "keeper"})
-	check(t, err)
-	_, err = session.Acquire(deadline(t), "held")
-	check(t, err)
-	server.Kill()
-
-	data, err := os.ReadFile(file)
-	check(t, errors.Join(err, os.MkdirAll("testdata", 0o755), os.WriteFile(keptBackup, data, 0o644)))
-	out, err := os.Create(keptFolder)
-	check(t, err)
-	packed := zip.NewWriter(out)
-	check(t, errors.Join(packed.AddFS(os.DirFS(dir)), packed.Close(), out.Close()))
+	data, err := os.ReadFile(first.backup())
+	check(t, errors.Join(err, os.WriteFile("testdata/v2.backup", data, 0o644)))
 }
 
 func unpackKept(t *testing.T) (dir string) {
@@ -94,8 +72,9 @@ func unpackKept(t *testing.T) (dir string) {
 	return dir
 }
 
-// If this fails, a change has broken the data of existing clusters. Once there has been a release, keep
-// these files, and add others for the new version. Until then, write them afresh with
+// If this fails, a change has broken the data of existing clusters. The files of version 1 are released, and never change.
+// The folder has 40 events in a snapshot and its run, 20 more in a later run, and 10 only in the log, and was
+// left as after a crash, with a lease held. Until version 2 is released, write its backup afresh with
 //
 //	go test ./internal/operations -run TestKeptFormats -update
 func TestKeptFormats(t *testing.T) {
