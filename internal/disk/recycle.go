@@ -153,12 +153,17 @@ func (r *Recycler) release(u *usage) (free bool) {
 // free removes a file that was set aside. If that fails, the next start does it.
 func (r *Recycler) free(name string) {
 	if f, err := r.FS.Open(name); err == nil {
-		if !Shared(f) {
-			_ = shrink(f, 0)
-		}
-		_ = f.Close()
+		Discard(f)
 	}
 	_ = r.FS.Remove(name)
+}
+
+// Discard closes a file that is about to be removed. It first frees its blocks in steps, unless they have another name.
+func Discard(f File) {
+	if !Shared(f) {
+		_ = shrink(f, 0)
+	}
+	_ = f.Close() // nothing in it is needed
 }
 
 // shrink cuts a file down to a size, in steps.

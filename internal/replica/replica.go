@@ -123,7 +123,8 @@ func Start(cfg Config) (*Replica, error) {
 	var err error
 	r.blobs = blob.New(cfg.Net, cfg.Clock)
 	context.AfterFunc(r.ctx, r.blobs.Close)
-	r.storage, err = storage.Open(storage.Config{ID: cfg.ID, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Blobs: r.blobs, Options: cfg.Store})
+	r.storage, err = storage.Open(storage.Config{ID: cfg.ID, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Blobs: r.blobs,
+		Cores: cfg.Limits.Cores, Options: cfg.Store})
 	if err != nil {
 		r.fail(err)
 		return nil, err

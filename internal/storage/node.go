@@ -38,6 +38,8 @@ type Config struct {
 	Net    *transport.Network
 	// Blobs is the process's exchange. If it is nil, the node makes its own.
 	Blobs *blob.Exchange
+	// Cores is how many cores the node sizes its work for. It defaults to all.
+	Cores int
 	Options
 }
 
@@ -92,8 +94,9 @@ func unavailable(cause error) error {
 // Open opens the sets in cfg.FS, and registers the node's services.
 func Open(cfg Config) (*Node, error) {
 	cfg.FanIn, cfg.ScrubPause = cmp.Or(cfg.FanIn, 16), cmp.Or(cfg.ScrubPause, 10*time.Minute)
+	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	n := &Node{cfg: cfg, blobs: cfg.Blobs, peers: rpc.Client{Net: cfg.Net, Clock: cfg.Clock, Service: transport.Storage}, cache: window.NewCache(),
-		readers: turns.New[uint64](cfg.Clock, max(runtime.GOMAXPROCS(0)/2, 1)), changed: newBell(),
+		readers: turns.New[uint64](cfg.Clock, max(cfg.Cores/2, 1)), changed: newBell(),
 		sets: map[wire.SetID]*set{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	if n.blobs == nil {

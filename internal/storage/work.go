@@ -143,7 +143,7 @@ func nodesOf(state *pb.SetState) (members, joining []uint64) {
 
 func (s *set) view(now clock.Instant, short bool) *plan.View {
 	v := &plan.View{Chain: s.chain, Self: s.cfg.ID, Spared: s.state.GetSpared(), SealedWindows: s.state.GetSealedWindows(),
-		Runs: s.catalog.Runs(), Peers: s.peerViews(now), Wrong: s.wrong, Checked: s.checked, Short: short}
+		Runs: s.catalog.Runs(), Peers: s.peerViews(now), Wrong: s.wrong, Checked: s.checked, Short: short, Cores: s.cfg.Cores}
 	v.Current = v.Current && s.node.current(s.chain.Known)
 	v.Members, v.Joining = nodesOf(s.state)
 	for _, w := range s.windows[:len(s.windows)-1] {

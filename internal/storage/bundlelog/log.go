@@ -14,8 +14,9 @@ import (
 
 const (
 	segmentBytes = 32 << 20
-	// maxSpares is about one window's segments, and as many again.
-	maxSpares = 8
+	// As many spares are kept as there are segments in use, since that number swings with the load, but at least
+	// one window's segments and as many again.
+	minSpares = 8
 	// maxQueued bytes may wait for a write. More are refused.
 	maxQueued = 64 << 20
 	// A larger buffer is not kept after its write.
@@ -343,7 +344,7 @@ func (l *Log) Drop(below uint64, keepSpares bool) (err error) {
 		s.names, l.spares = nil, append(l.spares, s)
 		return true
 	})
-	kept := min(len(l.spares), maxSpares)
+	kept := min(len(l.spares), max(len(l.segments), minSpares))
 	if !keepSpares {
 		if kept = 0; l.next != nil && l.next.size > 0 {
 			l.spares, l.next = append(l.spares, l.next), nil

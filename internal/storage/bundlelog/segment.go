@@ -125,7 +125,7 @@ func newSegment(fsys disk.FS, spare *segment) (_ *segment, err error) {
 }
 
 func (s *segment) remove(fsys disk.FS) error {
-	_ = s.file.Close() // nothing in it is needed
+	disk.Discard(s.file)
 	if err := fsys.Remove(segmentName(s.salt)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

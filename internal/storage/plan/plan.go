@@ -15,9 +15,9 @@ const (
 	stepIn = 2 * time.Second
 	// A node that cannot get rid of a wrong run holds up the others for this long.
 	disputeFor = 5 * stepIn
-	// At most so many windows are sorted or checked at once, since sorting takes a window's worth of memory.
-	maxSealing = 2
-	maxCopying = 2
+	// A node sorts one window at a time for each coresPerSort cores, and checks as many. Sorting takes a window's worth of memory.
+	coresPerSort, minSorting, maxSorting = 4, 1, 6
+	maxCopying                           = 4
 	// A node that cannot copy the runs of sealed windows keeps only so many of them.
 	maxSealedWindows = 8
 )
@@ -42,6 +42,8 @@ type View struct {
 	Wrong, Checked []run.Info
 	// Short says that the disk is short of space.
 	Short bool
+	// Cores is how many the node has.
+	Cores int
 }
 
 // Window is a window that has been cut.
@@ -162,22 +164,28 @@ func (p *planner) trusts(r catalog.Run) bool {
 
 // start adds a task, unless other work touches its stretch of the log or too much of its kind is under way.
 func (p *planner) start(t Task) bool {
-	sealing, copying := 0, 0
+	alike := 0
 	for _, other := range slices.Concat(p.Busy, p.Start) {
 		if other.Run.After < t.Run.Through && t.Run.After < other.Run.Through {
 			return false
 		}
-		if other.Kind == Copy {
-			copying++
-		} else {
-			sealing++
+		if other.Kind == t.Kind {
+			alike++
 		}
 	}
-	if t.Kind == Copy && copying >= maxCopying || t.Kind != Copy && sealing >= maxSealing || slices.Contains(p.Resting, t) {
+	if alike >= p.most(t.Kind) || slices.Contains(p.Resting, t) {
 		return false
 	}
 	p.Start = append(p.Start, t)
 	return true
+}
+
+// most returns how many tasks of a kind may run at once.
+func (p *planner) most(kind Kind) int {
+	if kind == Copy {
+		return maxCopying
+	}
+	return min(max(p.Cores/coresPerSort, minSorting), maxSorting)
 }
 
 // seal works toward a run for each unsealed window, and finds how far the node has them.
@@ -298,7 +306,7 @@ func (p *planner) fill(after, through uint64) {
 	})
 	reached := len(offers) > 0 && offers[0].Run.Through >= through
 	for _, o := range offers {
-		if len(p.Busy)+len(p.Start) >= maxCopying+maxSealing {
+		if len(p.Busy)+len(p.Start) >= maxCopying+2*p.most(Sort) {
 			break
 		}
 		inTheWay := slices.ContainsFunc(p.Runs.Overlap(o.Run.After, o.Run.Through), func(r catalog.Run) bool {

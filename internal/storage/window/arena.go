@@ -12,8 +12,9 @@ type arena struct {
 // Less than mapFrom bytes of events are sorted on the heap.
 const mapFrom = 8 << 20
 
-// spareArena is the last large sort's, since memory that is new costs more to touch than to fill.
-var spareArena = make(chan arena, 1)
+// spareArena holds those of the last large sorts, since memory that is new costs more to touch than to fill.
+// There are never more than were once in use together.
+var spareArena = make(chan arena, 8)
 
 func newArena(bytes, appends int) arena {
 	if bytes < mapFrom {
@@ -49,11 +50,14 @@ func (a arena) free() {
 	unreserve(a.spare[:cap(a.spare)])
 }
 
-// FreeSpare gives back the memory that is kept for the next sort.
+// FreeSpare gives back the memory that is kept for later sorts.
 func FreeSpare() {
-	select {
-	case a := <-spareArena:
-		a.free()
-	default:
+	for {
+		select {
+		case a := <-spareArena:
+			a.free()
+		default:
+			return
+		}
 	}
 }
