@@ -117,7 +117,9 @@ func (s *set) add(v *pb.Verdict, now clock.Instant) {
 	}
 	if s.digest = v.GetDigest(); v.GetCut() {
 		open.cutAt, s.chain.Cuts[v.GetIndex()] = now, s.digest
-		s.windows = append(s.windows, &held{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}})
+		next := &held{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}}
+		next.SizeLike(&open.Window)
+		s.windows = append(s.windows, next)
 	}
 }
 

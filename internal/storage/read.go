@@ -88,7 +88,7 @@ func (r *streamRead) fromBundle(v *pb.Verdict) error {
 		return err
 	}
 	defer b.Release()
-	return b.Events(func(id wire.ShardID) bool { return id == r.id }, func(_ wire.ShardID, e Event) bool {
+	return b.StreamEvents(r.id, func(_ wire.ShardID, e Event) bool {
 		return e.Seq < r.from || e.Seq == r.from && r.give(e)
 	})
 }

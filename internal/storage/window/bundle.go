@@ -55,24 +55,35 @@ func (u *Unpacked) Appends(yield func(*wire.Append, int) bool) {
 
 // Events yields the events of the streams that want accepts, in the order in which they were stored, until yield returns false.
 func (u *Unpacked) Events(want func(wire.ShardID) bool, yield func(wire.ShardID, run.Event) bool) error {
-	v := u.verdict
 	for a, offset := range u.Appends {
 		if !want(a.Shard) {
 			continue
 		}
-		e := run.Event{Seq: a.Seq, Token: a.Token, UnixMilli: v.GetUnixMs(), Index: v.GetIndex(), ServiceMilli: v.GetServiceMs()}
-		coded := u.events[offset : offset+int(a.Size)]
-		var ok bool
-		for ; e.Seq < a.Seq+wire.Seq(a.Count); e.Seq++ {
-			if e.Data, coded, ok = wire.NextEvent(coded); !ok {
-				return errShort(a.Shard, e.Index)
-			}
-			if !yield(a.Shard, e) {
-				return nil
-			}
+		if more, err := u.eventsOf(a.Shard, countedOf(a, offset), yield); !more {
+			return err
 		}
 	}
 	return nil
+}
+
+func countedOf(a *wire.Append, offset int) counted {
+	return counted{seq: a.Seq, token: a.Token, offset: uint32(offset), size: a.Size, count: a.Count}
+}
+
+func (u *Unpacked) eventsOf(shard wire.ShardID, a counted, yield func(wire.ShardID, run.Event) bool) (more bool, _ error) {
+	v := u.verdict
+	e := run.Event{Seq: a.seq, Token: a.token, UnixMilli: v.GetUnixMs(), Index: v.GetIndex(), ServiceMilli: v.GetServiceMs()}
+	coded := u.events[a.offset : a.offset+a.size]
+	var ok bool
+	for ; e.Seq < a.seq+wire.Seq(a.count); e.Seq++ {
+		if e.Data, coded, ok = wire.NextEvent(coded); !ok {
+			return false, errShort(shard, e.Index)
+		}
+		if !yield(shard, e) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 func errShort(shard wire.ShardID, index uint64) error {
@@ -100,6 +111,10 @@ type Cache struct {
 // Cached is a bundle that is held. It must only be read.
 type Cached struct {
 	Unpacked
+	// shards has the stream of each of appends. Every follower looks through it, so it is kept small.
+	shards  []wire.ShardID
+	appends []counted
+
 	cache *Cache
 	once  sync.Once
 	err   error
@@ -126,20 +141,24 @@ func (c *Cache) Hold(v *pb.Verdict, load Loader) (*Cached, error) {
 	b, ok := c.lru.Get(v)
 	if !ok {
 		b = recycled.Get().(*Cached)
-		*b = Cached{Unpacked: b.Unpacked, cache: c, holds: 1}
+		*b = Cached{Unpacked: b.Unpacked, shards: b.shards[:0], appends: b.appends[:0], cache: c, holds: 1}
 		c.lru.Add(v, b)
 	}
 	b.holds++
 	c.mu.Unlock()
 	b.once.Do(func() {
-		b.err = b.Unpack(v, load)
+		if b.err = b.Unpack(v, load); b.err == nil {
+			for a, offset := range b.Appends {
+				b.shards, b.appends = append(b.shards, a.Shard), append(b.appends, countedOf(a, offset))
+			}
+		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if current, _ := c.lru.Peek(v); current != b {
 			return
 		}
-		const appendSize, overhead = 64, 512
-		b.bytes = cap(b.buf) + cap(b.events) + cap(b.bundle.Appends)*appendSize + len(v.GetBody()) + overhead
+		const appendSize, countedSize, overhead = 64, 36, 512
+		b.bytes = cap(b.buf) + cap(b.events) + cap(b.bundle.Appends)*appendSize + cap(b.appends)*countedSize + len(v.GetBody()) + overhead
 		if c.bytes += b.bytes; b.err != nil {
 			c.lru.Remove(v)
 		}
@@ -152,6 +171,19 @@ func (c *Cache) Hold(v *pb.Verdict, load Loader) (*Cached, error) {
 		return nil, err
 	}
 	return b, nil
+}
+
+// StreamEvents is Events for one stream.
+func (b *Cached) StreamEvents(id wire.ShardID, yield func(wire.ShardID, run.Event) bool) error {
+	for i, shard := range b.shards {
+		if shard != id {
+			continue
+		}
+		if more, err := b.eventsOf(id, b.appends[i], yield); !more {
+			return err
+		}
+	}
+	return nil
 }
 
 // Release gives up a hold.

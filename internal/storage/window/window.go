@@ -4,6 +4,7 @@ package window
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -23,28 +24,19 @@ type Window struct {
 	indexed  int // how many of them
 	packed   int64
 	// totals has, for each indexed verdict, the sums through its bundle.
-	totals  []total
-	records []record
-	// latest is a hash table of each stream's last record, with linear probing. It is at most half full.
-	latest  []slot
-	streams int
+	totals []total
 	// ended has each stream's ended ranges in the indexed verdicts, in order.
 	ended map[wire.ShardID][]wire.Range
+
+	// streams has its own lock, since apply waits for mu whenever it adds a verdict.
+	streams   streamIndex
+	stretches []stretch // Index's scratch space
 }
 
 type total struct{ eventBytes, appends int }
 
-// record stands for a stream's consecutive events in one bundle.
-type record struct {
-	first          wire.Seq
-	count, verdict uint32
-	previous       uint32 // the number of the stream's record before it, from 1, or 0
-}
-
-type slot struct {
-	shard  wire.ShardID
-	record uint32 // from 1
-}
+// SizeLike makes room for as many streams as an earlier window has. Call it before anything else.
+func (w *Window) SizeLike(earlier *Window) { w.streams.sizeLike(&earlier.streams) }
 
 // Add takes the next verdict.
 func (w *Window) Add(v *pb.Verdict) {
@@ -106,84 +98,42 @@ func (s *skips) has(place int) bool {
 
 // Index takes the heads of the first unindexed verdict's bundle, and the size of its body. b is nil if it has none.
 func (w *Window) Index(b *wire.Bundle, size int) {
+	v, sum := w.Unindexed()[0], total{}
+	if w.indexed > 0 {
+		sum = w.totals[w.indexed-1]
+	}
+	if b != nil {
+		w.stretches = w.stretches[:0]
+		eachCounted(b, v, func(a *wire.Append, _ int) bool {
+			w.stretches = append(w.stretches, stretch{a.Shard, a.Count, a.Seq})
+			return true
+		})
+		w.streams.add(uint32(w.indexed), w.stretches)
+		sum = total{sum.eventBytes + b.EventBytes(), sum.appends + mostCounted(b, v)}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	number, sum := w.indexed, total{}
-	if w.indexed++; number > 0 {
-		sum = w.totals[number-1]
-	}
-	for r := range Ranges(w.verdicts[number]) {
+	w.indexed, w.totals, w.packed = w.indexed+1, append(w.totals, sum), w.packed+int64(size)
+	for r := range Ranges(v) {
 		if w.ended == nil {
 			w.ended = map[wire.ShardID][]wire.Range{}
 		}
 		w.ended[r.Shard] = append(w.ended[r.Shard], r)
-	}
-	if b == nil {
-		w.totals = append(w.totals, sum)
-		return
-	}
-	v, start := w.verdicts[number], uint32(len(w.records))
-	appends := mostCounted(b, v)
-	w.totals, w.packed = append(w.totals, total{sum.eventBytes + b.EventBytes(), sum.appends + appends}), w.packed+int64(size)
-	w.makeRoom(appends)
-	eachCounted(b, v, func(a *wire.Append, _ int) bool {
-		s := w.slot(a.Shard)
-		if s.record == 0 {
-			s.shard = a.Shard
-			w.streams++
-		} else if s.record > start {
-			w.records[s.record-1].count += a.Count // what one entry counts of a stream is consecutive
-			return true
-		}
-		w.records = append(w.records, record{a.Seq, a.Count, uint32(number), s.record})
-		s.record = uint32(len(w.records))
-		return true
-	})
-}
-
-func (w *Window) slot(shard wire.ShardID) *slot {
-	for at := int(uint64(shard) * 0x9e3779b97f4a7c15 >> 33); ; at++ {
-		if s := &w.latest[at&(len(w.latest)-1)]; s.record == 0 || s.shard == shard {
-			return s
-		}
-	}
-}
-
-// makeRoom grows in large steps, since a window soon has a million records or stays small.
-func (w *Window) makeRoom(appends int) {
-	if len(w.records)+appends > cap(w.records) {
-		w.records = slices.Grow(w.records, appends+len(w.records))
-	}
-	size := max(len(w.latest), 1<<8)
-	for size < 2*(w.streams+appends) {
-		size *= 4
-	}
-	if old := w.latest; size > len(old) {
-		w.latest = make([]slot, size)
-		for _, s := range old {
-			if s.record != 0 {
-				*w.slot(s.shard) = s
-			}
-		}
 	}
 }
 
 // Find returns the indexed verdicts that hold a stream's events from `from` up to end, in order, and the first
 // number that the earliest of them holds.
 func (w *Window) Find(shard wire.ShardID, from, end wire.Seq) (found []*pb.Verdict, first wire.Seq) {
-	w.mu.RLock()
-	if w.streams == 0 {
-		w.mu.RUnlock()
-		return nil, 0
-	}
-	n, records, verdicts := w.slot(shard).record, w.records, w.verdicts
-	w.mu.RUnlock()
-	for n != 0 {
-		r := &records[n-1]
+	var verdicts []*pb.Verdict
+	for r := range w.streams.backward(shard) {
 		if r.first+wire.Seq(r.count) <= from {
 			break
 		}
-		if n = r.previous; r.first < end {
+		if verdicts == nil {
+			verdicts = w.Verdicts(0, math.MaxUint64) // only now are they sure to include the record's
+		}
+		if r.first < end {
 			found, first = append(found, verdicts[r.verdict]), r.first
 		}
 	}
