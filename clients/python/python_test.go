@@ -74,6 +74,7 @@ func TestAPythonFloodIsStoredOnceWhileNodesFail(t *testing.T) {
 		}
 	}()
 	awaitProgress := func(when string) {
+		defer func(began time.Time) { t.Logf("%s, progress took %v", when, time.Since(began).Round(time.Millisecond)) }(time.Now())
 		for range 3 {
 			if _, running := <-stored; !running {
 				t.Fatalf("the worker ended %s: %v", when, cmd.Wait())
