@@ -82,7 +82,7 @@ func (l *Lease) send(ctx context.Context, b *batch, f *flush) error {
 	}
 	for ctx.Err() == nil {
 		l.session.client.lockToAppend()
-		l.session.client.link.callerWaits = f != nil
+		l.session.client.link.mayWrite = true
 		err := b.bind(&l.core, 0)
 		if !errors.Is(err, holder.ErrSuspended) && !errors.Is(err, holder.ErrWindowFull) {
 			if err == nil && f != nil {
@@ -174,7 +174,11 @@ func (l *Lease) answered(a holder.Answer) (err error) {
 	for w := l.waits; w != nil && len(w.flushes) > 0 && w.flushes[0].batch == a.Ticket; {
 		w.flushes[0].err = err
 		close(w.flushes[0].done)
-		w.flushes[0], w.flushes = nil, w.flushes[1:]
+		if w.flushes[0] = nil; len(w.flushes) == 1 {
+			w.flushes = w.flushes[:0] // which keeps its memory
+		} else {
+			w.flushes = w.flushes[1:]
+		}
 	}
 	return err
 }

@@ -40,10 +40,8 @@ type Client struct {
 	mu   sync.Mutex
 	core *holder.Core
 	link link
-	// alarm calls Advance at wakeAt, if armed. It is zero once the client has stopped.
-	alarm  clock.Alarm
-	wakeAt clock.Instant
-	armed  bool
+	// These call Advance: see holder.Core.Wakes.
+	watchAlarm, alarm alarm
 	// burstAt is the monotonic time at which an append last read the boot clock.
 	burstAt clock.Instant
 	hooks   hookQueue
@@ -82,7 +80,8 @@ func dialWithClock(ctx context.Context, config Config, clk clock.Clock) (*Client
 	}
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.core = holder.New(host{c}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	c.alarm = clock.NewAlarm(clk, c.wake)
+	c.watchAlarm.Alarm = clock.NewQuietAlarm(clk, func() { c.wake(&c.watchAlarm) })
+	c.alarm.Alarm = clock.NewAlarm(clk, func() { c.wake(&c.alarm) })
 	c.lock()
 	defer c.unlock()
 	c.adopt(conn)

@@ -9,11 +9,11 @@ import (
 // host takes the core's effects, under the client's lock. It wakes those who wait, and queues hooks.
 type host struct{ *Client }
 
-// SendAppend leaves the write to a goroutine, so that a burst shares one. But a caller who is about
-// to wait writes a lone append itself, which is quicker than waking a thread.
+// SendAppend leaves the write to a goroutine, so that a burst shares one. But a caller who can
+// spare the time writes a lone append itself, which is quicker than waking a thread.
 func (h host) SendAppend(item []byte) {
 	out, add := h.link.conn.Out, func(b []byte) []byte { return append(b, item...) }
-	if !h.link.callerWaits || h.core.InFlight() > len(item) {
+	if !h.link.mayWrite || h.core.InFlight() > len(item) {
 		out.Extend(wire.TypeAppends, add)
 		return
 	}
@@ -22,7 +22,13 @@ func (h host) SendAppend(item []byte) {
 }
 
 func (h host) SendRequest(id uint64, r *pb.Request) {
-	h.link.conn.Out.SendCall(wire.TypeRequest, id, r)
+	out := h.link.conn.Out
+	if !h.link.mayWrite {
+		out.SendCall(wire.TypeRequest, id, r)
+		return
+	}
+	out.Stage(wire.TypeRequest, func(b []byte) []byte { return wire.AppendMessage(wire.AppendID(b, id), r) })
+	h.link.staged = out
 }
 
 func (h host) SendProbe() { h.link.conn.Probe() }

@@ -26,8 +26,8 @@ type link struct {
 	datagrams *datagram.Sender
 
 	// These last until the lock is given up.
-	callerWaits bool         // for the outcome of the append that it makes
-	staged      *wire.Outbox // to be flushed then, or nil
+	mayWrite bool         // the caller can spare the time for a write
+	staged   *wire.Outbox // to be flushed then, or nil
 
 	search     dial.Reason // of the search that is under way, or ""
 	stopSearch context.CancelFunc
@@ -65,12 +65,14 @@ func (c *Client) unlockAndRunHooks() {
 
 // release gives up the lock, and says whether the caller must have the hooks run.
 func (c *Client) release() bool {
-	c.setTimer()
+	watch, rest := c.core.Wakes()
+	c.watchAlarm.follow(c.core, watch)
+	c.alarm.follow(c.core, rest)
 	if why := c.reasonToMove(); why != c.link.search {
 		c.search(why)
 	}
 	run, staged := c.hooks.claim(), c.link.staged
-	c.link.callerWaits, c.link.staged = false, nil
+	c.link.mayWrite, c.link.staged = false, nil
 	c.mu.Unlock()
 	if staged != nil {
 		staged.Flush()
@@ -78,21 +80,33 @@ func (c *Client) release() bool {
 	return run
 }
 
-func (c *Client) setTimer() {
-	at, due := c.core.Wake()
-	switch {
-	case c.alarm == clock.Alarm{}:
-	case !due && c.armed:
-		c.alarm.Stop()
-	case due && (!c.armed || at != c.wakeAt):
-		c.alarm.Set(c.core.Until(at))
-	}
-	c.wakeAt, c.armed = at, due
+type alarm struct {
+	clock.Alarm // zero once the client has stopped
+	due         holder.Due
 }
 
-func (c *Client) wake() {
-	c.lock()
-	c.armed = false
+func (a *alarm) follow(core *holder.Core, due holder.Due) {
+	switch {
+	case due == a.due || a.Alarm == clock.Alarm{}:
+	case due.Set:
+		a.Set(core.Until(due.At))
+	default:
+		a.Stop()
+	}
+	a.due = due
+}
+
+func (a *alarm) close() {
+	if a.Alarm != (clock.Alarm{}) {
+		a.Close()
+		a.Alarm = clock.Alarm{}
+	}
+}
+
+func (c *Client) wake(by *alarm) {
+	c.mu.Lock()
+	c.link.mayWrite, by.due = true, holder.Due{}
+	c.core.Advance(c.clock.Boot())
 	c.unlockAndRunHooks()
 }
 
@@ -165,10 +179,8 @@ func (c *Client) abort(cause error) {
 	if c.link.datagrams != nil {
 		c.link.datagrams.Close()
 	}
-	if c.alarm != (clock.Alarm{}) {
-		c.alarm.Close()
-		c.alarm = clock.Alarm{}
-	}
+	c.watchAlarm.close()
+	c.alarm.close()
 	if conn := c.link.conn; conn != nil {
 		c.link.conn = nil
 		conn.Out.Close() // a session's close may still be queued

@@ -65,7 +65,7 @@ func TestEachAlarmGoesOffOnceAtItsLastSetting(t *testing.T) {
 				t.Fatal("an alarm went off after it was closed")
 			}
 		}
-		if boards.withRoom[c] != nil {
+		if boards.withRoom[boardKind{clock: c}] != nil {
 			t.Fatal("an empty board is kept")
 		}
 	})

@@ -14,6 +14,9 @@ func NewKernelTimer() (*KernelTimer, error) { return nil, errors.ErrUnsupported 
 // Set does nothing.
 func (*KernelTimer) Set(time.Duration) {}
 
+// Stop does nothing.
+func (*KernelTimer) Stop() {}
+
 // Wait returns false.
 func (*KernelTimer) Wait() bool { return false }
 

@@ -29,9 +29,14 @@ func NewKernelTimer() (*KernelTimer, error) {
 }
 
 // Set has the timer fire once, after d. It replaces any earlier setting.
-func (t *KernelTimer) Set(d time.Duration) {
+func (t *KernelTimer) Set(d time.Duration) { t.set(max(d, 1)) }
+
+// Stop takes the setting back.
+func (t *KernelTimer) Stop() { t.set(0) }
+
+func (t *KernelTimer) set(d time.Duration) {
 	_ = t.raw.Control(func(fd uintptr) { // it fails only after Close
-		spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))}
+		spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 	})
 }

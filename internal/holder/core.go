@@ -140,6 +140,26 @@ func (c *Core) Wake() (clock.Instant, bool) {
 	return c.timers[0].at.Add(-c.shift), true
 }
 
+// Wakes is Wake in two parts. The watch for overdue answers begins and ends with every lone append, and
+// may be left out while the rest comes first. The rest, on which leases depend, seldom moves.
+func (c *Core) Wakes() (watch, rest Due) {
+	for _, t := range c.timers[:min(len(c.timers), 3)] { // the heap's two earliest are among these
+		switch due := (Due{t.at.Add(-c.shift), true}); {
+		case t == &c.watch.timer:
+			watch = due
+		case !rest.Set || due.At < rest.At:
+			rest = due
+		}
+	}
+	return watch, rest
+}
+
+// Due is a reading of the boot clock, if it is set.
+type Due struct {
+	At  clock.Instant
+	Set bool
+}
+
 // Until returns the time from the last Advance to a reading that Wake gave.
 func (c *Core) Until(boot clock.Instant) time.Duration { return boot.Add(c.shift).Sub(c.now) }
 
