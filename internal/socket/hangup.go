@@ -18,15 +18,17 @@ func HungUp(conn net.Conn) (closed bool) {
 	case syscall.Conn:
 		raw, err := c.SyscallConn()
 		if err == nil {
-			err = raw.Control(func(fd uintptr) {
-				polled := []unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}
-				for _, err := unix.Poll(polled, 0); err == unix.EINTR; _, err = unix.Poll(polled, 0) {
-					continue
-				}
-				closed = polled[0].Revents != 0
-			})
+			err = raw.Control(func(fd uintptr) { closed = peerHungUp(fd) })
 		}
 		return closed || err != nil
 	}
 	return false
+}
+
+func peerHungUp(fd uintptr) bool {
+	asked := []unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}
+	for _, err := unix.Poll(asked, 0); err == unix.EINTR; _, err = unix.Poll(asked, 0) {
+		continue
+	}
+	return asked[0].Revents != 0
 }

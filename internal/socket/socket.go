@@ -6,9 +6,19 @@
 // still done by the runtime's poller, so deadlines and Close work as ever.
 package socket
 
+import "io"
+
 // NowWriter is a connection that can take bytes without ever blocking.
 type NowWriter interface {
 	// WriteNow returns how many bytes it took. It reports no error: the next Write does. It must
 	// not overlap a Write, and the next write of either kind must begin with all that it did not take.
 	WriteNow(p []byte) int
+}
+
+// WriteNow is for wrappers. It takes nothing if conn is no NowWriter.
+func WriteNow(conn io.Writer, p []byte) int {
+	if w, ok := conn.(NowWriter); ok {
+		return w.WriteNow(p)
+	}
+	return 0
 }

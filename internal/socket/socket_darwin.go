@@ -13,3 +13,15 @@ func Wrap(conn net.Conn) net.Conn { return conn }
 
 // Unacknowledged returns 0, which means that it cannot tell.
 func Unacknowledged(net.Conn) int { return 0 }
+
+// Poller exists only on Linux.
+type Poller struct{}
+
+// NewPoller returns a Poller that takes no connection.
+func NewPoller(PollerConfig) *Poller { return nil }
+
+// Take returns false.
+func (*Poller) Take(net.Conn, func()) bool { return false }
+
+// Close does nothing.
+func (*Poller) Close() {}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -46,6 +47,10 @@ type socket struct {
 	net.Conn
 	raw     syscall.RawConn
 	in, out transfer
+
+	// polled is set once a Poller has the socket. Conn is closed then, and only knows the addresses.
+	polled  atomic.Pointer[polled]
+	closing sync.Mutex // keeps Close apart from that change
 }
 
 // transfer holds the arguments and results of one direction's system call, so that a call allocates nothing.
@@ -63,11 +68,15 @@ type transfer struct {
 }
 
 func (t *transfer) attempt(fd uintptr) bool {
+	t.n, t.errno = rawTransfer(t.call, fd, t.flags, t.data)
+	return t.errno != syscall.EAGAIN || !t.wait
+}
+
+func rawTransfer(call, fd, flags uintptr, p []byte) (int, syscall.Errno) {
 	for {
-		n, _, errno := syscall.RawSyscall6(t.call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)), t.flags, 0, 0)
+		n, _, errno := syscall.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
 		if errno != syscall.EINTR {
-			t.n, t.errno = max(int(n), 0), errno
-			return errno != syscall.EAGAIN || !t.wait
+			return max(int(n), 0), errno
 		}
 	}
 }
@@ -85,7 +94,29 @@ func (t *transfer) run(poll func(func(uintptr) bool) error, p []byte, wait bool,
 
 func (s *socket) NetConn() net.Conn { return s.Conn }
 
+// HungUp is for the function of that name.
+func (s *socket) HungUp() bool {
+	s.closing.Lock()
+	defer s.closing.Unlock()
+	if polled := s.polled.Load(); polled != nil {
+		return polled.hungUp()
+	}
+	return HungUp(s.Conn)
+}
+
+func (s *socket) Close() error {
+	s.closing.Lock()
+	defer s.closing.Unlock()
+	if polled := s.polled.Load(); polled != nil {
+		return polled.close()
+	}
+	return s.Conn.Close()
+}
+
 func (s *socket) Read(p []byte) (int, error) {
+	if polled := s.polled.Load(); polled != nil {
+		return polled.read(p)
+	}
 	s.in.mu.Lock()
 	defer s.in.mu.Unlock()
 	n, err := s.in.run(s.raw.Read, p, true, "read")
@@ -100,7 +131,7 @@ func (s *socket) Write(p []byte) (written int, err error) {
 	defer s.out.mu.Unlock()
 	for written < len(p) && err == nil {
 		var n int
-		n, err = s.out.run(s.raw.Write, p[written:], true, "write")
+		n, err = s.write(p[written:], true)
 		written += n
 	}
 	return written, err
@@ -109,6 +140,14 @@ func (s *socket) Write(p []byte) (written int, err error) {
 func (s *socket) WriteNow(p []byte) int {
 	s.out.mu.Lock()
 	defer s.out.mu.Unlock()
-	n, _ := s.out.run(s.raw.Write, p, false, "write")
+	n, _ := s.write(p, false)
 	return n
+}
+
+// write needs s.out.mu.
+func (s *socket) write(p []byte, wait bool) (int, error) {
+	if polled := s.polled.Load(); polled != nil {
+		return polled.write(p, wait)
+	}
+	return s.out.run(s.raw.Write, p, wait, "write")
 }

@@ -293,12 +293,7 @@ type tracked struct {
 func (c tracked) Close() error { return c.network.release(c.Conn) }
 
 // WriteNow implements socket.NowWriter.
-func (c tracked) WriteNow(p []byte) int {
-	if w, ok := c.Conn.(socket.NowWriter); ok {
-		return w.WriteNow(p)
-	}
-	return 0
-}
+func (c tracked) WriteNow(p []byte) int { return socket.WriteNow(c.Conn, p) }
 
 // NetConn returns the connection beneath.
 func (c tracked) NetConn() net.Conn { return c.Conn }

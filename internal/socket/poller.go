@@ -1,0 +1,21 @@
+package socket
+
+import "time"
+
+// ErrDrained is what Read returns, in place of waiting, once a Poller has the connection.
+var ErrDrained error = drained{}
+
+// drained is a temporary net.Error, so that crypto/tls goes on after it.
+type drained struct{}
+
+func (drained) Error() string   { return "nothing more has arrived" }
+func (drained) Timeout() bool   { return false }
+func (drained) Temporary() bool { return true }
+
+// PollerConfig sets up a Poller.
+type PollerConfig struct {
+	// Period is the time from one round to the next while there is a crowd.
+	Period time.Duration
+	// AfterRound is called whenever a round of reading is done, perhaps in several goroutines at once.
+	AfterRound func()
+}
