@@ -3,6 +3,7 @@ package door
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -75,7 +76,9 @@ type appendBundle struct {
 type sender struct {
 	out    *wire.Outbox     // a connection's
 	status chan wire.Status // a call's
-	stream *AppendStream
+	// inRounds says that sendDue follows, once all that has arrived on any connection is read.
+	inRounds bool
+	stream   *AppendStream
 
 	// Guarded by appendLane.mu.
 	bytes      int // unanswered
@@ -126,13 +129,26 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 		b.spans[len(b.spans)-1].count++
 	}
 	b.spans[len(b.spans)-1].bytes, b.spans[len(b.spans)-1].tiny = size, tiny
-	if !queued && l.claim() {
-		l.packOne()
-	}
-	if l.claim() {
-		go l.packAll() // the reader goes back to its own client
+	if !c.inRounds {
+		l.sendFromReader(queued, 0)
 	}
 	return 0
+}
+
+// sendDue follows a round of reading. What is due before the middle of the next round goes now.
+func (l *appendLane) sendDue() {
+	queued := l.mu.enter()
+	defer l.mu.leave(queued)
+	l.sendFromReader(queued, roundPeriod/2)
+}
+
+func (l *appendLane) sendFromReader(queued bool, early time.Duration) {
+	if !queued && l.claimEarly(early) {
+		l.packOne()
+	}
+	if l.claimEarly(early) {
+		go l.packAll() // the reader goes back to its clients
+	}
 }
 
 // holds reports whether any of the sender's appends await the leader's answer.
@@ -167,12 +183,14 @@ func (l *appendLane) trim() {
 }
 
 // claim reports whether a bundle is due to be sent and the caller is the one to do it.
-func (l *appendLane) claim() bool {
+func (l *appendLane) claim() bool { return l.claimEarly(0) }
+
+func (l *appendLane) claimEarly(by time.Duration) bool {
 	if l.packing || len(l.filling) == 0 || l.flyingBytes >= mostFlying {
 		return false
 	}
 	now := l.clock.Now()
-	if !l.pace.due(l.flying, now) && l.filling[0].builder.Size() < largeBundle {
+	if !l.pace.due(l.flying, now.Add(by)) && l.filling[0].builder.Size() < largeBundle {
 		return false
 	}
 	l.packing, l.pace.sent, l.filling[0].sent = true, now, now
@@ -221,7 +239,6 @@ func (b *appendBundle) answered(statuses []byte) error {
 		go l.packAll()
 	}
 	l.mu.Unlock()
-	l.sets.door.renewals.onAppends(l.sets.ordering.Add(-1) > 0)
 
 	defer b.recycle()
 	if len(statuses) != len(b.acks) {
@@ -237,7 +254,7 @@ func (b *appendBundle) answered(statuses []byte) error {
 }
 
 // flushShare is how many connections one goroutine writes acks to. Each write takes some 10 µs.
-const flushShare = 12
+const flushShare = 32
 
 func (b *appendBundle) flushAcks() {
 	spans := b.spans

@@ -3,13 +3,13 @@ package door
 import (
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -36,7 +36,8 @@ const (
 // conn is one client's connection.
 type conn struct {
 	door    *Door
-	raw     net.Conn // beneath any TLS, so that closing it never blocks
+	raw     net.Conn   // beneath any TLS, so that closing it never blocks
+	paced   *pacedConn // nil without TLS
 	stream  net.Conn
 	frames  *wire.Reader
 	out     *wire.Outbox
@@ -53,7 +54,9 @@ type conn struct {
 	secrets  map[wire.Secret]struct{} // guarded by sessions.mu
 	gone     bool                     // guarded by sessions.mu
 
-	parsed []tagged // the reader's scratch space
+	// These are the reader's.
+	phase  phase
+	parsed []tagged // scratch space
 }
 
 // tagged is an append as its client sent it.
@@ -70,7 +73,8 @@ func (t *tagged) ack() wire.Ack {
 func newConn(d *Door, raw net.Conn) *conn {
 	c := &conn{door: d, raw: raw, stream: raw}
 	if d.cfg.TLS != nil {
-		c.stream = tls.Server(&pacedConn{Conn: raw, turns: d.handshakes}, d.cfg.TLS)
+		c.paced = &pacedConn{Conn: raw, turns: d.handshakes}
+		c.stream = socket.Secure(c.paced, tls.Server, d.cfg.TLS)
 	}
 	c.frames, c.out = wire.NewReader(c), wire.NewOutbox(c.stream, maxUnread)
 	c.dropAt.Store(d.beats.Load() + helloBeats)
@@ -92,39 +96,6 @@ func (c *conn) dropIfStalled(now int64) {
 	if at := c.dropAt.Load(); at != 0 && now > at || now > c.wroteAt+frameBeats {
 		_ = c.raw.Close()
 	}
-}
-
-func (c *conn) serve() {
-	first, err := c.frames.Peek()
-	if secured, ok := c.stream.(*tls.Conn); ok {
-		secured.NetConn().(*pacedConn).endTurn() // if the handshake failed without a word
-	}
-	if err == nil && isHTTP(first) {
-		c.dropAt.Store(0)
-		c.door.serveHTTP(&httpConn{Conn: c.stream, read: first, full: c.full})
-		_ = c.raw.Close()
-		return
-	}
-	if c.door.cfg.OnlyHTTP {
-		err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this address is a storage node's: clients use a server or a gateway")
-	} else {
-		err = c.handshake()
-	}
-	for err == nil {
-		c.dropAt.Store(0)
-		err = c.handleFrame()
-	}
-	c.door.queries.withdrawAll(c.raw)
-	refusal := refusalFor(err)
-	if refusal == nil {
-		_ = c.raw.Close()
-		return
-	}
-	c.out.SendMessage(wire.TypeError, refusal)
-	// Closing with bytes unread would reset the connection, and the client might never see why.
-	c.door.cfg.Clock.AfterFunc(farewell, func() { _ = c.raw.Close() })
-	_, _ = io.Copy(io.Discard, c.raw)
-	c.out.Close()
 }
 
 // refusalFor returns what to tell the client, or nil if the connection just broke.

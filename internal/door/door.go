@@ -63,6 +63,7 @@ type Door struct {
 	maxConns   int
 	serveHTTP  func(net.Conn)
 	handshakes chan struct{} // see pacedConn
+	poller     *socket.Poller
 
 	upstream                  *upstream
 	sets                      *storageSets
@@ -90,6 +91,7 @@ func Start(cfg Config) *Door {
 	d.upstream = newUpstream(d)
 	d.renewals, d.opens = newRenewalLane(d), newCommandLane(d.upstream, wire.KindRenewals)
 	d.sets = newStorageSets(d)
+	d.poller = socket.NewPoller(socket.PollerConfig{Period: roundPeriod, AfterRound: d.sets.sendDue})
 	d.commands = newCommandLane(d.upstream, wire.KindCommands)
 	d.queries = &queries{door: d, pending: map[uint64]*query{}}
 	d.keys = &keys{door: d}
@@ -129,13 +131,8 @@ func (d *Door) accept(raw net.Conn) {
 	}
 	c := newConn(d, raw)
 	d.admit(c)
-	d.tasks.Go(func() {
-		c.serve()
-		d.sessions.drop(c)
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.forget(c)
-	})
+	d.tasks.Add(1)
+	go c.serve()
 }
 
 // Close drops every client and link, and waits for the door's goroutines.
@@ -148,6 +145,7 @@ func (d *Door) Close() {
 	}
 	d.mu.Unlock()
 	d.tasks.Wait()
+	d.poller.Close()
 }
 
 func (d *Door) onBeat() {

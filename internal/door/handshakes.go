@@ -26,7 +26,11 @@ type pacedConn struct {
 func pacedTLS(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, hello.Conn.(*pacedConn).awaitTurn()
+		conn := hello.Conn
+		if _, paced := conn.(*pacedConn); !paced {
+			conn = conn.(interface{ NetConn() net.Conn }).NetConn() // that of socket.Secure
+		}
+		return nil, conn.(*pacedConn).awaitTurn()
 	}
 	return config
 }
@@ -52,6 +56,9 @@ func (c *pacedConn) Write(p []byte) (int, error) {
 	c.endTurn()
 	return c.Conn.Write(p)
 }
+
+// WriteNow implements socket.NowWriter.
+func (c *pacedConn) WriteNow(p []byte) int { return socket.WriteNow(c.Conn, p) }
 
 // NetConn returns the connection beneath.
 func (c *pacedConn) NetConn() net.Conn { return c.Conn }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -14,8 +15,8 @@ import (
 const (
 	// maxRenewalBytes is far more than a renewal's fields can fill.
 	maxRenewalBytes = 256
-	// renewEvery is for how many answered bundles of appends renewals gather, but longestGather at most.
-	renewEvery    = 4
+	// While many renewals come, they gather for this long after each answer. An entry costs the servers as
+	// much as hundreds of renewals, and one in each round trip would keep an idle cluster busy.
 	longestGather = 20 * time.Millisecond
 	// Enough renewals to fill an entry go at once, unless this many bytes are unanswered. With a slow
 	// leader a round trip takes a second, and one entry in each would keep too few sessions alive.
@@ -29,13 +30,13 @@ const (
 // has one place in it for its connection and one for its datagrams, so that retries cannot fill it either.
 type renewalLane struct {
 	commandLane
-	door *Door
+	door  *Door
+	clock clock.Clock // a steady one, since leases depend on its timer
 
-	waiting map[renewer]*command
-	movedAt int64 // the beat of the last answer, or in which an entry went after a pause
-	// gather is how many more bundles of appends may be answered before renewals go.
-	gather int
-	timing bool // a timer will end the gathering
+	waiting   map[renewer]*command
+	movedAt   int64 // the beat of the last answer, or in which an entry went after a pause
+	sent      int   // renewals in the last entry
+	gathering bool
 }
 
 // renewer says whose place in the lane a renewal takes.
@@ -45,7 +46,7 @@ type renewer struct {
 }
 
 func newRenewalLane(d *Door) *renewalLane {
-	l := &renewalLane{door: d, waiting: map[renewer]*command{}}
+	l := &renewalLane{door: d, clock: clock.Steady(d.cfg.Clock), waiting: map[renewer]*command{}}
 	l.init(d.upstream, wire.KindRenewals, l.onAnswer)
 	return l
 }
@@ -86,44 +87,31 @@ func (l *renewalLane) place(from any, isDatagram bool, req *pb.Request, reply re
 	}
 }
 
-// onAppends follows each answer to a bundle of appends. While more are under way, renewals gather
-// for a few of them: an entry for each renewal would double the leader's work at Harborline's load.
-func (l *renewalLane) onAppends(more bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.gather--; l.gather <= 0 || !more {
-		l.gather = 0
-		l.send()
-		if more {
-			l.gather = renewEvery
-		}
+func (l *renewalLane) onAnswer() {
+	l.movedAt = l.door.beats.Load()
+	if !l.gathering && (l.sent > 1 || len(l.waiting) > 0) {
+		l.gathering = true
+		l.clock.AfterFunc(longestGather, l.stopGathering)
 	}
-}
-
-// stopGathering keeps renewals from waiting for appends that are slow or stuck.
-func (l *renewalLane) stopGathering() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.gather, l.timing = 0, false
 	l.send()
 }
 
-func (l *renewalLane) onAnswer() {
-	l.movedAt = l.door.beats.Load()
+func (l *renewalLane) stopGathering() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.gathering = false
 	l.send()
 }
 
 func (l *renewalLane) send() {
-	for l.gather == 0 && l.flying == 0 && len(l.waiting) > 0 || len(l.waiting) >= bundleWeight && l.flying < mostRenewing {
+	for !l.gathering && l.flying == 0 && len(l.waiting) > 0 || len(l.waiting) >= bundleWeight && l.flying < mostRenewing {
 		if l.flying == 0 {
 			l.movedAt = l.door.beats.Load()
 		}
-		for _, c := range l.sendEntry() {
+		commands := l.sendEntry()
+		for _, c := range commands {
 			delete(l.waiting, c.renewer)
 		}
-	}
-	if l.gather > 0 && len(l.waiting) > 0 && !l.timing {
-		l.timing = true
-		l.door.cfg.Clock.AfterFunc(longestGather, l.stopGathering)
+		l.sent = len(commands)
 	}
 }

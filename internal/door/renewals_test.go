@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -41,7 +42,7 @@ func TestRenewalsPassEventsThatAreStuck(t *testing.T) {
 	defer leader.clogged.Unlock()
 	c.append(2, largeBundle)
 	c.sync()
-	leader.store(first) // more are under way, so renewals begin to gather
+	leader.store(first) // more are under way
 	c.expect(wire.TypeAcks)
 
 	c.ask(renewalOf(5, 1))
@@ -113,5 +114,25 @@ func TestDatagramsDoNotPileUpInAnOutage(t *testing.T) {
 	leader.confirm(e, requests)
 	if _, requests = leader.nextRenewals(); len(requests) != 1 || requests[0].GetRenew().GetSession().GetSecret() != 2 {
 		t.Fatalf("after the outage came %v", requests)
+	}
+}
+
+func TestRenewalsGatherWhileManyComeEvenWithNoAppends(t *testing.T) {
+	r := newRig(t)
+	leader, lane, timers := r.servers[0], r.door.renewals, new(clock.Manual)
+	lane.clock = timers
+	answered := make(chan struct{}, 3)
+	send := func(session uint64) {
+		lane.addDatagram(datagram.Ticket{}, renewalOf(session, 1), func([]byte) { answered <- struct{}{} })
+	}
+	send(1)
+	e, requests := leader.nextRenewals() // a lone one goes at once
+	send(2)
+	leader.confirm(e, requests)
+	<-answered
+	send(3)
+	timers.Advance(longestGather)
+	if _, requests = leader.nextRenewals(); len(requests) != 2 {
+		t.Fatalf("the next entry has %v", requests)
 	}
 }

@@ -23,7 +23,6 @@ type storageSets struct {
 	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
 	waits      metrics.Durations
 	busy, full atomic.Uint64 // appends pushed back
-	ordering   atomic.Int64  // bundles that are with the leader
 
 	mu   sync.Mutex // orders the changes of layout
 	term uint64     // of the leader who told the last
@@ -112,6 +111,13 @@ func (s *storageSets) onBeat() {
 	}
 }
 
+// sendDue follows a round of reading.
+func (s *storageSets) sendDue() {
+	for _, l := range s.lanes() {
+		l.sendDue()
+	}
+}
+
 // close follows the end of the door's context.
 func (s *storageSets) close() {
 	s.mu.Lock()
@@ -128,7 +134,10 @@ func (s *storageSets) laneOf(id wire.ShardID) *appendLane {
 }
 
 // senders is one connection's appends, by set. Only its reader uses it.
-type senders []*setSender
+type senders struct {
+	bySet    []*setSender
+	inRounds bool // see sender
+}
 
 type setSender struct {
 	sender
@@ -137,18 +146,18 @@ type setSender struct {
 
 // add gives the appends of one frame of the given size to their sets' lanes, and acknowledges those that are turned back.
 func (ss *senders) add(l *layout, out *wire.Outbox, appends []tagged, size int) {
-	for len(*ss) < len(l.lanes) {
-		*ss = append(*ss, &setSender{sender: sender{out: out}})
+	for len(ss.bySet) < len(l.lanes) {
+		ss.bySet = append(ss.bySet, &setSender{sender: sender{out: out, inRounds: ss.inRounds}})
 	}
 	if len(l.Owners) == 0 {
-		(*ss)[0].offer(l.lanes[0], appends, size)
+		ss.bySet[0].offer(l.lanes[0], appends, size)
 		return
 	}
 	for i := range appends {
-		s := (*ss)[l.SetOf(appends[i].Shard)]
+		s := ss.bySet[l.SetOf(appends[i].Shard)]
 		s.part, size = append(s.part, appends[i]), size-len(appends[i].events)
 	}
-	for set, s := range *ss {
+	for set, s := range ss.bySet {
 		if len(s.part) == 0 {
 			continue
 		}
@@ -175,8 +184,8 @@ func (s *setSender) offer(l *appendLane, appends []tagged, size int) {
 }
 
 // held reports whether any of the connection's appends await their answer.
-func (ss senders) held(l *layout) bool {
-	for set, s := range ss {
+func (ss *senders) held(l *layout) bool {
+	for set, s := range ss.bySet {
 		if l.lanes[set].holds(&s.sender) {
 			return true
 		}

@@ -80,6 +80,5 @@ func (s *storing) Submit(name wire.BundleName, receipts []wire.Receipt, b *appen
 		b.heads.Name, b.heads.Receipts = name, receipts
 		b.entry = b.heads.AppendEntry(b.entry[:0], b.number)
 	}
-	s.sets.ordering.Add(1)
 	s.sets.door.upstream.submit(b.number, b.entry, b)
 }
