@@ -47,3 +47,9 @@ compare them with it.
 - A request body is charged to the door's budget until its call ends, so 37 long streams would have used it up. A stream's message is now charged until it is answered.
 - The server's read timeout covers a whole body. The code that moved the deadline failed silently behind a wrapper, so every stream broke after
   60 s. The clients hid that by reconnecting, and only counting the streams of a 68 s run showed it. A failure to move the deadline now fails the stream, and so the tests.
+
+## An open fault
+
+`TestAPythonFloodIsStoredOnceWhileNodesFail` sometimes stalls for 30 s or more, mostly on a busy machine. A server is paused just after another
+has restarted, the client sends its unanswered batches again through a live door, and that door's goroutines then wait in `Door.compare`, at
+each door in turn. In a shorter stall a Go client, whose repeats are not compared, could append. No run gave a wrong answer. We have not yet found what the comparison waits for.
