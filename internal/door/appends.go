@@ -16,6 +16,8 @@ const (
 	largeBundle = 256 << 10
 	// No bundle goes while this much is on its way. It is well below what a link to a storage node queues.
 	mostFlying = 8 << 20
+	// So many large bundles are compressed at once. One core packs about 300 MB/s.
+	mostPacking = 4
 )
 
 // Push-back. Below calmBytes unanswered a door takes everything. Above, a connection gets at most
@@ -39,11 +41,13 @@ type appendLane struct {
 	filling     []*appendBundle // oldest first; only the last takes more
 	flying      int             // bundles sent and not answered
 	flyingBytes int
-	packing     bool // a goroutine is compressing and sending, which keeps bundles in order
-	bytes       int  // unanswered
-	pace        pace
-	senders     int // with unanswered bytes
-	tiny        int // unanswered events that tinyEvents counts
+	// packing are the bundles between filling and the set, oldest first. They leave in that order.
+	packing []*appendBundle
+	sending bool // a goroutine is passing packed bundles on
+	bytes   int  // unanswered
+	pace    pace
+	senders int // with unanswered bytes
+	tiny    int // unanswered events that tinyEvents counts
 	// free holds answered bundles. The first `unused` of them have not been taken since the last trim.
 	free   []*appendBundle
 	unused int
@@ -62,6 +66,8 @@ type appendBundle struct {
 	builder wire.BundleBuilder
 	acks    []wire.Ack
 	spans   []span
+	// taken says that a goroutine packs it, and packed that it has finished. They need the lane's lock.
+	taken, packed bool
 
 	// These are set once it is packed.
 	number uint64
@@ -186,35 +192,45 @@ func (l *appendLane) trim() {
 func (l *appendLane) claim() bool { return l.claimEarly(0) }
 
 func (l *appendLane) claimEarly(by time.Duration) bool {
-	if l.packing || len(l.filling) == 0 || l.flyingBytes >= mostFlying {
+	if len(l.packing) >= mostPacking || len(l.filling) == 0 || l.flyingBytes >= mostFlying {
 		return false
 	}
-	now := l.clock.Now()
-	if !l.pace.due(l.flying, now.Add(by)) && l.filling[0].builder.Size() < largeBundle {
+	b, now := l.filling[0], l.clock.Now()
+	if size := b.builder.Size(); size < largeBundle && (len(l.packing) > 0 || !l.pace.due(l.flying, l.rides(size), now.Add(by))) {
 		return false
 	}
-	l.packing, l.pace.sent, l.filling[0].sent = true, now, now
+	l.filling, l.packing = slices.Delete(l.filling, 0, 1), append(l.packing, b)
+	l.flying, l.pace.sent, b.sent, b.taken, b.packed = l.flying+1, now, now, false, false
 	return true
 }
 
-// packOne follows a claim. It lets go of the lock while it compresses.
+// packOne follows a claim. It lets go of the lock while it compresses and sends.
 func (l *appendLane) packOne() {
-	b := l.filling[0]
-	l.filling = l.filling[:copy(l.filling, l.filling[1:])]
+	b := l.packing[slices.IndexFunc(l.packing, func(b *appendBundle) bool { return !b.taken })]
+	b.taken = true
 	l.mu.Unlock()
 	l.pack(b)
 	l.mu.Lock()
-	l.flying, l.flyingBytes = l.flying+1, l.flyingBytes+b.size
-	l.mu.Unlock()
-	l.send(b)
-	l.mu.Lock()
-	l.packing = false
+	if b.packed, l.flyingBytes = true, l.flyingBytes+b.size; l.sending {
+		return
+	}
+	for l.sending = true; len(l.packing) > 0 && l.packing[0].packed; {
+		b = l.packing[0]
+		l.packing = slices.Delete(l.packing, 0, 1)
+		l.mu.Unlock()
+		l.send(b)
+		l.mu.Lock()
+	}
+	l.sending = false
 }
 
 func (l *appendLane) packAll() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for ok := true; ok; ok = l.claim() {
+		if l.claim() {
+			go l.packAll()
+		}
 		l.packOne()
 	}
 }

@@ -12,6 +12,8 @@ import (
 const (
 	bundlesPerTrip = 3
 	leastSpacing   = 750 * time.Microsecond
+	// A bundle that is stored before it is ordered takes twice the messages and syncs of one that rides.
+	leastStoredSpacing = 2 * time.Millisecond
 )
 
 // pace says when a bundle is due.
@@ -20,8 +22,12 @@ type pace struct {
 	trip time.Duration // smoothed
 }
 
-func (p *pace) due(flying int, now clock.Instant) bool {
-	return flying == 0 || flying <= bundlesPerTrip && now.Sub(p.sent) >= max(leastSpacing, p.trip/bundlesPerTrip)
+func (p *pace) due(flying int, rides bool, now clock.Instant) bool {
+	least := leastStoredSpacing
+	if rides {
+		least = leastSpacing
+	}
+	return flying == 0 || flying <= bundlesPerTrip && now.Sub(p.sent) >= max(least, p.trip/bundlesPerTrip)
 }
 
 // answered takes a bundle's round trip. One stall, or a step of the clock, counts for little.

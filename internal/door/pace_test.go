@@ -23,7 +23,7 @@ func TestBundlesAreSpacedEvenlyOverARoundTrip(t *testing.T) {
 				p.answered(time.Hour)
 				p.answered(-time.Hour)
 			}
-			if p.due(len(flying), now) {
+			if p.due(len(flying), true, now) {
 				if elapsed > 100*trip {
 					longest = max(longest, now.Sub(p.sent))
 				}
