@@ -17,11 +17,18 @@ type stream struct {
 	first, end wire.Seq
 	index      uint64 // of its last append
 	sources    []source
+	// eventSources need to have come only as far as the last append, so a read of events seldom waits for a node.
+	eventSources []source
 }
 
 func streamOf(m *state.Machine, id wire.ShardID) stream {
 	first, end := m.Bounds(id)
-	return stream{id, true, first, end, m.LastAppend(id), sourcesOf(m, id)}
+	s := stream{id: id, exists: true, first: first, end: end, index: m.LastAppend(id), sources: sourcesOf(m, id)}
+	for _, src := range s.sources {
+		src.at = storage.At(m.Covering(src.set, s.index))
+		s.eventSources = append(s.eventSources, src)
+	}
+	return s
 }
 
 // readEvents yields a stream's events with numbers from `from` up to, not including, end, until yield returns
@@ -36,8 +43,8 @@ func (a asked) readEvents(ctx context.Context, s stream, from, end wire.Seq, yie
 	for from < end {
 		before := from
 		var failure error // a set that cannot answer need not be the one that is needed
-		for i := 0; i < len(s.sources) && from == before; i++ {
-			src := s.sources[i]
+		for i := 0; i < len(s.eventSources) && from == before; i++ {
+			src := s.eventSources[i]
 			err := a.ask(ctx, src, a.local, func(h storage.History) error {
 				if from >= end {
 					return nil

@@ -91,7 +91,7 @@ func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 		return s.end - min(wire.Seq(req.GetLast()), s.end-s.first), nil
 	case req.GetSinceUnixMs() != 0 && s.first < s.end:
 		var from wire.Seq
-		a.awaitOwn(a.ctx, s.sources[0])
+		a.awaitOwn(a.ctx, s.eventSources[0])
 		err := a.inTurn(responseRead, func(ctx context.Context) (err error) {
 			from, err = a.seek(ctx, s, req.GetSinceUnixMs())
 			return err
@@ -128,7 +128,7 @@ func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) erro
 	if limit > 0 {
 		end = min(end, from+wire.Seq(limit))
 	}
-	a.awaitOwn(a.ctx, s.sources[0])
+	a.awaitOwn(a.ctx, s.eventSources[0])
 	_, err := a.sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
 		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
 			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1

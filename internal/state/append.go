@@ -79,7 +79,7 @@ func (m *Machine) Vouches(appends []wire.Append) bool {
 //
 // Nearly every append misses the cache on its shard's record. The first loop does nothing but that
 // load and has no branch on its result, so the processor has many misses in flight at once, and the
-// second finds the records at hand. Appends change no token, so comparing them all first is sound.
+// last finds the records at hand. Appends change no token, so comparing them all first is sound.
 func (m *Machine) applyBundle(version uint8, set wire.SetID) {
 	out := m.out
 	vouched := !out.Bundle.HasSecrets()
@@ -91,6 +91,10 @@ func (m *Machine) applyBundle(version uint8, set wire.SetID) {
 			status = wire.Stored
 		}
 		statuses[i] = status
+	}
+	for i := range appends { // only loads, of the two other places that an append misses on
+		id := appends[i].Shard
+		m.touched += uint64(m.writers[m.shard(id).holder].secret) + *m.appended.peek(uint32(id))
 	}
 	for i := range appends {
 		a := &appends[i]

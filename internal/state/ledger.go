@@ -238,6 +238,18 @@ func (m *Machine) seal(l *ledger, cut uint64, nodes []wire.Receipt) {
 // Latest returns how far a node must have come to answer for a set.
 func (m *Machine) Latest(set wire.SetID) sets.Mark { return m.ledgers[set].latest() }
 
+// Covering returns the first of a set's marks that is at or after an index, or else its latest.
+func (m *Machine) Covering(set wire.SetID, index uint64) sets.Mark {
+	l := m.ledgers[set]
+	if index <= l.State.Sealed {
+		return sets.Mark{Index: l.State.Sealed, Digest: l.State.SealedDigest}
+	}
+	if later := l.after(index - 1); len(later) > 0 {
+		return sets.Mark{Index: later[0].Index, Digest: later[0].Digest}
+	}
+	return l.latest()
+}
+
 // Verdicts returns a set's verdicts above an index, as far as they are not sealed.
 func (m *Machine) Verdicts(set wire.SetID, after uint64) []*pb.Verdict {
 	return m.ledgers[set].after(after)

@@ -82,6 +82,7 @@ type Machine struct {
 	heads    wire.Heads
 	numbered []byte // the Parts of the entry's verdict
 	scratch  []byte
+	touched  uint64 // keeps the compiler from dropping loads that fetch records early
 }
 
 // Outcome is what one entry did. Apply reuses its buffers, except Responses.
