@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -108,34 +107,4 @@ func hash(numbers ...uint64) uint64 {
 
 func hashEvent(id wire.ShardID, e *Event) uint64 {
 	return hash(uint64(id), uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), xxhash.Sum64(e.Data))
-}
-
-// tally sums up one window, or its run.
-type tally struct {
-	sums
-	sinceYield int
-}
-
-type sums struct{ events, eventSum, rangeSum uint64 }
-
-func (t *tally) addEvent(id wire.ShardID, e *Event) {
-	t.events, t.eventSum, t.sinceYield = t.events+1, t.eventSum+hashEvent(id, e), t.sinceYield+len(e.Data)+eventCost
-}
-
-func (t *tally) addRange(r wire.Range, withIndex bool) {
-	if !withIndex {
-		r.Index = 0
-	}
-	t.rangeSum += hash(uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End), r.Saves, r.Index)
-}
-
-// giveWay lets other goroutines run now and then, and reports whether it did. Go's scheduler would let this one
-// keep its core for 10 ms, while appends wait for one.
-func (t *tally) giveWay() bool {
-	if t.sinceYield < 256<<10 {
-		return false
-	}
-	t.sinceYield = 0
-	runtime.Gosched()
-	return true
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // errWrong is wrapped when a run has sound checksums and still does not hold its window's events.
@@ -138,28 +137,7 @@ func (j job) recheck(r catalog.Run) error {
 // it adds up a hash of each event, which gives the same in any order.
 func (j job) compare(h *catalog.Handle) error {
 	header := j.window.Header()
-	var want, got tally
-	var u window.Unpacked
-	load := j.load()
-	for _, v := range j.window.Verdicts(header.After, header.Through) {
-		for r := range window.Ranges(v) {
-			want.addRange(r, header.Digest != 0)
-		}
-		if !window.HasBundle(v) {
-			continue
-		}
-		err := errors.Join(u.Unpack(v, load), j.ctx.Err())
-		if err == nil {
-			err = u.Events(func(wire.ShardID) bool { return true }, func(id wire.ShardID, e Event) bool {
-				want.addEvent(id, &e)
-				return true
-			})
-		}
-		if err != nil {
-			return err
-		}
-		want.giveWay()
-	}
+	var got tally
 	spans := h.Seek(h.File, 0, 0)
 	defer spans.Close()
 	for n := 0; spans.Next(); n++ {
@@ -192,7 +170,14 @@ func (j job) compare(h *catalog.Handle) error {
 	if err := spans.Err(); err != nil {
 		return err
 	}
-	if h.Header() != header || got.sums != want.sums {
+	want, err := j.tallyWindow(true)
+	if err == nil && got.sums != want { // a faulty door must not keep a window from being sealed
+		want, err = j.tallyWindow(false)
+	}
+	if err != nil {
+		return err
+	}
+	if h.Header() != header || got.sums != want {
 		return fmt.Errorf("%w: it has %d events where the window has %d, or other ones", errWrong, got.events, want.events)
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 
 // A bundle is appends that travel together. Its body is
 //
-//	count u32, size of the heads u32, layout u8, the heads, [a secret u64 for each], [each one's size, and all events as one block]
+//	count u32, size of the heads u32, layout u8, the heads, [a secret u64 for each], [each one's size, and all events as one block], [their Tally]
 //
 // Voters need the heads and the secrets, and storage nodes the heads and the events, so the layout says which parts follow.
 // A head is uvarints: shard*2, the token less the previous head's (signed), and the first number. If the first is odd,
@@ -23,6 +23,7 @@ const (
 	layoutCompact = 0x80
 	layoutSecrets = 0x40
 	layoutEvents  = 0x20
+	layoutTally   = 0x10
 	layoutCodec   = 0x0f
 
 	secretSize = 8
@@ -36,6 +37,7 @@ type BundleBuilder struct {
 	count                         int
 	token                         Token // of the last head
 	heads, secrets, sizes, events []byte
+	tallied                       []tallied
 }
 
 // Add copies in an append and its coded events. Keep Size below 3 MiB before each call.
@@ -52,7 +54,7 @@ func (b *BundleBuilder) Add(a *Append, events []byte) {
 	b.count, b.token, b.heads = b.count+1, a.Token, h
 	b.secrets = le.AppendUint64(b.secrets, uint64(a.Secret))
 	b.sizes = binary.AppendUvarint(b.sizes, uint64(a.Size))
-	b.events = append(b.events, events...)
+	b.events, b.tallied = append(b.events, events...), append(b.tallied, tallied{a.Token, a.Seq, a.Shard, a.Size})
 }
 
 // Len returns the number of appends added.
@@ -68,7 +70,7 @@ func (b *BundleBuilder) EventBytes() int { return len(b.events) }
 
 // Reset empties the builder.
 func (b *BundleBuilder) Reset() {
-	*b = BundleBuilder{heads: b.heads[:0], secrets: b.secrets[:0], sizes: b.sizes[:0], events: b.events[:0]}
+	*b = BundleBuilder{heads: b.heads[:0], secrets: b.secrets[:0], sizes: b.sizes[:0], events: b.events[:0], tallied: b.tallied[:0]}
 }
 
 // Finish appends to dst a KindAppends entry, in which the events ride with their heads, and empties the builder.
@@ -78,7 +80,9 @@ func (b *BundleBuilder) Finish(dst []byte, number uint64) []byte {
 }
 
 // AppendStored appends the body that storage nodes keep.
-func (b *BundleBuilder) AppendStored(dst []byte) []byte { return b.appendBody(dst, layoutEvents) }
+func (b *BundleBuilder) AppendStored(dst []byte) []byte {
+	return b.appendTally(b.appendBody(dst, layoutEvents|layoutTally))
+}
 
 // AppendHeads appends the body that voters order, which ends a KindHeads entry.
 func (b *BundleBuilder) AppendHeads(dst []byte) []byte { return b.appendBody(dst, layoutSecrets) }
@@ -128,7 +132,7 @@ func (b *Bundle) Parse(body []byte) (err error) {
 	if b.layout&layoutCompact == 0 {
 		b.layout |= layoutSecrets | layoutEvents
 		err = b.parseWholeHeads(body[bundleHeader:split])
-	} else if !b.parseHeads(body[bundleHeader:split]) || !b.parseSecrets() || !b.parseSizes() {
+	} else if !b.parseHeads(body[bundleHeader:split]) || !b.parseSecrets() || !b.cutTally() || !b.parseSizes() {
 		err = garbled("a bundle's heads are cut short or out of range")
 	}
 	if err == nil && (len(b.Appends) != int(le.Uint32(body)) || b.size > maxBundleEvents) {
@@ -200,6 +204,17 @@ func (b *Bundle) parseSecrets() bool {
 		b.Appends[i].Secret = Secret(le.Uint64(b.block[secretSize*i:]))
 	}
 	b.block = b.block[secretSize*len(b.Appends):]
+	return true
+}
+
+func (b *Bundle) cutTally() bool {
+	if b.layout&layoutTally == 0 {
+		return true
+	}
+	if len(b.block) < tallySize {
+		return false
+	}
+	b.block = b.block[:len(b.block)-tallySize]
 	return true
 }
 

@@ -1,0 +1,54 @@
+package wire
+
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Tally sums up events, and is the same in any order. A door makes a bundle's while the events are at hand,
+// so that the node that checks a run need not unpack the bundle.
+type Tally struct{ Events, Sum uint64 }
+
+const tallySize = 16
+
+// Add counts one event.
+func (t *Tally) Add(shard ShardID, token Token, seq Seq, data []byte) {
+	t.Events++
+	t.Sum += Mix(Mix(Mix(xxhash.Sum64(data), uint64(shard)), uint64(token)), uint64(seq))
+}
+
+// Mix hashes a number into a hash. With either one fixed, no two values of the other give the same.
+func Mix(hash, n uint64) uint64 {
+	return bits.RotateLeft64((hash^n)*0x9e3779b97f4a7c15, 29) * 0xbf58476d1ce4e5b9
+}
+
+// tallied is what a Tally needs of an append's head.
+type tallied struct {
+	token Token
+	seq   Seq
+	shard ShardID
+	size  uint32
+}
+
+func (b *BundleBuilder) appendTally(dst []byte) []byte {
+	var t Tally
+	rest := b.events
+	for _, a := range b.tallied {
+		for data, coded, ok := NextEvent(rest[:a.size]); ok; data, coded, ok = NextEvent(coded) {
+			t.Add(a.shard, a.token, a.seq, data)
+			a.seq++
+		}
+		rest = rest[a.size:]
+	}
+	return le.AppendUint64(le.AppendUint64(dst, t.Events), t.Sum)
+}
+
+// TallyOf returns the tally of all the events in a body from AppendStored. It is right for appends, and not for a block's saves.
+func TallyOf(body []byte) (_ Tally, ok bool) {
+	if len(body) < bundleHeader+tallySize || body[layoutAt]&(layoutCompact|layoutTally) != layoutCompact|layoutTally {
+		return Tally{}, false
+	}
+	end := body[len(body)-tallySize:]
+	return Tally{le.Uint64(end), le.Uint64(end[8:])}, true
+}
