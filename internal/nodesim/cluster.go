@@ -29,24 +29,28 @@ type cluster struct {
 	id, key string
 	nodes   []*node // but for those that are gone for good
 	lastID  uint64
+	// sets are those of storage nodes that have not been removed.
+	sets         []*set
+	storageNodes uint64 // how many there have been
 	// These are nil without TLS.
 	authority *security.Authority
 	clientTLS *tls.Config
 
 	status driftproof.Status
-	// harmed is the server whose disk may lack what it acknowledged. No system survives the loss of every
-	// copy, so there is one at a time. harms counts them.
-	harmed *node
+	// harmed are the nodes whose disks may lack what they acknowledged. No system survives the loss of every
+	// copy, so they are a minority of their set. harms counts them.
+	harmed []*node
 	harms  int
-	// rotting counts the damage that a running server may not have seen.
+	// rotting counts the damage that a running node may not have seen.
 	rotting int
 }
 
-// A node is a server or a gateway, with a supervisor that starts it again whenever it ends.
+// A node is a server, a storage node or a gateway, with a supervisor that starts it again whenever it ends.
 type node struct {
 	*host
 	c             *cluster
 	id            uint64 // 0 for a gateway
+	set           *set   // nil unless it is a storage node
 	data, witness *drive
 	oldCopies     []*drive
 	issued        sync.Once // its certificate
@@ -95,10 +99,20 @@ func (c *cluster) newServer() *node {
 	return n
 }
 
-// servers needs world.mu.
-func (c *cluster) servers() []*node {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.id == 0 })
+// nodesThat needs world.mu.
+func (c *cluster) nodesThat(are func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !are(n) })
 }
+
+func (n *node) isServer() bool  { return n.id != 0 && n.set == nil }
+func (n *node) isStorage() bool { return n.set != nil }
+func (n *node) isDoor() bool    { return n.set == nil }
+
+// isHarmed needs world.mu.
+func (n *node) isHarmed() bool { return slices.Contains(n.c.harmed, n) }
+
+// servers needs world.mu.
+func (c *cluster) servers() []*node { return c.nodesThat((*node).isServer) }
 
 func (c *cluster) serversNow() (servers []*node) {
 	c.w.locked(func() { servers = c.servers() })
@@ -117,22 +131,34 @@ func (c *cluster) lastStatus() (text string) {
 	return text
 }
 
+func (c *cluster) noteFiles() {
+	c.w.locked(func() {
+		for _, n := range c.nodesThat(func(n *node) bool { return n.id != 0 }) {
+			c.w.notef("%v has the files %v", n, n.data.Files())
+		}
+	})
+}
+
 // start is all that the simulation knows of a node's insides: thresholds so small that one run reaches them all.
 func (n *node) start(p *process, data, witness mount) (stop func() error, failed func() error, _ error) {
 	w, s := n.c.w, n.c.w.setup
 	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host),
-		RidingBytes: s.WindowBytes / 128}
+		RidingBytes: s.RidingBytes}
 	if n.id == 0 {
 		g, err := server.StartGateway(server.GatewayConfig{Node: common})
 		return g.Stop, nil, err
 	}
-	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness,
-		Store: storage.Options{SegmentBytes: 64 << 10, FanIn: s.FanIn, ScrubPause: 3 * time.Second},
+	store := storage.Options{SegmentBytes: s.SegmentBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second}
+	if s.Archive {
+		store.Bucket, store.KeepLocal = archive.Folder{FS: mount{p: p, drive: w.archive}, Dir: n.c.id}, time.Second
+	}
+	if n.isStorage() {
+		running, err := server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Store: store})
+		return running.Stop, nil, err
+	}
+	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Store: store,
 		Limits: replica.Limits{WindowBytes: s.WindowBytes, SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
 			Log: consensus.Limits{TailBytes: 8 << 10, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
-	if s.Archive {
-		config.Store.Bucket, config.Store.KeepLocal = archive.Folder{FS: mount{p: p, drive: w.archive}, Dir: n.c.id}, time.Second
-	}
 	running, err := server.Start(config)
 	return running.Stop, func() error {
 		<-running.Done()
@@ -172,7 +198,7 @@ func (n *node) launch() {
 				w.failf("%v failed for no reason: %v", n, err)
 			}
 			w.notef("%v has failed: %v", n, err)
-			if n.kill(false); refused && n.c.harmed == n && n.dice.chance(0.3) {
+			if n.kill(false); refused && n.isHarmed() && n.dice.chance(0.3) {
 				w.notef("the operator empties the disk of %v", n)
 				n.data = newDrive(n.dice)
 			}
@@ -249,8 +275,9 @@ func (c *cluster) connect(ctx context.Context, p *process, config driftproof.Con
 	for ok := true; ok; ok = p.rest(ctx, 200*time.Millisecond) {
 		if config.Addrs = given; given == nil {
 			w.locked(func() {
-				for _, i := range p.dice.Perm(len(c.nodes)) {
-					config.Addrs = append(config.Addrs, c.nodes[i].addr(doorPort))
+				doors := c.nodesThat((*node).isDoor)
+				for _, i := range p.dice.Perm(len(doors)) {
+					config.Addrs = append(config.Addrs, doors[i].addr(doorPort))
 				}
 			})
 		}

@@ -18,6 +18,7 @@ var faults = map[string]func(storm){
 	"kill":        func(s storm) { s.anyNode().crash(s.dice, false, func() {}) },
 	"power cut":   func(s storm) { s.victim().crash(s.dice, true, func() {}) },
 	"blackout":    storm.blackout,
+	"set outage":  storm.setOutage,
 	"stop":        storm.stopGently,
 	"pause":       func(s storm) { s.pause(s.anyNode().host) },
 	"partition":   storm.partition,
@@ -45,6 +46,10 @@ var faults = map[string]func(storm){
 	"clock":        storm.upsetClock,
 }
 
+// faultsOfOneNode touch only their victims, and so can be kept to storage nodes.
+var faultsOfOneNode = []string{"kill", "power cut", "blackout", "set outage", "stop", "pause", "hung disk", "slow replay", "failed sync", "full disk",
+	"wipe", "rollback", "damage", "rot", "archive"}
+
 // rage makes faults until world.stormy ends. They come at random, and often just after something that the operator did.
 func (s storm) rage() {
 	for len(s.setup.Faults) > 0 {
@@ -56,6 +61,9 @@ func (s storm) rage() {
 		}
 		timer.Stop()
 		s.locked(func() {
+			if len(s.victims()) == 0 {
+				return
+			}
 			if n := s.victim(); s.chance(0.3) && slices.Contains(s.setup.Faults, "rollback") {
 				old := n.data.Clone()
 				old.Crash()
@@ -77,17 +85,28 @@ func (w *world) jolt() {
 	}
 }
 
-// victim favours the leader.
-func (s storm) victim() *node {
-	servers := slices.DeleteFunc(s.cluster.servers(), func(n *node) bool { return n.process == nil })
-	if i := slices.IndexFunc(servers, func(n *node) bool { return n.id == s.cluster.status.Leader }); s.chance(0.4) && i >= 0 {
-		return servers[i]
+// victims are the nodes with disks that faults may hit.
+func (s storm) victims() []*node {
+	return s.cluster.nodesThat(func(n *node) bool { return n.process != nil && (n.isStorage() || n.isServer() && !s.setup.Sheltered) })
+}
+
+func (s storm) victim() *node { return s.favourLeader(s.victims()) }
+
+func (s storm) favourLeader(nodes []*node) *node {
+	if i := slices.IndexFunc(nodes, func(n *node) bool { return n.id == s.cluster.status.Leader }); s.chance(0.3) && i >= 0 {
+		return nodes[i]
 	}
-	return pick(s.dice, servers...)
+	return pick(s.dice, nodes...)
+}
+
+// someSet returns the servers, or the nodes of one set.
+func (s storm) someSet() []*node {
+	set := s.victim().set
+	return slices.DeleteFunc(s.victims(), func(n *node) bool { return n.set != set })
 }
 
 func (s storm) anyNode() *node {
-	if n := pick(s.dice, s.cluster.nodes...); n.id == 0 {
+	if n := pick(s.dice, s.cluster.nodes...); n.id == 0 && !s.setup.Sheltered {
 		return n
 	}
 	return s.victim()
@@ -119,10 +138,23 @@ func (s storm) until(what string, t *time.Duration) {
 
 func (s storm) blackout() {
 	power := s.chance(0.7)
-	for _, n := range s.cluster.servers() {
-		if n.process != nil {
-			n.crash(s.dice, power, func() {})
-		}
+	for _, n := range pick(s.dice, s.victims(), s.someSet()) {
+		n.crash(s.dice, power, func() {})
+	}
+}
+
+// setOutage takes a set's majority away.
+func (s storm) setOutage() {
+	nodes := s.someSet()
+	s.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	var down []*host
+	for _, n := range nodes[:len(nodes)/2+1] {
+		down = append(down, n.host)
+	}
+	if s.chance(0.5) {
+		s.isolate(down...)
+	} else {
+		s.pause(down...)
 	}
 }
 
@@ -152,13 +184,18 @@ func (s storm) stopGently() {
 	})
 }
 
-func (s storm) pause(h *host) {
-	p := h.process
-	p.pauses++
+func (s storm) pause(hosts ...*host) {
+	var paused []*process
+	for _, h := range hosts {
+		h.process.pauses++
+		paused = append(paused, h.process)
+	}
 	s.lasting(func() {
-		p.pauses--
-		p.resumed.Broadcast()
-	}, "%v is paused", h)
+		for _, p := range paused {
+			p.pauses--
+			p.resumed.Broadcast()
+		}
+	}, "%v is paused", hosts)
 }
 
 func (s storm) cut(links [][2]*host, format string, args ...any) {
@@ -227,7 +264,7 @@ func (s storm) reset(h *host, share float64) {
 	}
 }
 
-// misdirect has a server's address lead to another server, of this cluster or of a strange one.
+// misdirect has a node's address lead to another node, of this cluster or of a strange one.
 func (s storm) misdirect() {
 	meant, reached := s.victim().host, pick(s.dice, s.victim(), s.victim(), s.stranger.nodes[0]).host
 	way := detour{from: pick(s.dice, nil, s.anyNode().host), to: meant}
@@ -261,18 +298,27 @@ func (s storm) fillDisk() {
 	s.lasting(func() { d.SetFull(false) }, "the disk is full")
 }
 
-// mayHarm reports whether the cluster can spare a server's disk now, and if so marks it.
+// mayHarm reports whether the cluster can spare a node's disk now, and if so marks it.
 func (s storm) mayHarm(n *node) bool {
 	c := s.cluster
-	if s.stormy.Err() != nil || s.setup.Servers < 3 || n.vouching || c.harmed != nil && c.harmed != n {
+	size := s.setup.Servers
+	if n.isStorage() {
+		size = n.set.size
+	} else if s.setup.Reshapes {
+		size = min(size, 3)
+	}
+	others := slices.DeleteFunc(slices.Clone(c.harmed), func(o *node) bool { return o == n || o.set != n.set })
+	if s.stormy.Err() != nil || n.vouching || 2*(len(others)+1) >= size {
 		return false
 	}
-	c.harmed, n.excused = n, true
+	if n.excused = true; !n.isHarmed() {
+		c.harmed = append(c.harmed, n)
+	}
 	c.harms++
 	return true
 }
 
-// harm changes a server's disk between two of its processes.
+// harm changes a node's disk between two of its processes.
 func (s storm) harm(how string, change func(*node)) {
 	n := s.victim()
 	n.crash(s.dice, s.chance(0.5), func() {
@@ -298,7 +344,7 @@ func (s storm) damage(n *node) {
 	name := pick(s.dice, files...)
 	f, err := n.data.Open(name)
 	if err != nil {
-		return // the server has just removed it
+		return // the node has just removed it
 	}
 	size, _ := f.Size()
 	offset, how := s.Int64N(size+1), pick(s.dice, "removed", "cut", "zeroed", "changed", "changed", "changed")
@@ -318,7 +364,7 @@ func (s storm) damage(n *node) {
 	}
 }
 
-// rot damages a disk under a running server, which may not notice before its next start.
+// rot damages a disk under a running node, which may not notice before its next start.
 func (s storm) rot() {
 	n := s.victim()
 	if !s.mayHarm(n) {

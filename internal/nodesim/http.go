@@ -40,7 +40,7 @@ func (o operator) request(ctx context.Context, n *node, method, path string, bod
 }
 
 func (o operator) anyDoor() (n *node) {
-	o.w.locked(func() { n = pick(o.dice, o.w.cluster.nodes...) })
+	o.w.locked(func() { n = pick(o.dice, o.w.cluster.nodesThat((*node).isDoor)...) })
 	return n
 }
 
@@ -48,7 +48,9 @@ func (o operator) anyDoor() (n *node) {
 func (o operator) scrape() {
 	ctx, cancel := clock.WithTimeout(context.Background(), o.p, time.Second)
 	defer cancel()
-	_, _, _ = o.request(ctx, o.anyDoor(), http.MethodGet, pick(o.dice, "/metrics", "/readyz", "/"), nil)
+	var n *node
+	o.w.locked(func() { n = pick(o.dice, o.w.cluster.nodes...) })
+	_, _, _ = o.request(ctx, n, http.MethodGet, pick(o.dice, "/metrics", "/readyz", "/"), nil)
 	o.call("Activity", &pb.ActivityRequest{}, new(pb.ActivityResponse))
 }
 

@@ -3,6 +3,7 @@ package nodesim
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type stream struct {
 	sent   map[place]*batch
 	stored map[seq]*batch // confirmed or read
 	grants []*check.Call
+	// revoking is the highest token that an operator has asked to revoke.
+	revoking token
 }
 
 // bounds is what a client may count on about a stream at some moment.
@@ -127,6 +130,9 @@ func (l *ledger) granted(lease *driftproof.Lease, began record.Time) (look func(
 	l.noteGrant(lease.Shard(), lease.Token(), lease.Next(), lease.Cursor(), began)
 	return func() {
 		before := l.now()
+		if l.w.setup.Sheltered {
+			l.checkKept(lease)
+		}
 		if !lease.Held() || l.w.setup.WildClocks {
 			return
 		}
@@ -137,6 +143,17 @@ func (l *ledger) granted(lease *driftproof.Lease, began record.Time) (look func(
 			held.HeldUntil = max(held.HeldUntil, before)
 		})
 	}
+}
+
+// checkKept requires that a lease ends only because its holder, its pool or an operator asked for that.
+func (l *ledger) checkKept(lease *driftproof.Lease) {
+	held, draining, err := lease.Held(), context.Cause(lease.Draining()), lease.Err()
+	l.with(lease.Shard(), func(s *stream) {
+		asked := lease.Token() <= s.revoking || errors.Is(draining, driftproof.ErrRecalled)
+		if !asked && (errors.Is(err, driftproof.ErrLost) || !held && draining == nil) {
+			l.w.failf("promise 8: token %d of %s is no longer held (%v), and only storage nodes have had faults", lease.Token(), lease.Shard(), err)
+		}
+	})
 }
 
 func (l *ledger) revoked(shard string, t token, began record.Time) {
@@ -150,7 +167,7 @@ func (l *ledger) offer(d dice, shard string, t token, first seq) *batch {
 	b := &batch{token: t, first: first}
 	l.with(shard, func(s *stream) {
 		// Large events go mostly to one stream, so that it takes several pages.
-		large := l.large < l.w.setup.LargeBytes && (d.chance(0.01) || shard == allShards[0] && d.chance(0.4))
+		large := l.large < l.w.setup.LargeBytes && (d.chance(0.01) || (shard == allShards[0] || l.w.setup.LargeBytes == floodBytes) && d.chance(0.4))
 		for i := range seq(pick(d, 1, 1, 1, 2, 3, 8)) {
 			size := pick(d, 0, 10, 200, 600)
 			if large {

@@ -64,6 +64,7 @@ func (o operator) describe(shard string) driftproof.ShardInfo {
 
 func (o operator) revoke() {
 	info, began := o.describe(pick(o.dice, allShards...)), o.w.ledger.now()
+	o.w.ledger.with(info.Shard, func(s *stream) { s.revoking = max(s.revoking, info.Token) })
 	if info.Token != 0 && o.try(fmt.Sprintf("revoke token %d of %s", info.Token, info.Shard), func(ctx context.Context) error {
 		return o.c.Admin().Revoke(ctx, info.Shard, info.Token)
 	}) {
@@ -80,7 +81,7 @@ func (o operator) transfer() {
 // vouch gives the operator's word for a disk, and only when it is true.
 func (o operator) vouch() {
 	n := pick(o.dice, o.w.cluster.serversNow()...)
-	if o.w.locked(func() { n.vouching = o.w.cluster.harmed != n }); n.vouching {
+	if o.w.locked(func() { n.vouching = !n.isHarmed() }); n.vouching {
 		ctx, cancel := clock.WithTimeout(context.Background(), o.p, 2*time.Second)
 		defer cancel()
 		o.w.notef("%v: vouch for %v: %v", o.p.host, n, o.c.Admin().Vouch(ctx, n.id))
@@ -215,7 +216,7 @@ func (o operator) reshape() {
 	}
 	var n *node
 	o.w.locked(func() {
-		n = storm{o.w, o.dice}.victim()
+		n = storm{o.w, o.dice}.favourLeader(servers)
 		n.excused = true
 	})
 	if o.w.setup.Servers-int(c.lastID)+len(servers) <= 1 && n.id <= uint64(o.w.setup.Servers) {
@@ -223,9 +224,14 @@ func (o operator) reshape() {
 	}
 	o.insist("remove "+n.name, func(ctx context.Context) error { return admin.RemoveMember(ctx, n.id) }, driftproof.ErrRefused)
 	n.retire()
-	o.w.locked(func() { // members are often changed for a reason that has not passed
-		if o.w.stormy.Err() == nil && o.chance(0.6) {
-			faults[pick(o.dice, "kill", "power cut", "blackout", "partition")](storm{o.w, o.dice})
+	o.aftershock()
+}
+
+// aftershock may make a fault at once, since members are often changed for a reason that has not passed.
+func (o operator) aftershock() {
+	o.w.locked(func() {
+		if s := (storm{o.w, o.dice}); s.stormy.Err() == nil && len(s.victims()) > 0 && o.chance(0.6) {
+			faults[pick(o.dice, "kill", "power cut", "blackout", "set outage")](s)
 		}
 	})
 }
@@ -236,6 +242,8 @@ func (o operator) awaitStatus(reached func(driftproof.Status) bool) {
 	}
 }
 
+func isDown(n *node) bool { return n.stop == nil && !n.gone }
+
 // monitor keeps the cluster's status fresh, and notices when a harmed disk is whole again.
 func (c *cluster) monitor(ctx context.Context) {
 	w := c.w
@@ -243,7 +251,7 @@ func (c *cluster) monitor(ctx context.Context) {
 	for w.observer.rest(ctx, 300*time.Millisecond) {
 		var harms int
 		var harmed bool
-		w.locked(func() { harms, harmed = c.harms, c.harmed != nil && c.rotting == 0 })
+		w.locked(func() { harms, harmed = c.harms, c.harmed != nil && c.rotting == 0 && !slices.ContainsFunc(c.harmed, isDown) })
 		short, cancel := clock.WithTimeout(ctx, w.observer, 3*time.Second)
 		status, err := client.Admin().Status(short)
 		if w.expect(short, err, "asking for the status") {

@@ -25,6 +25,10 @@ func (w *world) play() {
 	w.within("the first pool", func() {
 		c = w.cluster.connect(ctx, w.observer, driftproof.Config{})
 		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: pool, Shards: poolShards, RebalanceDelay: 300 * time.Millisecond}), "making the pool")
+		founder := operator{w: w, p: w.observer, c: c, dice: d}
+		for _, size := range s.Sets {
+			founder.addSet(size)
+		}
 	})
 
 	for i := range s.Workers {
@@ -107,6 +111,9 @@ func (w *world) startOperators() {
 	}
 	if s.Reshapes && s.Servers >= 3 {
 		w.operate("keeper of members", operator.reshape)
+	}
+	if s.ChangesSets {
+		w.operate("keeper of sets", operator.changeSets)
 	}
 	if s.Restoring {
 		w.operate("keeper of backups", operator.backUp)

@@ -71,6 +71,7 @@ func watch(p *process, l *driftproof.Lease, look func()) {
 		}
 		p.rest(context.Background(), pause)
 	}
+	look()
 }
 
 // use appends under a lease, for a number of rounds or until it should be given back.

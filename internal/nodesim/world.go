@@ -1,7 +1,7 @@
-// Package nodesim runs whole servers, gateways and clients in one program, under virtual time, with disks and a
+// Package nodesim runs whole servers, storage nodes, gateways and clients in one program, under virtual time, with disks and a
 // network in memory. A seed chooses the cluster, the load, the operator's acts and the faults.
 //
-// It drives the product only through server.Found, server.Start, server.StartGateway, the Go client and HTTP.
+// It drives the product only through server.Found, the server package's Start functions, the Go client and HTTP.
 // Goroutines run in no fixed order, so a seed gives a similar run each time, and not the same one.
 package nodesim
 
@@ -22,6 +22,8 @@ import (
 // setup is what a seed decides before the run begins.
 type setup struct {
 	Servers, Gateways, Workers int
+	// Sets has the sizes of the sets of storage nodes that the cluster has before the load begins.
+	Sets []int
 	// Faults has the kinds that this run draws from. A few kinds at a time go deeper than all at once.
 	Faults        []string
 	FaultGap      time.Duration
@@ -31,17 +33,22 @@ type setup struct {
 	Hiccups       float64
 	// WildClocks lets clocks leave the drift bound, where promise 5 does not hold.
 	WildClocks bool
+	// Sheltered keeps faults to storage nodes, so that no lease may be lost: promise 8.
+	Sheltered bool
 
-	WindowBytes, FanIn, Cores int
-	SnapshotBytes             int64
-	Archive                   bool
+	WindowBytes, RidingBytes, FanIn, Cores int
+	SnapshotBytes, SegmentBytes            int64
+	Archive                                bool
 
 	Lease, AppendGap time.Duration
 	// LargeBytes is how much the run may append in large events.
 	LargeBytes                         int
 	Reshapes, Deletes, Keys, Restoring bool
-	TLS, HTTP, Vouches                 bool
+	TLS, HTTP, Vouches, ChangesSets    bool
 }
+
+// floodBytes is more than a door holds for a set that does not answer.
+const floodBytes = 64 << 20
 
 func newSetup(d dice) setup {
 	const ms = time.Millisecond
@@ -55,8 +62,19 @@ func newSetup(d dice) setup {
 		Lease: pick(d, time.Second, 2*time.Second, 4*time.Second), AppendGap: pick(d, 100*ms, 400*ms), LargeBytes: pick(d, 0, 0, 0, 0, 1<<20, 5<<20),
 		Reshapes: d.chance(0.4), Deletes: d.chance(0.6), Keys: d.chance(0.5), Restoring: d.chance(0.25),
 	}
+	s.RidingBytes, s.SegmentBytes, s.ChangesSets = pick(d, 1, 256, 256, 8<<10), pick[int64](d, 8<<10, 64<<10), d.chance(0.5)
+	for range pick(d, 0, 0, 1, 1, 1, 2) {
+		s.Sets = append(s.Sets, d.setSize())
+	}
+	kinds := slices.Sorted(maps.Keys(faults))
+	if s.Sheltered = len(s.Sets) > 0 && d.chance(0.2); s.Sheltered {
+		kinds, s.WildClocks, s.Reshapes = faultsOfOneNode, false, false
+		if d.chance(0.2) {
+			s.LargeBytes, s.AppendGap = floodBytes, 10*ms
+		}
+	}
 	share := pick(d, 0.15, 0.3, 1)
-	for _, name := range slices.Sorted(maps.Keys(faults)) {
+	for _, name := range kinds {
 		if d.chance(share) {
 			s.Faults = append(s.Faults, name)
 		}
@@ -218,6 +236,7 @@ func (w *world) settle() {
 		if len(left) == 0 {
 			return
 		} else if w.now() > deadline {
+			w.cluster.noteFiles()
 			w.must(fmt.Errorf("%s. The last status: %s", strings.Join(left, "; "), w.cluster.lastStatus()), "no progress with no fault, waiting for")
 		}
 	}

@@ -1,0 +1,123 @@
+package nodesim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof"
+)
+
+// Storage nodes' ids count from here, above those of all servers.
+const firstStorageID = 101
+
+// A set is one of storage nodes, as its operator knows it.
+type set struct {
+	id, size int
+	drained  bool
+}
+
+func (d dice) setSize() int { return pick(d, 3, 3, 3, 5) }
+
+func (c *cluster) newStorageNode(s *set) *node {
+	id := firstStorageID + c.storageNodes
+	c.storageNodes++
+	h := c.w.newHost(fmt.Sprintf("%s-storage%d", c.id, id))
+	n := &node{host: h, c: c, id: id, set: s, data: newDrive(h.dice), witness: newDrive(h.dice)}
+	n.launch()
+	c.w.locked(func() { c.nodes = append(c.nodes, n) })
+	return n
+}
+
+func (n *node) asStorageNode() driftproof.StorageNode {
+	return driftproof.StorageNode{ID: n.id, PeerAddr: n.addr(peerPort)}
+}
+
+func (c *cluster) nodesOf(s *set) (nodes []*node) {
+	c.w.locked(func() { nodes = c.nodesThat(func(n *node) bool { return n.set == s }) })
+	return nodes
+}
+
+// changeSets makes one change. Nodes that it makes needless are turned off as soon as the status says so.
+func (o operator) changeSets() {
+	c := o.w.cluster
+	if len(c.sets) == 0 || len(c.sets) < 3 && o.chance(0.15) {
+		o.addSet(o.setSize())
+		return
+	}
+	switch s := pick(o.dice, c.sets...); {
+	case o.chance(0.4):
+		o.replaceNode(s)
+	case s.drained && o.chance(0.6):
+		o.removeSet(s)
+	case !s.drained && o.chance(0.2):
+		o.drain(0)
+		o.p.rest(o.w.stormy, o.outage())
+		o.resume(0)
+	case s.drained:
+		o.resume(s.id)
+		s.drained = false
+	default:
+		o.drain(s.id)
+		s.drained = true
+	}
+}
+
+func (o operator) addSet(size int) {
+	c, s := o.w.cluster, &set{size: size}
+	var nodes []driftproof.StorageNode
+	for range size {
+		nodes = append(nodes, c.newStorageNode(s).asStorageNode())
+	}
+	o.insist(fmt.Sprintf("add a set of %v", nodes), func(ctx context.Context) (err error) {
+		s.id, err = o.c.Admin().AddSet(ctx, nodes...)
+		return err
+	}, driftproof.ErrRefused)
+	c.sets = append(c.sets, s)
+}
+
+func (o operator) drain(set int) {
+	o.insist(fmt.Sprint("drain set ", set), func(ctx context.Context) error { return o.c.Admin().DrainSet(ctx, set) })
+}
+
+func (o operator) resume(set int) {
+	o.insist(fmt.Sprint("resume set ", set), func(ctx context.Context) error { return o.c.Admin().ResumeSet(ctx, set) })
+}
+
+func (o operator) replaceNode(s *set) {
+	c := o.w.cluster
+	old := pick(o.dice, c.nodesOf(s)...)
+	var lost bool
+	if o.w.locked(func() { lost = o.chance(0.4) && storm{o.w, o.dice}.mayHarm(old) }); lost {
+		o.w.notef("%v is lost for good", old)
+		old.retire()
+	}
+	n := c.newStorageNode(s)
+	o.insist(fmt.Sprintf("replace %v by %v", old, n), func(ctx context.Context) error {
+		_, err := o.c.Admin().ReplaceStorageNode(ctx, old.id, n.asStorageNode())
+		return err
+	}, driftproof.ErrRefused)
+	o.awaitSet(s, func(now driftproof.StorageSet) bool {
+		lists := func(n *node) bool {
+			return slices.ContainsFunc(now.Nodes, func(m driftproof.StorageNodeStatus) bool { return m.ID == n.id })
+		}
+		return lists(n) && !lists(old)
+	})
+	old.retire()
+	o.aftershock()
+}
+
+func (o operator) removeSet(s *set) {
+	c := o.w.cluster
+	o.insist(fmt.Sprint("remove set ", s.id), func(ctx context.Context) error { return o.c.Admin().RemoveSet(ctx, s.id) })
+	o.awaitSet(s, func(now driftproof.StorageSet) bool { return now.State == driftproof.SetRemoved })
+	for _, n := range c.nodesOf(s) {
+		n.retire()
+	}
+	c.sets = slices.DeleteFunc(c.sets, func(other *set) bool { return other == s })
+	o.aftershock()
+}
+
+func (o operator) awaitSet(s *set, reached func(driftproof.StorageSet) bool) {
+	o.awaitStatus(func(status driftproof.Status) bool { return s.id < len(status.Sets) && reached(status.Sets[s.id]) })
+}
