@@ -85,7 +85,9 @@ func Serve(ctx context.Context, clk clock.Clock, conn net.Conn, handle Handler) 
 		}
 		stop := c.showLife(clk, cancel)
 		result, err := handle(ctx, c, t, request)
-		if stop(); err != nil {
+		if stop(); ctx.Err() != nil {
+			return // the work was cut short, and with no answer the caller asks another node
+		} else if err != nil {
 			failure, coded := errors.AsType[*pb.Error](err)
 			if !coded {
 				failure = &pb.Error{Message: strings.ToValidUTF8(err.Error(), "?")}

@@ -30,3 +30,31 @@ func TestACalleeGivesUpOnACallerThatDoesNotAnswer(t *testing.T) {
 		t.Error("the callee got a frame that was never sent")
 	}
 }
+
+// slowToClose is a connection on which a write can overtake Close.
+type slowToClose struct {
+	net.Conn
+	written int
+}
+
+func (c *slowToClose) Close() error { return nil }
+
+func (c *slowToClose) Write(b []byte) (int, error) {
+	c.written += len(b)
+	return 0, net.ErrClosed
+}
+
+func TestACalleeThatStopsDoesNotAnswer(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() { _ = newConn(near).Send(TypeUser) }()
+	ctx, stop := context.WithCancel(t.Context())
+	conn := &slowToClose{Conn: far}
+	Serve(ctx, new(clock.Manual), conn, func(ctx context.Context, _ *Conn, _ wire.Type, _ []byte) ([]byte, error) {
+		stop()
+		return nil, ctx.Err()
+	})
+	if conn.written > 0 {
+		t.Error("the caller was told that its call failed, and so asks no other node")
+	}
+}
