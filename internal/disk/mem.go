@@ -225,6 +225,9 @@ func (m *Mem) Create(name string) (File, error) {
 func (m *Mem) Open(name string) (File, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.dirs[path.Clean(name)] {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EISDIR}
+	}
 	f, err := m.find("open", name)
 	if err != nil {
 		return nil, err
