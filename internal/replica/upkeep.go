@@ -153,12 +153,25 @@ func (r *Replica) expire() {
 		return commit()
 	}
 	for _, src := range sources {
-		if len(applied) > 0 || holds(src.state, r.cfg.ID) { // with no rules, that only clears the own node's last failure
-			_ = r.ask(s.ctx, src, len(applied) == 0, func(h storage.History) error { return h.Expire(s.ctx, src.at, rules) })
+		if len(applied) > 0 {
+			_ = r.ask(s.ctx, src, false, func(h storage.History) error { return h.Expire(s.ctx, src.at, rules) })
+		} else {
+			r.clearExpiry(s, src, rules)
 		}
 	}
 	if s.ctx.Err() == nil {
 		_ = commit()
+	}
+}
+
+// clearExpiry tells the nodes that this server feeds that there are no rules to apply. A node reports its last
+// failure to apply them until it is next asked.
+func (r *Replica) clearExpiry(s *standing, src source, none storage.Retention) {
+	for _, n := range *r.nodes.fed.Load() {
+		report := n.report.Load()
+		if n == r.nodes.own || report != nil && report.Of(src.set).GetProblem() != "" {
+			_ = n.Set(src.set).Expire(s.ctx, storage.At{}, none)
+		}
 	}
 }
 
