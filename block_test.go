@@ -48,8 +48,8 @@ func TestABlockOfTwoMillionShardsOverSixtyFourPartitions(t *testing.T) {
 
 	follower := make(chan string, 1)
 	go func() {
-		for e := range c.Read(ctx, "p/1999999", driftproof.ReadOptions{Follow: true}) {
-			follower <- string(e.Data)
+		for e, err := range c.Read(ctx, "p/1999999", driftproof.ReadOptions{Follow: true}) {
+			follower <- fmt.Sprint(string(e.Data), ", ", err)
 			break
 		}
 	}()
@@ -60,7 +60,7 @@ func TestABlockOfTwoMillionShardsOverSixtyFourPartitions(t *testing.T) {
 	check(t, b.Append([]byte("all"), items...))
 	check(t, b.Append([]byte("one more"), driftproof.Item{Shard: 1_999_999, Data: event(3)}))
 	check(t, b.Append([]byte("idle")))
-	if got := receive(ctx, t, follower); got != "event 1" {
+	if got := receive(ctx, t, follower); got != "event 1, <nil>" {
 		t.Fatalf("a follower got %q", got)
 	}
 	for _, refused := range []error{b.Append(nil, items[0]), b.Append([]byte("x"), items[0], driftproof.Item{Shard: b.First() - 1})} {

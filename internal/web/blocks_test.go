@@ -9,8 +9,8 @@ import (
 )
 
 // save has one part for each word, such as "3a" for the event "a" of shard 3.
-func (g apiGrant) save(number, seq uint64, cursor string, parts ...string) *pb.Batch {
-	b := g.item(seq)
+func (g apiGrant) save(number uint64, cursor string, parts ...string) *pb.Batch {
+	b := g.item(1)
 	b.Save, b.Cursor = number, []byte(cursor)
 	for _, p := range parts {
 		b.Parts = append(b.Parts, &pb.Part{PoolIndex: new(uint32(p[0] - '0')), Events: [][]byte{[]byte(p[1:])}})
@@ -40,10 +40,10 @@ func TestABlockThroughThePublicInterface(t *testing.T) {
 			apiEqual(t, "receiving", err, nil)
 			return outcomes(resp)
 		}
-		apiEqual(t, "new batches", send(g.save(1, 1, "x", "3a", "1b", "3c"), g.save(2, 1, "y"), g.save(3, 1, "z", "3d")), "3 stored")
-		apiEqual(t, "repeats", send(g.save(3, 1, "z", "3d"), g.save(3, 1, "z", "3e"), g.save(3, 1, "z", "2d"), g.save(3, 1, "w", "3d"), g.save(2, 1, "y")),
+		apiEqual(t, "new batches", send(g.save(1, "x", "3a", "1b", "3c"), g.save(2, "y"), g.save(3, "z", "3d")), "3 stored")
+		apiEqual(t, "repeats", send(g.save(3, "z", "3d"), g.save(3, "z", "3e"), g.save(3, "z", "2d"), g.save(3, "w", "3d"), g.save(2, "y")),
 			"1 stored, 1 CODE_CONFLICT, 2 CODE_CONFLICT, 3 CODE_CONFLICT, 4 CODE_TRIMMED")
-		apiEqual(t, "wrong batches", send(g.save(5, 1, "w", "3e"), g.save(4, 1, "w", "3e", "4e"), g.save(4, 1, "", "3e"), g.save(0, 1, "w", "3e"), g.item(1, "e")),
+		apiEqual(t, "wrong batches", send(g.save(5, "w", "3e"), g.save(4, "w", "3e", "4e"), g.save(4, "", "3e"), g.save(0, "w", "3e"), g.item(1, "e")),
 			"0 stored, 0 CODE_OUT_OF_ORDER, 1 CODE_INVALID, 2 CODE_INVALID, 3 CODE_INVALID, 4 CODE_INVALID")
 		apiEqual(t, "the stream", apiText(apiMust(c, c.Read, &pb.ReadRequest{Shard: pool + "/3"}).GetEvents()), "a c d")
 		apiMust(c, c.CloseSession, &pb.CloseSessionRequest{Session: session})

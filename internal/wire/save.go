@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// A save stores a cursor and adds no event to its own stream. A block's save also has parts, which are
+// A Save stores a cursor and adds no event to its own stream. A block's save also has parts, which are
 // events for the block's shards. It travels as one Append, so it has one head, one place in one bundle and
 // one answer. That Append's Count is 0, its Seq is SaveSeq of the number, its events are those of the parts
 // in order, and its Cursor is the coded Save, which is uvarints:

@@ -1,0 +1,56 @@
+// Command nats stores scans from NATS JetStream in Driftproof, each once and in order. Run as many as
+// you like: they share the partitions. docs/partitioned-sources.md explains it.
+//
+// Partition N is the stream SCANS_N, whose subjects are scans.N.PARCEL.
+//
+//	driftproof pool create scans --shards 2000000 --partitions 64
+//	NATS_URL=nats://127.0.0.1:4222 go run .
+package main
+
+import (
+	"context"
+	"hash/fnv"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+
+	"github.com/driftproof/driftproof"
+)
+
+func main() {
+	if err := run(driftproof.Config{}); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(config driftproof.Config) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	conn, err := nats.Connect(os.Getenv("NATS_URL"), nats.MaxReconnects(-1))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	js, err := jetstream.New(conn)
+	if err != nil {
+		return err
+	}
+	client, err := driftproof.Dial(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+
+	return client.WorkBlocks(ctx, "scans", func(b *driftproof.Block) error {
+		log.Printf("partition %d: token %d resumes from %q", b.Index(), b.Token(), b.Cursor())
+		return readAfter(b.Draining(), js, b.Index(), b.Cursor(), func(position []byte, parcel string, scan []byte) error {
+			hash := fnv.New32a()
+			hash.Write([]byte(parcel))
+			return b.Send(context.Background(), position, driftproof.Item{Shard: b.First() + int(hash.Sum32())%b.Len(), Data: scan})
+		})
+	})
+}
