@@ -75,12 +75,19 @@ func (s *storageSets) onTopology(t *pb.Topology) {
 	s.layout.Store(next)
 	for id, set := range t.GetLayout().GetSets() {
 		next.lanes[id].setView(set, slices.Contains(t.GetFullSets(), uint32(id)))
+		next.lanes[id].setDrained(len(next.Owners) > 0 && !slices.Contains(next.Owners, wire.SetID(id)))
 	}
 	for id, n := range old.nodes {
 		if next.nodes[id] != n {
 			s.door.tasks.Go(n.Close)
 		}
 	}
+}
+
+func (s *storing) setDrained(drained bool) {
+	s.pipelineMu.Lock()
+	defer s.pipelineMu.Unlock()
+	s.pipeline.SetDrained(drained)
 }
 
 func (s *storageSets) link(m *pb.SetMember) *nodeLink {

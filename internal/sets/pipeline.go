@@ -24,6 +24,7 @@ type Pipeline[B any] struct {
 	quorum  Quorum
 	nodes   []wire.Receipt // all of the quorum
 	waiting []parcel[B]    // oldest first
+	drained bool
 }
 
 type parcel[B any] struct {
@@ -103,10 +104,17 @@ func (p *Pipeline[B]) SetView(window uint64, q Quorum) {
 	p.submit()
 }
 
+// SetDrained says whether the set has no slots. Its bundles are then submitted with whatever receipts they have, since
+// the leader turns their appends back in any case. Clients thus send them to the new set, even if this one is dead.
+func (p *Pipeline[B]) SetDrained(drained bool) {
+	p.drained = drained
+	p.submit()
+}
+
 func (p *Pipeline[B]) submit() {
 	done := 0
 	for _, w := range p.waiting {
-		if !w.rides && !p.quorum.Met(w.receipts) {
+		if !w.rides && !p.drained && !p.quorum.Met(w.receipts) {
 			break
 		}
 		p.outlet.Submit(w.name, w.receipts, w.bundle)
