@@ -33,7 +33,7 @@ type MemberStatus struct {
 // Health sums up a cluster.
 type Health string
 
-// A cluster takes appends unless it is Down.
+// A cluster takes appends to every shard unless it is Down.
 const (
 	Healthy  Health = "healthy"
 	Degraded Health = "degraded"

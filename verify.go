@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,19 +16,19 @@ import (
 // digestPatience is how long Verify waits for a sign of life from a server.
 const digestPatience = 10 * time.Second
 
-// Verification compares the servers at one log position.
+// Verification compares the servers and the storage nodes at one log position.
 type Verification struct {
 	Index uint64
-	// Events is how many events each server read. Those in object storage are not among them.
+	// Events is how many events one copy of every set has. Those in object storage are not among them.
 	Events uint64
-	// Servers are the ids of those that were compared.
-	Servers []uint64
-	// Problems names each difference, and each server that could not be compared. With none, all agree.
+	// Servers and StorageNodes are the ids of those that were compared.
+	Servers, StorageNodes []uint64
+	// Problems names each node that differs from the others, or could not be compared. With none, all agree.
 	Problems []string
 }
 
-// Verify has every server read its state and all the history on its disk, and compares the results.
-// Appends go on meanwhile. It takes about a second for each two million events.
+// Verify has every server read its state, and every node all the history on its disk, and compares the
+// results. Appends go on meanwhile. It takes about a second for each two million events.
 func (a Admin) Verify(ctx context.Context) (Verification, error) {
 	status, err := a.Status(ctx)
 	if err != nil {
@@ -47,20 +48,70 @@ func (a Admin) Verify(ctx context.Context) (Verification, error) {
 	if ctx.Err() != nil {
 		return Verification{}, context.Cause(ctx)
 	}
-	var first *pb.Digest
+	v.compare(status, digests, failures)
+	return v, nil
+}
+
+// compare takes a digest or a failure for each of the status's members.
+func (v *Verification) compare(status Status, digests []*pb.Digest, failures []error) {
+	var states []*pb.CopyDigest
+	copies := map[uint32][]*pb.CopyDigest{}
+	answered := map[uint64]bool{}
 	for i, m := range status.Members {
-		if failures[i] != nil {
+		if answered[m.ID] = true; failures[i] != nil {
 			v.Problems = append(v.Problems, fmt.Sprintf("server %d could not be compared: %v", m.ID, failures[i]))
 			continue
 		}
-		if v.Servers = append(v.Servers, m.ID); first == nil {
-			first, v.Events = digests[i], digests[i].GetEvents()
-		}
-		for _, what := range differences(first, digests[i]) {
-			v.Problems = append(v.Problems, fmt.Sprintf("servers %d and %d differ in %s", v.Servers[0], m.ID, what))
+		v.Servers, states = append(v.Servers, m.ID), append(states, &pb.CopyDigest{Node: m.ID, Digest: &pb.Digest{State: digests[i].GetState()}})
+		for _, c := range digests[i].GetCopies() {
+			if answered[c.GetNode()] = true; c.GetProblem() != "" {
+				v.Problems = append(v.Problems, fmt.Sprintf("storage node %d of set %d could not be compared: %s", c.GetNode(), c.GetSet(), c.GetProblem()))
+				continue
+			}
+			if copies[c.GetSet()] = append(copies[c.GetSet()], c); c.GetNode() != m.ID {
+				v.StorageNodes = append(v.StorageNodes, c.GetNode())
+			}
 		}
 	}
-	return v, nil
+	slices.Sort(v.StorageNodes)
+	v.findOutliers(states)
+	for _, set := range status.Sets {
+		for _, n := range set.Nodes {
+			if !answered[n.ID] {
+				v.Problems = append(v.Problems, fmt.Sprintf("storage node %d of set %d could not be compared: no server read it", n.ID, set.ID))
+			}
+		}
+	}
+	for _, set := range slices.Sorted(maps.Keys(copies)) {
+		v.Events += v.findOutliers(copies[set]).GetEvents()
+	}
+}
+
+// findOutliers names the copies that differ from the most common one, and returns that one.
+func (v *Verification) findOutliers(copies []*pb.CopyDigest) (common *pb.Digest) {
+	var most []uint64
+	for _, c := range copies {
+		var same []uint64
+		for _, other := range copies {
+			if len(differences(c.GetDigest(), other.GetDigest())) == 0 {
+				same = append(same, other.GetNode())
+			}
+		}
+		if len(same) > len(most) {
+			most, common = same, c.GetDigest()
+		}
+	}
+	slices.Sort(most)
+	for _, c := range copies {
+		name := fmt.Sprintf("server %d", c.GetNode())
+		if slices.Contains(v.StorageNodes, c.GetNode()) {
+			name = fmt.Sprintf("storage node %d of set %d", c.GetNode(), c.GetSet())
+		}
+		for _, what := range differences(c.GetDigest(), common) {
+			v.Problems = append(v.Problems, fmt.Sprintf("%s differs from %v in %s", name, most, what))
+		}
+	}
+	return common
 }
 
 func (a Admin) digest(ctx context.Context, server, index uint64) (*pb.Digest, error) {
@@ -76,7 +127,7 @@ func (a Admin) digest(ctx context.Context, server, index uint64) (*pb.Digest, er
 
 func differences(a, b *pb.Digest) (found []string) {
 	if !bytes.Equal(a.GetState(), b.GetState()) {
-		found = append(found, "their state")
+		found = append(found, "its state")
 	}
 	if a.GetEndedRanges() != b.GetEndedRanges() {
 		found = append(found, "the ranges of ended tokens")
@@ -87,7 +138,7 @@ func differences(a, b *pb.Digest) (found []string) {
 			same++
 		}
 		after := a.GetArchived() + (a.GetIndex()-a.GetArchived())*uint64(same)/uint64(max(len(x), 1))
-		found = append(found, fmt.Sprintf("their events (%d and %d of them), first soon after log index %d", a.GetEvents(), b.GetEvents(), after))
+		found = append(found, fmt.Sprintf("its events (%d against %d), first soon after log index %d", a.GetEvents(), b.GetEvents(), after))
 	}
 	return found
 }

@@ -26,6 +26,23 @@ groups:
           summary: "One more failure would leave the cluster without a majority."
           runbook: docs/runbook.md#driftproofnospareserver
 
+      # Only the leader reports on sets. Set 0 is the servers, which the alert above covers.
+      - alert: DriftproofSetStopped
+        expr: max by (job, set) (driftproof_set_stopped) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Storage set {{ $labels.set }} has stopped, so its shards take no appends."
+          runbook: docs/runbook.md#driftproofsetstopped
+
+      - alert: DriftproofNoSpareStorageNode
+        expr: max by (job, set) (driftproof_set_nodes_well) <= floor(max by (job, set) (driftproof_set_nodes{set!="0"} > 1) / 2) + 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "One more failure would leave storage set {{ $labels.set }} without a majority."
+          runbook: docs/runbook.md#driftproofnosparestoragenode
+
       - alert: DriftproofNodeDown
         expr: up{job=~"driftproof.*"} == 0
         for: 5m

@@ -375,3 +375,35 @@ tests:
             exp_annotations:
               summary: "The certificate of a expires within two weeks."
               runbook: docs/runbook.md#driftproofcertificateexpiring
+
+  - name: SetStopped
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_set_stopped{job="driftproof",instance="a",set="0"}', values: '0x90'}
+      - {series: 'driftproof_set_stopped{job="driftproof",instance="a",set="1"}', values: '0x29 1x60'}
+    alert_rule_test:
+      - {alertname: DriftproofSetStopped, eval_time: 29m}
+      - alertname: DriftproofSetStopped
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {job: driftproof, set: "1", severity: page}
+            exp_annotations:
+              summary: "Storage set 1 has stopped, so its shards take no appends."
+              runbook: docs/runbook.md#driftproofsetstopped
+
+  - name: NoSpareStorageNode
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_set_nodes{job="driftproof",instance="a",set="1"}', values: '3x90'}
+      - {series: 'driftproof_set_nodes_well{job="driftproof",instance="a",set="1"}', values: '3x29 2x60'}
+      - {series: 'driftproof_set_nodes{job="driftproof",instance="a",set="2"}', values: '5x90'}
+      - {series: 'driftproof_set_nodes_well{job="driftproof",instance="a",set="2"}', values: '5x29 4x60'}
+    alert_rule_test:
+      - {alertname: DriftproofNoSpareStorageNode, eval_time: 29m}
+      - alertname: DriftproofNoSpareStorageNode
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {job: driftproof, set: "1", severity: page}
+            exp_annotations:
+              summary: "One more failure would leave storage set 1 without a majority."
+              runbook: docs/runbook.md#driftproofnosparestoragenode

@@ -1,4 +1,4 @@
-# One job for each cluster, with a name that starts with "driftproof". List every server's and gateway's door.
+# One job for each cluster, with a name that starts with "driftproof". List every server, gateway and storage node.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -8,7 +8,8 @@
 //
 // and the end holds the SHA-256 of every byte before it, its own kind and size included. A run's pieces
 // have one size, except that the last may be shorter. Its name comes after them, since a run that is
-// written anew, without its trimmed events, has none until then.
+// written anew, without its trimmed events, has none until then. If its source fails first, a void record
+// takes the name's place, and those pieces count for nothing.
 //
 // In version 1 each run is one piece, and follows its name.
 package backup
@@ -16,6 +17,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -48,6 +50,7 @@ const (
 	kindRunName
 	kindPiece
 	kindEnd
+	kindVoid
 )
 
 // A server's door gives out a backup in answer to a POST to Path. If it fails after the first
@@ -109,14 +112,16 @@ func (w *Writer) record(k kind, body []byte) error {
 // Write adds the next bytes of the state.
 func (w *Writer) Write(state []byte) (int, error) { return len(state), w.record(kindState, state) }
 
-// Run adds a run. write writes all of its bytes, and returns what they were.
+// Run adds a run. write writes all of its bytes, and returns what they were. If it fails, the backup
+// goes on as if it had not been called.
 func (w *Writer) Run(write func(io.Writer) (run.Info, error)) error {
 	info, err := write((*pieceWriter)(w))
-	if err != nil {
-		return err
+	if len(w.piece) > 0 {
+		_ = w.record(kindPiece, w.piece)
 	}
-	_ = w.record(kindPiece, w.piece)
-	w.piece = w.piece[:0]
+	if w.piece = w.piece[:0]; err != nil {
+		return cmp.Or(w.record(kindVoid, nil), err)
+	}
 	return w.record(kindRunName, []byte(info.Name()))
 }
 
@@ -214,7 +219,7 @@ func scan(src io.Reader) (c contents, err error) {
 			return c, s.err
 		}
 		k, at := kind(head[0]), place{s.offset, int64(binary.LittleEndian.Uint64(head[1:]))}
-		if k < kindManifest || k > kindEnd || at.size < 0 || at.size > maxSmall && k != kindState && k != kindPiece {
+		if k < kindManifest || k > kindVoid || at.size < 0 || at.size > maxSmall && k != kindState && k != kindPiece {
 			return c, damaged("the record at offset %d makes no sense", at.offset-recordHeader)
 		}
 		switch k {
@@ -237,6 +242,10 @@ func scan(src io.Reader) (c contents, err error) {
 			}
 			if s.pass(io.Discard, at.size); s.err == nil && !c.runPlaces[len(c.runPlaces)-1].add(at) {
 				return c, damaged("the piece of a run at offset %d has the wrong size", at.offset)
+			}
+		case kindVoid:
+			if s.pass(io.Discard, at.size); previous == kindPiece {
+				c.runPlaces = c.runPlaces[:len(c.runPlaces)-1]
 			}
 		case kindEnd:
 			return c, s.end(at.size)

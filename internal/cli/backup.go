@@ -53,13 +53,9 @@ func (c backupCmd) Run(a *app) error {
 	}
 	var manifest backup.Manifest
 	var from string
+	var began bool
 	take := func(dst io.Writer) (err error) {
-		for _, from = range doors {
-			var began bool
-			if manifest, began, err = a.download(from, dst); err == nil || began || a.ctx.Err() != nil {
-				break
-			}
-		}
+		manifest, began, err = a.download(from, dst)
 		if err != nil && a.ctx.Err() != nil {
 			return errInterrupted
 		} else if err != nil {
@@ -67,12 +63,16 @@ func (c backupCmd) Run(a *app) error {
 		}
 		return nil
 	}
-	if c.File == "-" {
-		if err = privateStdout(); err == nil {
+	for _, from = range doors {
+		// A file can be begun again from the next server. What went to standard output cannot be taken back.
+		if c.File != "-" {
+			err = writeWhole(c.File, take)
+		} else if err = privateStdout(); err == nil {
 			err = take(os.Stdout)
 		}
-	} else {
-		err = writeWhole(c.File, take)
+		if err == nil || began && c.File == "-" || a.ctx.Err() != nil {
+			break
+		}
 	}
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "Copied from %s: %s.\n", from, describeBackup(manifest))

@@ -17,7 +17,7 @@ type statusCmd struct {
 }
 
 func (statusCmd) Help() string {
-	return `The cluster is healthy, degraded or down. The exit code is 0 only if it can take appends, which a degraded one can; with --wait, only if it is healthy. Lag is in log entries. With no leader the totals are the last that a server knew, and in JSON they are null if none can say.
+	return `The cluster is healthy, degraded or down. The exit code is 0 only if every shard can take appends, as in a degraded cluster; with --wait, only if it is healthy. Lag is in log entries. With no leader the totals are the last that a server knew, and in JSON they are null if none can say.
 
 Examples:
 

@@ -46,7 +46,7 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply replyFunc) {
 	switch req.GetBody().(type) {
 	case nil:
 		reply(failure(pb.Code_CODE_UNSUPPORTED_VERSION, "this node does not know the request: it may be older than the client"))
-	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_SetSteps, *pb.Request_Compare, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
+	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_SetSteps, *pb.Request_ChangeSet, *pb.Request_Compare, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
 		reply(failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
 	case *pb.Request_Status:
 		go func() { reply(wire.AppendMessage(nil, d.status(req.GetKeyId()))) }()

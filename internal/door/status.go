@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 )
 
 const (
@@ -109,6 +110,8 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		}
 	case diskFull:
 		down = "appends are refused for lack of disk space: trim streams or add space"
+	case slices.ContainsFunc(status.GetSets(), sets.Stopped):
+		down = "some shards take no appends, because their storage set has stopped"
 	default:
 		return status
 	}

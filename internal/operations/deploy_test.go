@@ -22,7 +22,7 @@ import (
 func TestSIGHUPEndsNoNode(t *testing.T) {
 	t.Parallel()
 	for secure, said := range map[bool]string{true: "got SIGHUP, and reloaded", false: "got SIGHUP, and has no certificates"} {
-		c := start(t, local.Config{Servers: 1, Gateways: 1, Secure: secure})
+		c := start(t, local.Config{Servers: 1, Gateways: 1, StorageSets: 1, Secure: secure})
 		for _, n := range c.Nodes() {
 			check(t, n.Signal(syscall.SIGHUP))
 			eventually(t, func() error {
@@ -79,6 +79,12 @@ func TestKubernetesKeepsServersApartAndUp(t *testing.T) {
 	equal("a volume must land where its server fits", found("spec.initContainers.resources"), server("spec.containers.resources"))
 	equal("a rolling update ignores the budget", set("spec.updateStrategy.type"), "OnDelete")
 	equal("one server at a time", manifest(t, "statefulset.yaml", "PodDisruptionBudget")("spec.maxUnavailable"), 1)
+
+	storage, budget := manifest(t, "storage-set.yaml", "StatefulSet"), manifest(t, "storage-set.yaml", "PodDisruptionBudget")
+	equal("storage nodes must avoid their own set", storage("spec.template."+apart+"labelSelector.matchLabels"), storage("spec.template.metadata.labels"))
+	equal("a set has its own budget", budget("spec.selector.matchLabels"), storage("spec.template.metadata.labels"))
+	equal("roll.sh takes one name for all", storage("spec.template.metadata.labels.app"), budget("metadata.name"))
+	equal("one storage node at a time", budget("spec.maxUnavailable"), 1)
 }
 
 // fakeKubectl stands for a cluster whose outdated pods are files. It refuses every other eviction, as the budget would.
@@ -112,12 +118,13 @@ func TestRollOnlyEvicts(t *testing.T) {
 	}
 	fails(t, roll(), "Forbidden")
 	check(t, os.Remove(filepath.Join(dir, "forbidden")))
-	check(t, contains(succeeds(t, roll()), "restarting driftproof-1", "restarting driftproof-2", "restarting driftproof-3", "all 3 servers"))
+	check(t, contains(succeeds(t, roll()), "restarting driftproof-1", "restarting driftproof-2", "restarting driftproof-3", "all 3 nodes"))
 }
 
 func TestUnitsRestartAndHideNothingDocumented(t *testing.T) {
 	for unit, wanted := range map[string][]string{
 		"driftproof":         {"Restart=always", "ProtectSystem=full", "EnvironmentFile=-/etc/driftproof/environment"},
+		"driftproof-storage": {"Restart=always", "ProtectSystem=full", "EnvironmentFile=-/etc/driftproof/environment"},
 		"driftproof-gateway": {"Restart=always"},
 	} {
 		text := readFile(t, fmt.Sprintf("../../deploy/systemd/%s.service", unit))

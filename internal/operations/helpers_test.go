@@ -30,7 +30,13 @@ const patience = 90 * time.Second
 
 const commandEnv = "BE_DRIFTPROOF"
 
+// smallRunsEnv makes a node's runs so small that a test can fill and merge many.
+const smallRunsEnv = "SMALL_RUNS"
+
 func TestMain(m *testing.M) {
+	if local.IsChild() && os.Getenv(smallRunsEnv) != "" {
+		os.Exit(cli.MainWithRuns(os.Args[1:], cli.RunShape{WindowBytes: 256 << 10, FanIn: 3}))
+	}
 	if cli.RunIfChild(); os.Getenv(commandEnv) != "" {
 		os.Exit(cli.Main(os.Args[1:]))
 	}

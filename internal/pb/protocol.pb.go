@@ -2011,7 +2011,7 @@ type Digest struct {
 	// Of the events of each of some equal stretches of the log, from `archived` to `index`.
 	Stretches   []uint64 `protobuf:"fixed64,6,rep,packed,name=stretches,proto3" json:"stretches,omitempty"`
 	EndedRanges uint64   `protobuf:"fixed64,7,opt,name=ended_ranges,json=endedRanges,proto3" json:"ended_ranges,omitempty"`
-	// In place of the four above, the same for each copy of a set that this server read: its own, and its share of the storage nodes'.
+	// Each copy of a set that this server read: its own, which the four fields above add up, and its share of the storage nodes'.
 	Copies        []*CopyDigest `protobuf:"bytes,8,rep,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

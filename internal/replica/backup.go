@@ -141,6 +141,7 @@ type export struct {
 func (r *Replica) startExport(ctx context.Context, src source, first func(wire.ShardID) wire.Seq) *export {
 	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{})}
 	var out *backup.Writer
+	after := uint64(state.Origin) // if a node fails, the next goes on from here
 	add := func(write func(io.Writer) (run.Info, error)) error {
 		if out == nil {
 			close(e.ready)
@@ -150,16 +151,17 @@ func (r *Replica) startExport(ctx context.Context, src source, first func(wire.S
 				return ctx.Err()
 			}
 		}
-		return out.Run(write)
+		return out.Run(func(w io.Writer) (run.Info, error) {
+			info, err := write(w)
+			if err == nil {
+				after = info.Through
+			}
+			return info, err
+		})
 	}
 	r.tasks.Go(func() {
 		defer close(e.done)
-		_ = r.ask(ctx, src, false, func(h storage.History) error {
-			if e.err = h.Export(ctx, src.at, first, add); out != nil {
-				return nil // another node cannot take over halfway
-			}
-			return e.err
-		})
+		e.err = r.ask(ctx, src, false, func(h storage.History) error { return h.Export(ctx, after, src.at, first, add) })
 	})
 	return e
 }

@@ -69,7 +69,6 @@ func (c *Caretaker) Ready() error {
 func (c *Caretaker) Metrics() metrics.Collector {
 	return func(m metrics.Sink) {
 		report, _ := c.node.Report(context.Background())
-		m.Gauge("storage_node_sets", "Sets whose files this storage node has. Only storage nodes report it.", float64(len(report.GetSets())))
 		m.Flag("problem", problemHelp, c.Ready() != nil)
 		sumUp(report).report(m)
 		reportDisk(m, unclaimed(report), c.fillRate.Load())

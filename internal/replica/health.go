@@ -38,8 +38,10 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 		}
 		switch q := sets.QuorumOf(v); {
 		case !v.OnServers && !q.Met(sets.Receipts(answering)):
-			set.Problem = sets.NoMajority
-		case !v.OnServers && !q.Met(sets.Receipts(roomy)):
+			if set.Problem = sets.NoMajority; v.Drained {
+				set.Problem = sets.Unreadable
+			}
+		case !v.OnServers && !v.Drained && !q.Met(sets.Receipts(roomy)):
 			set.Problem, h.full = sets.NoSpace, append(h.full, uint32(v.ID))
 		case len(v.GetNext()) > 0 || v.OnServers && !sets.SameNodes(v.GetMembers(), voters):
 			set.Problem = sets.Changing
@@ -64,16 +66,17 @@ func (r *Replica) describeSets() []*pb.StorageSet {
 func (h *setsHealth) report(m metrics.Sink) {
 	for _, set := range h.sets {
 		id := fmt.Sprint(set.GetId())
-		whole := 0
+		whole, bytes := 0, uint64(0)
 		for _, node := range set.GetNodes() {
-			if node.GetProblem() == "" {
+			if bytes = max(bytes, node.GetSealedBytes()); node.GetProblem() == "" {
 				whole++
 			}
 		}
 		m.Gauge("set_nodes", "Nodes that a storage set lists. Only the leader reports on sets.", float64(len(set.GetNodes())), "set", id)
 		m.Gauge("set_nodes_well", "Those of a set's nodes that are whole and working copies.", float64(whole), "set", id)
 		m.Gauge("set_slots", "How many of the 256 slots send their appends to a set.", float64(set.GetSlots()), "set", id)
-		m.Flag("set_stopped", "1 if a set has no majority that answers and has disk space.", set.GetProblem() == sets.NoMajority || set.GetProblem() == sets.NoSpace, "set", id)
+		m.Gauge("set_sealed_bytes", "Size of one copy of a set's sealed history.", float64(bytes), "set", id)
+		m.Flag("set_stopped", "1 if a set cannot take its shards' appends, for lack of nodes or of disk space.", sets.Stopped(set), "set", id)
 	}
 }
 

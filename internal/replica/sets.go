@@ -26,7 +26,7 @@ func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response
 			return err
 		}
 		for _, node := range fresh {
-			if err := a.checkNewNode(ctx, node); err != nil {
+			if err := a.checkNewNode(ctx, node, command.GetSet()); err != nil {
 				return err
 			}
 		}
@@ -44,7 +44,7 @@ func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response
 }
 
 // checkNewNode refuses a node that could not serve. A set of such nodes would stop its share of all appends.
-func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember) error {
+func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, set uint32) error {
 	if slices.ContainsFunc(r.Members(), func(m *pb.Member) bool { return m.GetId() == node.GetId() }) || node.GetId() == 0 {
 		return pb.Errorf(pb.Code_CODE_INVALID, "a storage node needs an id above 0 that no server has, and %d is not that", node.GetId())
 	}
@@ -59,8 +59,8 @@ func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember) error {
 		return r.unavailable("ran out of time while it checked the new storage nodes")
 	case err != nil:
 		trouble = fmt.Sprintf("does not answer at %s (%v): start it with `driftproof storage` first", node.GetPeerAddr(), err)
-	case slices.ContainsFunc(report.GetSets(), func(s *pb.SetReport) bool { return s.GetSet() == 0 }):
-		trouble = "has a server's data folder: start it on an empty one"
+	case slices.ContainsFunc(report.GetSets(), func(s *pb.SetReport) bool { return s.GetSet() != set }):
+		trouble = "still has the files of another set: start it on an empty folder"
 	case unclaimed(report) < diskReserve:
 		trouble = lacksReserve
 	default:

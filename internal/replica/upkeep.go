@@ -128,7 +128,9 @@ func (r *Replica) expire() {
 		if int(id) >= r.machine.Shards() {
 			return storage.Limit{}
 		}
-		return limitOf(r.machine.Retention(id))
+		limit := limitOf(r.machine.Retention(id))
+		limit.Moved = limit.Bytes > 0 && hasMoved(r.machine, id)
+		return limit
 	}
 	batch := new(pb.TrimMany)
 	commit := func() error {
@@ -152,10 +154,10 @@ func (r *Replica) expire() {
 		}
 		return commit()
 	}
-	for _, src := range sources {
-		if len(applied) > 0 {
-			_ = r.ask(s.ctx, src, false, func(h storage.History) error { return h.Expire(s.ctx, src.at, rules) })
-		} else {
+	if len(applied) > 0 {
+		r.expireSets(s.ctx, sources, rules)
+	} else {
+		for _, src := range sources {
 			r.clearExpiry(s, src, rules)
 		}
 	}

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"fmt"
+	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,46 +79,54 @@ func (r *Replica) beginVerification() {
 		if _, v.err = r.stream(snapshot, state); v.err != nil {
 			return
 		}
-		var d storage.Digest
-		for i := 0; i < len(sources) && v.err == nil; i++ {
-			v.err = r.addDigest(ctx, &d, sources[i], checkpoints[i])
-		}
-		if v.err == nil {
-			v.digest = &pb.Digest{Index: v.index, State: state.Sum(nil), Archived: d.Archived, Events: d.Events, Stretches: d.Stretches[:], EndedRanges: d.Ended}
-		}
+		v.digest = &pb.Digest{Index: v.index, State: state.Sum(nil)}
+		v.err = r.digestCopies(ctx, v.digest, sources, checkpoints)
 	})
 }
 
-// addDigest adds a set's history to the sum. It reads this server's own copy. The copies of a set that is not
-// on the servers are shared out among them, so that comparing the servers' sums compares every node.
-func (r *Replica) addDigest(ctx context.Context, sum *storage.Digest, src source, at storage.Checkpoint) error {
-	nodes := []*storageNode{r.nodes.own}
-	if !holds(src.state, r.cfg.ID) {
-		servers, members := r.standing.Load().Members, sets.Nodes(src.state)
-		own := max(slices.IndexFunc(servers, func(m *pb.Member) bool { return m.GetId() == r.cfg.ID }), 0)
-		nodes = nil
-		for i := own % len(members); i < len(members); i += len(servers) {
-			nodes = append(nodes, r.storageNode(members[i]))
+// digestCopies reads this server's own copies, and at the same time its share of the storage nodes'.
+func (r *Replica) digestCopies(ctx context.Context, sum *pb.Digest, sources []source, checkpoints []storage.Checkpoint) error {
+	read := func(n *storageNode, src source) *pb.CopyDigest {
+		d, err := n.Set(src.set).Digest(ctx, src.at, checkpoints[src.set])
+		if err != nil {
+			return &pb.CopyDigest{Set: uint32(src.set), Node: n.id, Problem: strings.ToValidUTF8(err.Error(), "?")}
+		}
+		return &pb.CopyDigest{Set: uint32(src.set), Node: n.id,
+			Digest: &pb.Digest{Index: sum.Index, Archived: d.Archived, Events: d.Events, Stretches: d.Stretches[:], EndedRanges: d.Ended}}
+	}
+	servers := r.standing.Load().Members
+	own := slices.IndexFunc(servers, func(m *pb.Member) bool { return m.GetId() == r.cfg.ID })
+	var reading sync.WaitGroup
+	var remote []**pb.CopyDigest
+	for _, src := range sources {
+		for i, m := range sets.Nodes(src.state) {
+			if own >= 0 && i%len(servers) == own && !holds(sources[0].state, m.GetId()) {
+				result := new(*pb.CopyDigest)
+				remote = append(remote, result)
+				reading.Go(func() { *result = read(r.storageNode(m), src) })
+			}
 		}
 	}
-	var first storage.Digest
-	for i, n := range nodes {
-		d, err := n.Set(src.set).Digest(ctx, src.at, at)
-		switch {
-		case err != nil && n != r.nodes.own:
-			return fmt.Errorf("storage node %d: %w", n.id, err)
-		case err != nil:
-			return err
-		case i > 0 && d != first:
-			return fmt.Errorf("storage nodes %d and %d differ in the history of set %d", nodes[0].id, n.id, src.set)
+	defer func() {
+		reading.Wait()
+		for _, result := range remote {
+			sum.Copies = append(sum.Copies, *result)
 		}
-		first = d
-	}
-	if sum.Events, sum.Ended = sum.Events+first.Events, sum.Ended+first.Ended; src.set == 0 {
-		sum.Archived = first.Archived
-	}
-	for i, stretch := range first.Stretches {
-		sum.Stretches[i] += stretch
+	}()
+	sum.Stretches = make([]uint64, len(storage.Digest{}.Stretches))
+	for _, src := range sources {
+		if !holds(src.state, r.cfg.ID) {
+			continue
+		}
+		c := read(r.nodes.own, src)
+		if c.Problem != "" {
+			return errors.New(c.Problem)
+		}
+		sum.Copies, sum.Archived = append(sum.Copies, c), cmp.Or(sum.Archived, c.Digest.Archived)
+		sum.Events, sum.EndedRanges = sum.Events+c.Digest.Events, sum.EndedRanges+c.Digest.EndedRanges
+		for i, stretch := range c.Digest.Stretches {
+			sum.Stretches[i] += stretch
+		}
 	}
 	return nil
 }

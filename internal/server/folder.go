@@ -88,7 +88,7 @@ func (f *folder) checkLabel(names []string) error {
 		case parts[1] != folderFormat:
 			return fmt.Errorf("the data folder %s has format %s, and this program reads %s: use a newer Driftproof", f.dir, parts[1], folderFormat)
 		default:
-			owners = append(owners, fmt.Sprintf("server %s of cluster %s", parts[3], parts[2]))
+			owners = append(owners, fmt.Sprintf("node %s of cluster %s", parts[3], parts[2]))
 		}
 	}
 	switch {

@@ -10,13 +10,10 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -24,7 +21,6 @@ import (
 type setsCluster struct {
 	*historyCluster
 	seeds []*pb.Member
-	door  *door.Door
 	port  int
 	nodes map[uint64]*server.Storage
 }
@@ -39,11 +35,7 @@ func startSetsCluster(t *testing.T) *setsCluster {
 	for _, s := range c.layout.Servers {
 		c.seeds = append(c.seeds, s.Member())
 	}
-	network := transport.New(transport.Config{Cluster: c.layout.ID})
-	c.door = door.Start(door.Config{Cluster: c.layout.ID, Seeds: c.seeds, Net: network, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(func() {
-		c.door.Close()
-		network.Close()
 		for _, n := range c.nodes {
 			c.check(n.Stop())
 		}
@@ -52,8 +44,8 @@ func startSetsCluster(t *testing.T) *setsCluster {
 	return c
 }
 
-func (c *setsCluster) member(id uint64) *pb.SetMember {
-	return &pb.SetMember{Id: id, PeerAddr: fmt.Sprintf("127.0.0.1:%d", c.port+int(id-firstStorageID))}
+func (c *setsCluster) member(id uint64) driftproof.StorageNode {
+	return driftproof.StorageNode{ID: id, PeerAddr: fmt.Sprintf("127.0.0.1:%d", c.port+int(id-firstStorageID))}
 }
 
 // startStorage starts a node with an empty disk.
@@ -73,14 +65,9 @@ func (c *setsCluster) stopStorage(ids ...uint64) {
 	}
 }
 
-// change acts on set 1.
-func (c *setsCluster) change(action pb.SetRequest_Action, ids ...uint64) {
+func (c *setsCluster) addSet() {
 	c.t.Helper()
-	req := &pb.SetRequest{Action: action, Set: 1}
-	for _, id := range ids {
-		req.Members = append(req.Members, c.member(id))
-	}
-	_, err := c.door.Call(c.ctx, &pb.Key{}, &pb.Request{Body: &pb.Request_ChangeSet{ChangeSet: req}})
+	_, err := c.client.Admin().AddSet(c.ctx, c.member(11), c.member(12), c.member(13))
 	c.check(err)
 }
 
@@ -117,7 +104,7 @@ func TestSetsAreAddedChangedAndRemovedUnderLoad(t *testing.T) {
 	}
 	busy()
 	c.startStorage(11, 12, 13)
-	c.change(pb.SetRequest_ACTION_ADD, 11, 12, 13)
+	c.addSet()
 	c.healthy()
 	busy()
 	c.wantAgreement()
@@ -125,7 +112,8 @@ func TestSetsAreAddedChangedAndRemovedUnderLoad(t *testing.T) {
 	c.stopStorage(11)
 	busy()
 	c.startStorage(14)
-	c.change(pb.SetRequest_ACTION_REPLACE, 12, 13, 14)
+	_, err := c.client.Admin().ReplaceStorageNode(c.ctx, 11, c.member(14))
+	c.check(err)
 	c.healthy()
 	c.stopStorage(12)
 	busy()
@@ -133,9 +121,9 @@ func TestSetsAreAddedChangedAndRemovedUnderLoad(t *testing.T) {
 	c.healthy()
 	c.wantAgreement()
 
-	c.change(pb.SetRequest_ACTION_DRAIN)
+	c.check(c.client.Admin().DrainSet(c.ctx, 1))
 	busy()
-	c.change(pb.SetRequest_ACTION_REMOVE)
+	c.check(c.client.Admin().RemoveSet(c.ctx, 1))
 	c.healthy()
 	c.stopStorage(12, 13, 14)
 	busy()
@@ -149,7 +137,7 @@ func TestASetWithoutAMajorityStopsOnlyItsOwnShards(t *testing.T) {
 	c := startSetsCluster(t)
 	c.check(c.write(30))
 	c.startStorage(11, 12, 13)
-	c.change(pb.SetRequest_ACTION_ADD, 11, 12, 13)
+	c.addSet()
 	c.check(c.write(30))
 	c.healthy()
 	c.readBack()

@@ -10,6 +10,8 @@ import (
 const (
 	NoMajority = "it has no majority, so its shards take no appends"
 	NoSpace    = "too few of its nodes have disk space, so its shards take no appends"
+	// Unreadable stands for NoMajority in a set that takes no appends in any case.
+	Unreadable = "it has no majority, so reads of its events, feeds and backups may have to wait"
 	Changing   = "its members are changing"
 )
 
@@ -42,4 +44,9 @@ func (v View) stage(servers View) string {
 		return pb.SetRemoving
 	}
 	return pb.SetRemoved
+}
+
+// Stopped reports whether a set has shards and cannot take their appends.
+func Stopped(set *pb.StorageSet) bool {
+	return set.GetProblem() == NoMajority || set.GetProblem() == NoSpace
 }

@@ -51,9 +51,9 @@ type History interface {
 	Expire(ctx context.Context, at At, rules Retention) error
 	// Digest reads all of the set's history on the node's disk. Trims after the checkpoint must not reach Tidy meanwhile.
 	Digest(ctx context.Context, at At, of Checkpoint) (Digest, error)
-	// Export gives add each run through the cut at.Index, oldest first, as a function that writes it out.
+	// Export gives add each run from the cut `after` through the cut at.Index, oldest first, as a function that writes it out.
 	// Events below their stream's first kept number are left out.
-	Export(ctx context.Context, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error
+	Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error
 	// Tidy does a round of merging, and of freeing the space of trimmed events. One caller at a time calls it over and over.
 	Tidy(ctx context.Context, trims Trims) error
 	// Archive does a round of the work for object storage. One caller at a time calls it over and over, and picks one
@@ -98,6 +98,8 @@ type Limit struct {
 	Age time.Duration
 	// Bytes counts payloads.
 	Bytes uint64
+	// Moved says that other sets may hold some of those bytes, so Retention.Holds must be told of this set's.
+	Moved bool
 }
 
 // Retention is the retention rules, as a node needs them. A remote node asks the functions of this and the
@@ -112,6 +114,8 @@ type Retention struct {
 	BySize bool
 	// Trim is told that a stream's events below a number are past its limits, maybe more than once.
 	Trim func(id wire.ShardID, before wire.Seq) error
+	// Holds is told of each stretch of consecutive events of a Moved stream, unless all of it is trimmed.
+	Holds func(id wire.ShardID, first, end wire.Seq, bytes uint64) error
 }
 
 // Trims says which events may be dropped.

@@ -10,11 +10,11 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// export gives add each run through a cut. Archived runs are read from object storage, and every checksum is
+// export gives add each run between two cuts. Archived runs are read from object storage, and every checksum is
 // checked on the way.
-func (s *set) export(ctx context.Context, through uint64, first firstKept, add func(func(io.Writer) (run.Info, error)) error) error {
+func (s *set) export(ctx context.Context, after, through uint64, first firstKept, add func(func(io.Writer) (run.Info, error)) error) error {
 	err := s.await(ctx, longPatience, func() bool { return s.runs().Reach(catalog.Origin) >= through })
-	for at := uint64(catalog.Origin); at < through && err == nil; {
+	for at := after; at < through && err == nil; {
 		var r catalog.Run
 		var h *catalog.Handle
 		err = s.serve(ctx, func(l *layout) (err error) {

@@ -25,7 +25,7 @@ const (
 	typeArchive                       // gives a pb.ArchiveChange, or nothing
 
 	typeRows   // the node sends a first id, and the caller answers with tableRows rows
-	typeTrims  // repeated: shard, before
+	typeTrims  // repeated: shard, first, end and bytes of a stretch; or with a first of 0, a trim below end
 	typeBytes  // of a run
 	typeRunEnd // its name
 )
@@ -55,7 +55,7 @@ func parseEvent(r *varint.Reader) Event {
 }
 
 // row is what a long call needs to know of one stream: its first kept number, and then what the call adds.
-type row [3]uint64
+type row [4]uint64
 
 // tableRows are sent at a time. A long call meets the streams in order, run after run, and asks for each row once.
 const tableRows = 4096
@@ -100,7 +100,7 @@ func (t *table) fetch(first wire.ShardID, part *[tableRows]row) error {
 	kind, body, err := t.conn.Next()
 	r := varint.Reader{Rest: body}
 	for i := range part {
-		part[i] = row{r.Next(), r.Next(), r.Next()}
+		part[i] = row{r.Next(), r.Next(), r.Next(), r.Next()}
 	}
 	if err == nil && (kind != typeRows || r.Bad) {
 		err = fmt.Errorf("%w: the rows of the streams from %d on", wire.ErrGarbled, first)

@@ -219,12 +219,21 @@ func (h remote) Expire(ctx context.Context, at At, rules Retention) error {
 	_, err := h.call(ctx, typeExpire, at, &pb.HistoryCall{Now: int64(rules.Now), MinAge: int64(rules.MinAge), BySize: rules.BySize},
 		func(id wire.ShardID) row {
 			limit := rules.Limit(id)
-			return row{uint64(rules.First(id)), uint64(limit.Age), limit.Bytes}
+			numbers := row{uint64(rules.First(id)), uint64(limit.Age), limit.Bytes}
+			if limit.Moved {
+				numbers[3] = 1
+			}
+			return numbers
 		},
 		func(_ wire.Type, body []byte) (err error) {
 			for r := (varint.Reader{Rest: body}); len(r.Rest) > 0 && err == nil; {
-				if id, before := wire.ShardID(r.Next()), wire.Seq(r.Next()); !r.Bad {
-					err = rules.Trim(id, before)
+				switch id, first, end, bytes := wire.ShardID(r.Next()), wire.Seq(r.Next()), wire.Seq(r.Next()), r.Next(); {
+				case r.Bad:
+					err = garbledUnless(false)
+				case first == 0:
+					err = rules.Trim(id, end)
+				default:
+					err = rules.Holds(id, first, end, bytes)
 				}
 			}
 			return err
@@ -248,10 +257,10 @@ func firstRows(first firstKept) func(wire.ShardID) row {
 }
 
 // Export turns the node's frames back into calls of add, which pulls.
-func (h remote) Export(ctx context.Context, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
+func (h remote) Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
 	var failure error
 	next, stop := iter.Pull2(func(yield func(wire.Type, []byte) bool) {
-		_, failure = h.call(ctx, typeExport, at, new(pb.HistoryCall), firstRows(first), func(t wire.Type, body []byte) error {
+		_, failure = h.call(ctx, typeExport, at, &pb.HistoryCall{Index: after}, firstRows(first), func(t wire.Type, body []byte) error {
 			if !yield(t, body) {
 				return context.Canceled
 			}

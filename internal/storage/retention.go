@@ -50,6 +50,8 @@ type expiry struct {
 	ctx      context.Context
 	nowMilli int64
 	newer    []uint64 // by stream: its bytes in the sources walked so far
+	// stretches are those of the stream being judged. Between them its events went to other sets.
+	stretches []run.Span
 }
 
 // dropYoung drops the sources that are too new for any age limit.
@@ -90,8 +92,14 @@ func (e *expiry) walk(ss *sources) error {
 	defer behind.Spans.Close()
 	for more := ahead.Next(); more && e.ctx.Err() == nil; {
 		stream := ahead.Span()
+		e.stretches = append(e.stretches[:0], stream)
 		for more = ahead.Next(); more && ahead.Span().Shard == stream.Shard; more = ahead.Next() {
 			stream.End, stream.Bytes = ahead.Span().End, stream.Bytes+ahead.Span().Bytes
+			if last := &e.stretches[len(e.stretches)-1]; last.End == ahead.Span().First {
+				last.End, last.Bytes = stream.End, last.Bytes+ahead.Span().Bytes
+			} else {
+				e.stretches = append(e.stretches, ahead.Span())
+			}
 		}
 		if err := e.judge(source.Header, stream, behind.Spans); err != nil {
 			return err
@@ -112,6 +120,13 @@ func (e *expiry) judge(h run.Header, stream run.Span, spans run.Cursor) (err err
 	first := e.First(stream.Shard)
 	if stream.End <= first {
 		return nil
+	}
+	for _, s := range e.stretches {
+		if limit.Moved && s.End > first {
+			if err := e.Holds(s.Shard, s.First, s.End, s.Bytes); err != nil {
+				return err
+			}
+		}
 	}
 	var excess uint64
 	if limit.Bytes > 0 {

@@ -165,7 +165,7 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 		c.result, _ = binary.Append(nil, binary.LittleEndian, &d) // a fixed-size struct cannot fail
 		return err
 	case typeExport:
-		return c.Export(ctx, c.at, c.table.first, func(write func(io.Writer) (run.Info, error)) error {
+		return c.Export(ctx, c.args.GetIndex(), c.at, c.table.first, func(write func(io.Writer) (run.Info, error)) error {
 			info, err := write(c)
 			if err != nil {
 				return err
@@ -195,14 +195,18 @@ func (c *historyCall) Write(b []byte) (int, error) {
 func (c *historyCall) expire(ctx context.Context) error {
 	const batch = 16 << 10
 	var trims []byte
+	tell := func(id wire.ShardID, first, end wire.Seq, bytes uint64) (err error) {
+		if trims = varint.Append(trims, uint64(id), uint64(first), uint64(end), bytes); len(trims) >= batch {
+			trims, err = trims[:0], c.conn.Send(typeTrims, trims)
+		}
+		return err
+	}
 	err := c.Expire(ctx, c.at, Retention{Now: time.Duration(c.args.GetNow()), MinAge: time.Duration(c.args.GetMinAge()), BySize: c.args.GetBySize(),
 		First: c.table.first,
-		Limit: func(id wire.ShardID) Limit { return Limit{time.Duration(c.table.row(id)[1]), c.table.row(id)[2]} },
-		Trim: func(id wire.ShardID, before wire.Seq) (err error) {
-			if trims = varint.Append(trims, uint64(id), uint64(before)); len(trims) >= batch {
-				trims, err = trims[:0], c.conn.Send(typeTrims, trims)
-			}
-			return err
-		}})
+		Limit: func(id wire.ShardID) Limit {
+			numbers := c.table.row(id)
+			return Limit{time.Duration(numbers[1]), numbers[2], numbers[3] == 1}
+		},
+		Trim: func(id wire.ShardID, before wire.Seq) error { return tell(id, 0, before, 0) }, Holds: tell})
 	return cmp.Or(c.conn.Send(typeTrims, trims), err)
 }

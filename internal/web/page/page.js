@@ -4,8 +4,10 @@
 /**
  * @typedef {{member: {id: string, doorAddr: string}, role: string, lag: string, sealedBytes: string,
  *   diskFreeBytes: string, problem: string}} MemberStatus
+ * @typedef {{id: number, state: string, slots: number, nodes: {node: {id: string, peerAddr: string}, role: string,
+ *   sealedBytes: string, diskFreeBytes: string, problem: string}[]}} StorageSet
  * @typedef {{cluster: string, health: string, reasons: string[], term: string, leader: string, members: MemberStatus[],
- *   gateways: string[], sessions: string, shards: string, events: string, totals: string}} Status
+ *   gateways: string[], sessions: string, shards: string, events: string, totals: string, sets: StorageSet[]}} Status
  * @typedef {{hotShards: {shard: string, share: number}[], oddClocks: {worker: string, rate: number}[],
  *   waitBoundsMs: number[], waitCounts: string[]}} Activity
  * @typedef {{held: boolean, worker: string, token: string, first: string, next: string, cursor: string, waiters: number}} Shard
@@ -80,6 +82,7 @@ function showStatus(status) {
   fill("members", status.members.map((m) => m.role === "unreachable"
     ? [m.member.id, m.member.doorAddr, m.role, "–", "–", "–", m.problem]
     : [m.member.id, m.member.doorAddr, m.role, count(m.lag), size(m.sealedBytes), size(m.diskFreeBytes), m.problem]));
+  showSets(status.sets);
   for (const [id, n] of [["sessions", status.sessions], ["shards", status.shards]]) {
     show(id, status.totals === "unknown" ? "–" : count(n));
   }
@@ -90,6 +93,16 @@ function showStatus(status) {
   const total = { events: Number(status.events), at: performance.now() };
   if (lastTotal) showRate(Math.max(0, total.events - lastTotal.events) * 1000 / (total.at - lastTotal.at));
   lastTotal = total;
+}
+
+/** Set 0 alone is just the servers again. @param {StorageSet[]} sets */
+function showSets(sets) {
+  const slots = sets.reduce((sum, set) => sum + set.slots, 0);
+  element("storage").hidden = sets.length < 2;
+  fill("sets", sets.flatMap((set) => set.nodes.map((n) => [
+    String(set.id), set.state, `${Math.round(100 * set.slots / slots)}%`, n.node.id, n.node.peerAddr, n.role,
+    ...(n.diskFreeBytes === "0" ? ["–", "–"] : [size(n.sealedBytes), size(n.diskFreeBytes)]), n.problem,
+  ])));
 }
 
 /** @param {number} rate */

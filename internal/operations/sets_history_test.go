@@ -1,0 +1,177 @@
+package operations
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+func TestABackupOfSeveralSetsUnderLoadIsRestored(t *testing.T) {
+	c := startSets(t, local.Config{StorageSets: 2})
+	shards := spreadShards(t, c.client(), 3)
+	busy := c.load(48, shards...)
+	for _, nodes := range c.Sets {
+		busy.advance(200)
+		c.addSet(nodes)
+	}
+	busy.advance(200)
+	c.Sets[1][0].Kill()
+	tails := busy.tails()
+	file := c.backup()
+	busy.stop()
+	check(t, c.Close())
+
+	restored := restore(t, file, freePort(t), nil)
+	restored.holds(tails)
+	for _, shard := range shards {
+		put(t, restored.client(), shard, 10)
+	}
+	nodes := []*local.Node{restored.spare(), restored.spare(), restored.spare()}
+	check(t, contains(restored.addSet(nodes), "Added set 3"))
+	for _, shard := range shards {
+		put(t, restored.client(), shard, 10)
+		tails[shard] += 20
+	}
+	restored.holds(tails)
+	(&feedReader{cluster: restored, next: map[string]driftproof.Seq{}}).reaches(restored.Servers[0], tails)
+}
+
+func TestABackupOutlivesTheStorageNodeThatItComesFrom(t *testing.T) {
+	c := startSets(t, local.Config{StorageSets: 1})
+	c.addSet(c.Sets[0])
+	c.set("drain", "0")
+	// This is more than the sockets on its way can hold, so the node is still sending when it is killed.
+	const events = 48
+	event := func(seq driftproof.Seq) []byte {
+		data := make([]byte, 1<<20)
+		_, _ = rand.NewChaCha8([32]byte{byte(seq)}).Read(data)
+		return data
+	}
+	lease, err := c.client().Acquire(deadline(t), "large")
+	check(t, err)
+	for range events {
+		_, err := lease.Append(nil, event(lease.Next()))
+		check(t, err)
+	}
+
+	resp, err := http.Post("http://"+c.Servers[0].Door+backup.Path, "", nil)
+	check(t, err)
+	defer resp.Body.Close()
+	var taken bytes.Buffer
+	_, err = io.CopyN(&taken, resp.Body, 3<<20)
+	check(t, err)
+	for _, n := range c.Sets[0] {
+		n.Kill()
+		check(t, n.Start(deadline(t)))
+		c.healthy()
+	}
+	_, err = io.Copy(&taken, resp.Body)
+	if check(t, err); resp.Trailer.Get(backup.ErrorTrailer) != "" {
+		t.Fatal(resp.Trailer)
+	}
+	check(t, c.Close())
+
+	file := filepath.Join(t.TempDir(), "backup")
+	check(t, os.WriteFile(file, taken.Bytes(), 0o600))
+	var read driftproof.Seq
+	for e, err := range restore(t, file, freePort(t), nil).client().Read(deadline(t), "large", driftproof.ReadOptions{}) {
+		check(t, err)
+		if read++; !bytes.Equal(e.Data, event(read)) {
+			t.Fatalf("event %d differs", read)
+		}
+	}
+	if read != events {
+		t.Errorf("%d of %d events were restored", read, events)
+	}
+}
+
+func TestARemoteSetArchivesAndExpires(t *testing.T) {
+	bucket := t.TempDir()
+	c := startSets(t, local.Config{StorageSets: 1}, "--archive", bucket, "--archive-after", "1ms")
+	client := c.client()
+	shards := spreadShards(t, client, 2)
+	c.addSet(c.Sets[0])
+	busy := c.load(48, shards...)
+	archived := func(n *local.Node) {
+		t.Helper()
+		eventually(t, func() error {
+			if names, _ := filepath.Glob(filepath.Join(n.Dir, "sets/1/runs/*.index")); len(names) == 0 {
+				return fmt.Errorf("%s has archived nothing", n.Name)
+			}
+			return nil
+		})
+	}
+	archived(c.Sets[0][0])
+	c.Sets[0][0].Kill()
+	n := c.spare()
+	c.set("replace", "101", spec(n))
+	archived(n)
+	busy.stop()
+	tails := busy.tails()
+	for _, shard := range shards {
+		readAll(t, client, shard)
+	}
+	succeeds(t, c.command("verify"))
+	restored := restore(t, c.backup(), freePort(t), nil)
+	restored.holds(tails)
+	check(t, restored.Close())
+
+	check(t, client.Admin().PutRetention(deadline(t), driftproof.Retention{IsPrefix: true, MaxAge: time.Second}))
+	eventually(t, func() error {
+		for shard, tail := range tails {
+			if info, err := client.Describe(deadline(t), shard); err != nil || info.First != tail+1 {
+				return fmt.Errorf("%s is %+v (%v)", shard, info, err) //nolint:errorlint // it may be nil
+			}
+		}
+		return filepath.WalkDir(bucket, func(path string, entry os.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() && !strings.Contains(entry.Name(), "-0e-") {
+				err = fmt.Errorf("%s still has events", path)
+			}
+			return err
+		})
+	})
+}
+
+func TestASizeLimitCountsAStreamInEverySetThatItWasIn(t *testing.T) {
+	c := startSets(t, local.Config{StorageSets: 1})
+	client := c.client()
+	// The stream has a hundred events in each of the sets 0, 1, 0 and 1.
+	put(t, client, "moved", 100)
+	c.addSet(c.Sets[0])
+	for _, away := range []string{"0", "1", "0"} {
+		c.set("resume", map[string]string{"0": "1", "1": "0"}[away])
+		c.set("drain", away)
+		put(t, client, "moved", 100)
+	}
+	for _, first := range []driftproof.Seq{31, 101, 151, 250, 301, 390} {
+		var size uint64
+		for seq := first; seq <= 400; seq++ {
+			size += uint64(len(payload("moved", seq)))
+		}
+		check(t, client.Admin().PutRetention(deadline(t), driftproof.Retention{Name: "moved", MaxBytes: size}))
+		eventually(t, func() error {
+			info, err := client.Describe(deadline(t), "moved")
+			if check(t, err); info.First > first {
+				t.Fatalf("the events from %d on fit the limit, and only those from %d on are kept", first, info.First)
+			} else if info.First < first {
+				return fmt.Errorf("the events from %d on are kept, and only those from %d on fit the limit", info.First, first)
+			}
+			return nil
+		})
+		readAll(t, client, "moved")
+		if first == 101 {
+			c.backup() // the rest is worked out from runs
+		}
+	}
+}

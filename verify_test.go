@@ -1,0 +1,33 @@
+package driftproof
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func TestVerifyNamesTheCopyThatDiffersFromMost(t *testing.T) {
+	var status Status
+	var digests []*pb.Digest
+	for id := uint64(1); id <= 3; id++ {
+		status.Members = append(status.Members, MemberStatus{Member: Member{ID: id}})
+		digests = append(digests, &pb.Digest{Copies: []*pb.CopyDigest{
+			{Node: id, Digest: &pb.Digest{Index: 9, Events: 5, Stretches: []uint64{1}}},
+			{Set: 1, Node: 10 + id, Digest: &pb.Digest{Index: 9, Events: 7, Stretches: []uint64{2}}},
+		}})
+	}
+	status.Sets = []StorageSet{{ID: 1, Nodes: []StorageNodeStatus{{StorageNode: StorageNode{ID: 14}}}}}
+	digests[0].Copies[1].Digest = &pb.Digest{Index: 9, Events: 6, Stretches: []uint64{3}}
+	digests[1].State = []byte("other")
+	var v Verification
+	v.compare(status, digests, make([]error, 3))
+	want := []string{
+		"server 2 differs from [1 3] in its state",
+		"storage node 14 of set 1 could not be compared: no server read it",
+		"storage node 11 of set 1 differs from [12 13] in its events (6 against 7), first soon after log index 0",
+	}
+	if !slices.Equal(v.Problems, want) || v.Events != 12 {
+		t.Errorf("got %d events and %q", v.Events, v.Problems)
+	}
+}
