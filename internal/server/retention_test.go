@@ -27,7 +27,7 @@ func (c *setsCluster) startStorageIn(dir string, ids ...uint64) {
 func TestAFailedSweepIsForgottenOnceThereAreNoRules(t *testing.T) {
 	c, dir := startSetsCluster(t), t.TempDir()
 	c.startStorageIn(dir, 11, 12, 13)
-	c.change(pb.SetRequest_ACTION_ADD, 11, 12, 13)
+	c.addSet()
 	c.until("set 1 has sealed runs", func() bool {
 		c.check(c.write(100))
 		sets, err := c.client.Admin().Sets(c.ctx)
@@ -39,7 +39,7 @@ func TestAFailedSweepIsForgottenOnceThereAreNoRules(t *testing.T) {
 	c.startStorage(11)
 	network := transport.New(transport.Config{Cluster: c.layout.ID, Self: c.seeds[0].GetId()})
 	defer network.Close()
-	empty := storage.Dial(network, clock.System{}, c.member(11))
+	empty := storage.Dial(network, clock.System{}, &pb.SetMember{Id: 11, PeerAddr: c.member(11).PeerAddr})
 	defer empty.Close()
 	c.until("a sweep fails on the empty node", func() bool {
 		err := empty.Set(1).Expire(c.ctx, storage.At{Index: 2}, storage.Retention{BySize: true,
