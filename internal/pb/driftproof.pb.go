@@ -127,6 +127,60 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{0}
 }
 
+type PoolState int32
+
+const (
+	PoolState_POOL_STATE_UNSPECIFIED PoolState = 0
+	PoolState_POOL_STATE_ACTIVE      PoolState = 1
+	// Its shards are recalled and not dealt, and can be acquired by name. Its workers stay, and wait.
+	PoolState_POOL_STATE_PAUSED PoolState = 2
+	// As paused, but no worker can join, and the status page and the metrics leave it out.
+	PoolState_POOL_STATE_RETIRED PoolState = 3
+)
+
+// Enum value maps for PoolState.
+var (
+	PoolState_name = map[int32]string{
+		0: "POOL_STATE_UNSPECIFIED",
+		1: "POOL_STATE_ACTIVE",
+		2: "POOL_STATE_PAUSED",
+		3: "POOL_STATE_RETIRED",
+	}
+	PoolState_value = map[string]int32{
+		"POOL_STATE_UNSPECIFIED": 0,
+		"POOL_STATE_ACTIVE":      1,
+		"POOL_STATE_PAUSED":      2,
+		"POOL_STATE_RETIRED":     3,
+	}
+)
+
+func (x PoolState) Enum() *PoolState {
+	p := new(PoolState)
+	*p = x
+	return p
+}
+
+func (x PoolState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PoolState) Descriptor() protoreflect.EnumDescriptor {
+	return file_driftproof_v1_driftproof_proto_enumTypes[1].Descriptor()
+}
+
+func (PoolState) Type() protoreflect.EnumType {
+	return &file_driftproof_v1_driftproof_proto_enumTypes[1]
+}
+
+func (x PoolState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PoolState.Descriptor instead.
+func (PoolState) EnumDescriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{1}
+}
+
 type Role int32
 
 const (
@@ -163,11 +217,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_driftproof_v1_driftproof_proto_enumTypes[1].Descriptor()
+	return file_driftproof_v1_driftproof_proto_enumTypes[2].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_driftproof_v1_driftproof_proto_enumTypes[1]
+	return &file_driftproof_v1_driftproof_proto_enumTypes[2]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -176,7 +230,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{2}
 }
 
 type Change_Kind int32
@@ -228,11 +282,11 @@ func (x Change_Kind) String() string {
 }
 
 func (Change_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_driftproof_v1_driftproof_proto_enumTypes[2].Descriptor()
+	return file_driftproof_v1_driftproof_proto_enumTypes[3].Descriptor()
 }
 
 func (Change_Kind) Type() protoreflect.EnumType {
-	return &file_driftproof_v1_driftproof_proto_enumTypes[2]
+	return &file_driftproof_v1_driftproof_proto_enumTypes[3]
 }
 
 func (x Change_Kind) Number() protoreflect.EnumNumber {
@@ -291,11 +345,11 @@ func (x ChangeSetsRequest_Action) String() string {
 }
 
 func (ChangeSetsRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_driftproof_v1_driftproof_proto_enumTypes[3].Descriptor()
+	return file_driftproof_v1_driftproof_proto_enumTypes[4].Descriptor()
 }
 
 func (ChangeSetsRequest_Action) Type() protoreflect.EnumType {
-	return &file_driftproof_v1_driftproof_proto_enumTypes[3]
+	return &file_driftproof_v1_driftproof_proto_enumTypes[4]
 }
 
 func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
@@ -304,7 +358,7 @@ func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeSetsRequest_Action.Descriptor instead.
 func (ChangeSetsRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type MemberRequest_Action int32
@@ -348,11 +402,11 @@ func (x MemberRequest_Action) String() string {
 }
 
 func (MemberRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_driftproof_v1_driftproof_proto_enumTypes[4].Descriptor()
+	return file_driftproof_v1_driftproof_proto_enumTypes[5].Descriptor()
 }
 
 func (MemberRequest_Action) Type() protoreflect.EnumType {
-	return &file_driftproof_v1_driftproof_proto_enumTypes[4]
+	return &file_driftproof_v1_driftproof_proto_enumTypes[5]
 }
 
 func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
@@ -361,7 +415,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type Error struct {
@@ -920,7 +974,9 @@ type JoinPoolRequest struct {
 	// Stop being dealt shards. Those already held stay until they are released.
 	Leave bool `protobuf:"varint,5,opt,name=leave,proto3" json:"leave,omitempty"`
 	// The worker takes whole blocks. It must be set exactly if the pool has partitions.
-	Blocks        bool `protobuf:"varint,6,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Blocks bool `protobuf:"varint,6,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// The worker is a consumer. It must be set exactly if the pool is a consumer group.
+	Consumer      bool `protobuf:"varint,7,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1049,13 @@ func (x *JoinPoolRequest) GetLeave() bool {
 func (x *JoinPoolRequest) GetBlocks() bool {
 	if x != nil {
 		return x.Blocks
+	}
+	return false
+}
+
+func (x *JoinPoolRequest) GetConsumer() bool {
+	if x != nil {
+		return x.Consumer
 	}
 	return false
 }
@@ -1070,7 +1133,7 @@ type Change struct {
 	Next uint64 `protobuf:"varint,6,opt,name=next,proto3" json:"next,omitempty"`
 	// Granted: the cursor of the stream's last append.
 	Cursor []byte `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Set for a pool's shard, whose name is "<pool>/<pool_index>".
+	// Set for a pool's shard, whose name is "<pool>/<pool_index>", unless it was acquired by that name.
 	Pool      string `protobuf:"bytes,8,opt,name=pool,proto3" json:"pool,omitempty"`
 	PoolIndex uint32 `protobuf:"varint,9,opt,name=pool_index,json=poolIndex,proto3" json:"pool_index,omitempty"`
 	Error     *Error `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
@@ -2340,7 +2403,14 @@ type PoolSpec struct {
 	RebalanceDelayMs uint32 `protobuf:"varint,5,opt,name=rebalance_delay_ms,json=rebalanceDelayMs,proto3" json:"rebalance_delay_ms,omitempty"`
 	// If set, the pool has this many equal blocks, one for each partition of a source, and each is dealt as one
 	// lease with one cursor. It must divide `shards`. Such a pool grows by whole blocks.
-	Partitions    uint32 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions uint32 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	// If set, the pool is a consumer group, and its shards are shares of the feed. Their number cannot change.
+	// A share holds no events. Its cursor is the feed's position, which its holder sets with saves.
+	Group *GroupSpec `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
+	// A new pool takes over the streams that have its shards' names, with their events, tokens and cursors.
+	Adopt bool `protobuf:"varint,8,opt,name=adopt,proto3" json:"adopt,omitempty"`
+	// A new pool starts out paused. One that exists stays as it is.
+	StartPaused   bool `protobuf:"varint,9,opt,name=start_paused,json=startPaused,proto3" json:"start_paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2417,6 +2487,133 @@ func (x *PoolSpec) GetPartitions() uint32 {
 	return 0
 }
 
+func (x *PoolSpec) GetGroup() *GroupSpec {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *PoolSpec) GetAdopt() bool {
+	if x != nil {
+		return x.Adopt
+	}
+	return false
+}
+
+func (x *PoolSpec) GetStartPaused() bool {
+	if x != nil {
+		return x.StartPaused
+	}
+	return false
+}
+
+// GroupSpec says what a consumer group reads. It cannot change.
+type GroupSpec struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Begin with the events that follow the group's creation, and not with the oldest.
+	FromNow       bool `protobuf:"varint,2,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupSpec) Reset() {
+	*x = GroupSpec{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSpec) ProtoMessage() {}
+
+func (x *GroupSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSpec.ProtoReflect.Descriptor instead.
+func (*GroupSpec) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GroupSpec) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *GroupSpec) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+type SetPoolStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State         PoolState              `protobuf:"varint,2,opt,name=state,proto3,enum=driftproof.v1.PoolState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPoolStateRequest) Reset() {
+	*x = SetPoolStateRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPoolStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPoolStateRequest) ProtoMessage() {}
+
+func (x *SetPoolStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPoolStateRequest.ProtoReflect.Descriptor instead.
+func (*SetPoolStateRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *SetPoolStateRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetPoolStateRequest) GetState() PoolState {
+	if x != nil {
+		return x.State
+	}
+	return PoolState_POOL_STATE_UNSPECIFIED
+}
+
 type ListPoolsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for every pool.
@@ -2427,7 +2624,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2636,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2649,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -2471,13 +2668,18 @@ type PoolInfo struct {
 	LeastPerWorker uint32                 `protobuf:"varint,5,opt,name=least_per_worker,json=leastPerWorker,proto3" json:"least_per_worker,omitempty"`
 	MostPerWorker  uint32                 `protobuf:"varint,6,opt,name=most_per_worker,json=mostPerWorker,proto3" json:"most_per_worker,omitempty"`
 	Grants         uint64                 `protobuf:"varint,7,opt,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	State          PoolState              `protobuf:"varint,8,opt,name=state,proto3,enum=driftproof.v1.PoolState" json:"state,omitempty"`
+	// Workers that are dealt nothing for now, because their handlers fail or because they may be crashing in a loop.
+	OnProbation uint32 `protobuf:"varint,9,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	// For a consumer group: the age, in service time, of the oldest position that its shares have saved.
+	LagMs         uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2691,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2704,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -2554,6 +2756,27 @@ func (x *PoolInfo) GetGrants() uint64 {
 	return 0
 }
 
+func (x *PoolInfo) GetState() PoolState {
+	if x != nil {
+		return x.State
+	}
+	return PoolState_POOL_STATE_UNSPECIFIED
+}
+
+func (x *PoolInfo) GetOnProbation() uint32 {
+	if x != nil {
+		return x.OnProbation
+	}
+	return 0
+}
+
+func (x *PoolInfo) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
 type ListPoolsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pools         []*PoolInfo            `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
@@ -2563,7 +2786,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2798,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2811,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -2611,7 +2834,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2846,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2859,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -2686,7 +2909,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2921,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2934,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -2776,7 +2999,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +3011,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +3024,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -2838,14 +3061,17 @@ type FeedRequest struct {
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Go on past events that were trimmed before the feed reached them, and list their streams in `missed`.
 	// Without it, such a page is refused with CODE_TRIMMED.
-	SkipTrimmed   bool `protobuf:"varint,7,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
+	SkipTrimmed bool `protobuf:"varint,7,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
+	// Read share `part` of this consumer group, which supplies prefix, parts and from_now. It takes a key that
+	// may join the group, whether or not the key reaches the streams.
+	Group         string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +3083,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +3096,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -2922,6 +3148,13 @@ func (x *FeedRequest) GetSkipTrimmed() bool {
 	return false
 }
 
+func (x *FeedRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 // StreamEvents are consecutive events of one stream.
 type StreamEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2933,7 +3166,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3178,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3191,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -2992,7 +3225,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3237,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3250,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -3066,7 +3299,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3311,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3324,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -3119,7 +3352,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3364,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3377,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -3176,7 +3409,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3421,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3434,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -3240,7 +3473,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3485,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3498,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 type ListRetentionResponse struct {
@@ -3277,7 +3510,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3522,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3535,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -3328,7 +3561,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3573,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3586,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Key) GetId() uint64 {
@@ -3400,7 +3633,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3645,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3658,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -3446,7 +3679,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3691,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3704,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -3497,7 +3730,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3742,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3755,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3543,7 +3776,7 @@ type StorageNode struct {
 
 func (x *StorageNode) Reset() {
 	*x = StorageNode{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3788,7 @@ func (x *StorageNode) String() string {
 func (*StorageNode) ProtoMessage() {}
 
 func (x *StorageNode) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3801,7 @@ func (x *StorageNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
 func (*StorageNode) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StorageNode) GetId() uint64 {
@@ -3601,7 +3834,7 @@ type StorageNodeStatus struct {
 
 func (x *StorageNodeStatus) Reset() {
 	*x = StorageNodeStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3846,7 @@ func (x *StorageNodeStatus) String() string {
 func (*StorageNodeStatus) ProtoMessage() {}
 
 func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3859,7 @@ func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNodeStatus.ProtoReflect.Descriptor instead.
 func (*StorageNodeStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StorageNodeStatus) GetNode() *StorageNode {
@@ -3688,7 +3921,7 @@ type StorageSet struct {
 
 func (x *StorageSet) Reset() {
 	*x = StorageSet{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3933,7 @@ func (x *StorageSet) String() string {
 func (*StorageSet) ProtoMessage() {}
 
 func (x *StorageSet) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3946,7 @@ func (x *StorageSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSet.ProtoReflect.Descriptor instead.
 func (*StorageSet) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StorageSet) GetId() uint32 {
@@ -3759,7 +3992,7 @@ type ListSetsRequest struct {
 
 func (x *ListSetsRequest) Reset() {
 	*x = ListSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +4004,7 @@ func (x *ListSetsRequest) String() string {
 func (*ListSetsRequest) ProtoMessage() {}
 
 func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +4017,7 @@ func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
 }
 
 type ListSetsResponse struct {
@@ -3796,7 +4029,7 @@ type ListSetsResponse struct {
 
 func (x *ListSetsResponse) Reset() {
 	*x = ListSetsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +4041,7 @@ func (x *ListSetsResponse) String() string {
 func (*ListSetsResponse) ProtoMessage() {}
 
 func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +4054,7 @@ func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListSetsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListSetsResponse) GetSets() []*StorageSet {
@@ -3845,7 +4078,7 @@ type ChangeSetsRequest struct {
 
 func (x *ChangeSetsRequest) Reset() {
 	*x = ChangeSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +4090,7 @@ func (x *ChangeSetsRequest) String() string {
 func (*ChangeSetsRequest) ProtoMessage() {}
 
 func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +4103,7 @@ func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSetsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ChangeSetsRequest) GetAction() ChangeSetsRequest_Action {
@@ -3913,7 +4146,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4158,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4171,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Member) GetId() uint64 {
@@ -3979,7 +4212,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4224,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4237,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -4029,7 +4262,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4274,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4287,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
 }
 
 type ActivityRequest struct {
@@ -4065,7 +4298,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4310,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4323,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -4100,15 +4333,17 @@ type ActivityResponse struct {
 	// Only for a key with no prefix.
 	OddClocks []*ActivityResponse_OddClock `protobuf:"bytes,2,rep,name=odd_clocks,json=oddClocks,proto3" json:"odd_clocks,omitempty"`
 	// How many appends this door has answered within each bound, since it started. The last count has no bound.
-	WaitBoundsMs  []float64 `protobuf:"fixed64,3,rep,packed,name=wait_bounds_ms,json=waitBoundsMs,proto3" json:"wait_bounds_ms,omitempty"`
-	WaitCounts    []uint64  `protobuf:"varint,4,rep,packed,name=wait_counts,json=waitCounts,proto3" json:"wait_counts,omitempty"`
+	WaitBoundsMs []float64 `protobuf:"fixed64,3,rep,packed,name=wait_bounds_ms,json=waitBoundsMs,proto3" json:"wait_bounds_ms,omitempty"`
+	WaitCounts   []uint64  `protobuf:"varint,4,rep,packed,name=wait_counts,json=waitCounts,proto3" json:"wait_counts,omitempty"`
+	// The pools and consumer groups that are not retired.
+	Pools         []*PoolInfo `protobuf:"bytes,5,rep,name=pools,proto3" json:"pools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4355,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4368,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -4164,6 +4399,13 @@ func (x *ActivityResponse) GetWaitCounts() []uint64 {
 	return nil
 }
 
+func (x *ActivityResponse) GetPools() []*PoolInfo {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
 type MemberStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -4186,7 +4428,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4440,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4453,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -4315,7 +4557,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4569,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4582,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -4443,7 +4685,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4697,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4710,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
 }
 
 type GetErasureRequest struct {
@@ -4479,7 +4721,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4491,7 +4733,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4504,7 +4746,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -4522,7 +4764,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4776,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4789,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -4582,7 +4824,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4836,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4849,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -4635,7 +4877,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4889,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4902,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -4716,14 +4958,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x04R\x04have\x12/\n" +
 	"\x06leases\x18\x04 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\x12\x1a\n" +
-	"\bwithdraw\x18\x05 \x03(\tR\bwithdraw\"\xb3\x01\n" +
+	"\bwithdraw\x18\x05 \x03(\tR\bwithdraw\"\xcf\x01\n" +
 	"\x0fJoinPoolRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x04R\x04have\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05leave\x18\x05 \x01(\bR\x05leave\x12\x16\n" +
-	"\x06blocks\x18\x06 \x01(\bR\x06blocks\"o\n" +
+	"\x06blocks\x18\x06 \x01(\bR\x06blocks\x12\x1a\n" +
+	"\bconsumer\x18\a \x01(\bR\bconsumer\"o\n" +
 	"\x0eChangesRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x17\n" +
@@ -4832,7 +5075,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xc0\x01\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xa9\x02\n" +
 	"\bPoolSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x14\n" +
@@ -4841,9 +5084,18 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x12rebalance_delay_ms\x18\x05 \x01(\rR\x10rebalanceDelayMs\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x06 \x01(\rR\n" +
-	"partitions\"&\n" +
+	"partitions\x12.\n" +
+	"\x05group\x18\a \x01(\v2\x18.driftproof.v1.GroupSpecR\x05group\x12\x14\n" +
+	"\x05adopt\x18\b \x01(\bR\x05adopt\x12!\n" +
+	"\fstart_paused\x18\t \x01(\bR\vstartPaused\">\n" +
+	"\tGroupSpec\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
+	"\bfrom_now\x18\x02 \x01(\bR\afromNow\"Y\n" +
+	"\x13SetPoolStateRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\"&\n" +
 	"\x10ListPoolsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xed\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd7\x02\n" +
 	"\bPoolInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.driftproof.v1.PoolSpecR\x04spec\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x12\n" +
@@ -4851,7 +5103,11 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\trecalling\x18\x04 \x01(\rR\trecalling\x12(\n" +
 	"\x10least_per_worker\x18\x05 \x01(\rR\x0eleastPerWorker\x12&\n" +
 	"\x0fmost_per_worker\x18\x06 \x01(\rR\rmostPerWorker\x12\x16\n" +
-	"\x06grants\x18\a \x01(\x04R\x06grants\"B\n" +
+	"\x06grants\x18\a \x01(\x04R\x06grants\x12.\n" +
+	"\x05state\x18\b \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\x12!\n" +
+	"\fon_probation\x18\t \x01(\rR\vonProbation\x12\x15\n" +
+	"\x06lag_ms\x18\n" +
+	" \x01(\x04R\x05lagMs\"B\n" +
 	"\x11ListPoolsResponse\x12-\n" +
 	"\x05pools\x18\x01 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\"e\n" +
 	"\x05Event\x12\x10\n" +
@@ -4871,7 +5127,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fReadResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.driftproof.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\xc2\x01\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\xd8\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x19\n" +
@@ -4879,7 +5135,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12!\n" +
-	"\fskip_trimmed\x18\a \x01(\bR\vskipTrimmed\"R\n" +
+	"\fskip_trimmed\x18\a \x01(\bR\vskipTrimmed\x12\x14\n" +
+	"\x05group\x18\b \x01(\tR\x05group\"R\n" +
 	"\fStreamEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\xca\x01\n" +
@@ -4967,7 +5224,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x1aACTION_TRANSFER_LEADERSHIP\x10\x03\x12\x10\n" +
 	"\fACTION_VOUCH\x10\x04\"\x0f\n" +
 	"\rStatusRequest\"\x11\n" +
-	"\x0fActivityRequest\"\xdb\x02\n" +
+	"\x0fActivityRequest\"\x8a\x03\n" +
 	"\x10ActivityResponse\x12G\n" +
 	"\n" +
 	"hot_shards\x18\x01 \x03(\v2(.driftproof.v1.ActivityResponse.HotShardR\thotShards\x12G\n" +
@@ -4975,7 +5232,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"odd_clocks\x18\x02 \x03(\v2(.driftproof.v1.ActivityResponse.OddClockR\toddClocks\x12$\n" +
 	"\x0ewait_bounds_ms\x18\x03 \x03(\x01R\fwaitBoundsMs\x12\x1f\n" +
 	"\vwait_counts\x18\x04 \x03(\x04R\n" +
-	"waitCounts\x1a6\n" +
+	"waitCounts\x12-\n" +
+	"\x05pools\x18\x05 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\x1a6\n" +
 	"\bHotShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x1a6\n" +
@@ -5035,14 +5293,19 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vCODE_FENCED\x10\r\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x0e\x12\x13\n" +
 	"\x0fCODE_SUPERSEDED\x10\x10\x12\x10\n" +
-	"\fCODE_REFUSED\x10\x0f*K\n" +
+	"\fCODE_REFUSED\x10\x0f*m\n" +
+	"\tPoolState\x12\x1a\n" +
+	"\x16POOL_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11POOL_STATE_ACTIVE\x10\x01\x12\x15\n" +
+	"\x11POOL_STATE_PAUSED\x10\x02\x12\x16\n" +
+	"\x12POOL_STATE_RETIRED\x10\x03*K\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_READ\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xca\x10\n" +
+	"ROLE_ADMIN\x10\x032\xa0\x11\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -5067,7 +5330,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06Status\x12\x1c.driftproof.v1.StatusRequest\x1a\x1c.driftproof.v1.ClusterStatus\x12K\n" +
 	"\bActivity\x12\x1e.driftproof.v1.ActivityRequest\x1a\x1f.driftproof.v1.ActivityResponse\x12B\n" +
 	"\x05Stamp\x12\x1b.driftproof.v1.StampRequest\x1a\x1c.driftproof.v1.StampResponse\x12D\n" +
-	"\aPutPool\x12\x17.driftproof.v1.PoolSpec\x1a .driftproof.v1.ListPoolsResponse\x12;\n" +
+	"\aPutPool\x12\x17.driftproof.v1.PoolSpec\x1a .driftproof.v1.ListPoolsResponse\x12T\n" +
+	"\fSetPoolState\x12\".driftproof.v1.SetPoolStateRequest\x1a .driftproof.v1.ListPoolsResponse\x12;\n" +
 	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
 	"\x04Trim\x12\x1a.driftproof.v1.TrimRequest\x1a\x18.driftproof.v1.ShardInfo\x12A\n" +
 	"\fPutRetention\x12\x1c.driftproof.v1.RetentionRule\x1a\x13.driftproof.v1.Done\x12Z\n" +
@@ -5091,189 +5355,198 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 	return file_driftproof_v1_driftproof_proto_rawDescData
 }
 
-var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
-	(Role)(0),                         // 1: driftproof.v1.Role
-	(Change_Kind)(0),                  // 2: driftproof.v1.Change.Kind
-	(ChangeSetsRequest_Action)(0),     // 3: driftproof.v1.ChangeSetsRequest.Action
-	(MemberRequest_Action)(0),         // 4: driftproof.v1.MemberRequest.Action
-	(*Error)(nil),                     // 5: driftproof.v1.Error
-	(*Done)(nil),                      // 6: driftproof.v1.Done
-	(*Session)(nil),                   // 7: driftproof.v1.Session
-	(*OpenSessionRequest)(nil),        // 8: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),              // 9: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),       // 10: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),            // 11: driftproof.v1.AcquireRequest
-	(*LeaseRef)(nil),                  // 12: driftproof.v1.LeaseRef
-	(*ReleaseRequest)(nil),            // 13: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),           // 14: driftproof.v1.JoinPoolRequest
-	(*ChangesRequest)(nil),            // 15: driftproof.v1.ChangesRequest
-	(*Change)(nil),                    // 16: driftproof.v1.Change
-	(*SessionUpdate)(nil),             // 17: driftproof.v1.SessionUpdate
-	(*AppendRequest)(nil),             // 18: driftproof.v1.AppendRequest
-	(*Part)(nil),                      // 19: driftproof.v1.Part
-	(*AppendResponse)(nil),            // 20: driftproof.v1.AppendResponse
-	(*Batch)(nil),                     // 21: driftproof.v1.Batch
-	(*AppendManyRequest)(nil),         // 22: driftproof.v1.AppendManyRequest
-	(*AppendManyResponse)(nil),        // 23: driftproof.v1.AppendManyResponse
-	(*BatchFailure)(nil),              // 24: driftproof.v1.BatchFailure
-	(*SettleRequest)(nil),             // 25: driftproof.v1.SettleRequest
-	(*Settlement)(nil),                // 26: driftproof.v1.Settlement
-	(*SettleResponse)(nil),            // 27: driftproof.v1.SettleResponse
-	(*RevokeRequest)(nil),             // 28: driftproof.v1.RevokeRequest
-	(*DescribeRequest)(nil),           // 29: driftproof.v1.DescribeRequest
-	(*ShardInfo)(nil),                 // 30: driftproof.v1.ShardInfo
-	(*ListShardsRequest)(nil),         // 31: driftproof.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 32: driftproof.v1.ListShardsResponse
-	(*StampRequest)(nil),              // 33: driftproof.v1.StampRequest
-	(*StampResponse)(nil),             // 34: driftproof.v1.StampResponse
-	(*PoolSpec)(nil),                  // 35: driftproof.v1.PoolSpec
-	(*ListPoolsRequest)(nil),          // 36: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),                  // 37: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 38: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 39: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 40: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 41: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 42: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 43: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 44: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 45: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 46: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 47: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 48: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 49: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 50: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 51: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 52: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 53: driftproof.v1.ListKeysResponse
-	(*StorageNode)(nil),               // 54: driftproof.v1.StorageNode
-	(*StorageNodeStatus)(nil),         // 55: driftproof.v1.StorageNodeStatus
-	(*StorageSet)(nil),                // 56: driftproof.v1.StorageSet
-	(*ListSetsRequest)(nil),           // 57: driftproof.v1.ListSetsRequest
-	(*ListSetsResponse)(nil),          // 58: driftproof.v1.ListSetsResponse
-	(*ChangeSetsRequest)(nil),         // 59: driftproof.v1.ChangeSetsRequest
-	(*Member)(nil),                    // 60: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 61: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),             // 62: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 63: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 64: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 65: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 66: driftproof.v1.ClusterStatus
-	(*EraseRequest)(nil),              // 67: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 68: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 69: driftproof.v1.Erasure
-	(*ActivityResponse_HotShard)(nil), // 70: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 71: driftproof.v1.ActivityResponse.OddClock
+	(PoolState)(0),                    // 1: driftproof.v1.PoolState
+	(Role)(0),                         // 2: driftproof.v1.Role
+	(Change_Kind)(0),                  // 3: driftproof.v1.Change.Kind
+	(ChangeSetsRequest_Action)(0),     // 4: driftproof.v1.ChangeSetsRequest.Action
+	(MemberRequest_Action)(0),         // 5: driftproof.v1.MemberRequest.Action
+	(*Error)(nil),                     // 6: driftproof.v1.Error
+	(*Done)(nil),                      // 7: driftproof.v1.Done
+	(*Session)(nil),                   // 8: driftproof.v1.Session
+	(*OpenSessionRequest)(nil),        // 9: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),              // 10: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),       // 11: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),            // 12: driftproof.v1.AcquireRequest
+	(*LeaseRef)(nil),                  // 13: driftproof.v1.LeaseRef
+	(*ReleaseRequest)(nil),            // 14: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),           // 15: driftproof.v1.JoinPoolRequest
+	(*ChangesRequest)(nil),            // 16: driftproof.v1.ChangesRequest
+	(*Change)(nil),                    // 17: driftproof.v1.Change
+	(*SessionUpdate)(nil),             // 18: driftproof.v1.SessionUpdate
+	(*AppendRequest)(nil),             // 19: driftproof.v1.AppendRequest
+	(*Part)(nil),                      // 20: driftproof.v1.Part
+	(*AppendResponse)(nil),            // 21: driftproof.v1.AppendResponse
+	(*Batch)(nil),                     // 22: driftproof.v1.Batch
+	(*AppendManyRequest)(nil),         // 23: driftproof.v1.AppendManyRequest
+	(*AppendManyResponse)(nil),        // 24: driftproof.v1.AppendManyResponse
+	(*BatchFailure)(nil),              // 25: driftproof.v1.BatchFailure
+	(*SettleRequest)(nil),             // 26: driftproof.v1.SettleRequest
+	(*Settlement)(nil),                // 27: driftproof.v1.Settlement
+	(*SettleResponse)(nil),            // 28: driftproof.v1.SettleResponse
+	(*RevokeRequest)(nil),             // 29: driftproof.v1.RevokeRequest
+	(*DescribeRequest)(nil),           // 30: driftproof.v1.DescribeRequest
+	(*ShardInfo)(nil),                 // 31: driftproof.v1.ShardInfo
+	(*ListShardsRequest)(nil),         // 32: driftproof.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 33: driftproof.v1.ListShardsResponse
+	(*StampRequest)(nil),              // 34: driftproof.v1.StampRequest
+	(*StampResponse)(nil),             // 35: driftproof.v1.StampResponse
+	(*PoolSpec)(nil),                  // 36: driftproof.v1.PoolSpec
+	(*GroupSpec)(nil),                 // 37: driftproof.v1.GroupSpec
+	(*SetPoolStateRequest)(nil),       // 38: driftproof.v1.SetPoolStateRequest
+	(*ListPoolsRequest)(nil),          // 39: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),                  // 40: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 41: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 42: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 43: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 44: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 45: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 46: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 47: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 48: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 49: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 50: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 51: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 52: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 53: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 54: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 55: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 56: driftproof.v1.ListKeysResponse
+	(*StorageNode)(nil),               // 57: driftproof.v1.StorageNode
+	(*StorageNodeStatus)(nil),         // 58: driftproof.v1.StorageNodeStatus
+	(*StorageSet)(nil),                // 59: driftproof.v1.StorageSet
+	(*ListSetsRequest)(nil),           // 60: driftproof.v1.ListSetsRequest
+	(*ListSetsResponse)(nil),          // 61: driftproof.v1.ListSetsResponse
+	(*ChangeSetsRequest)(nil),         // 62: driftproof.v1.ChangeSetsRequest
+	(*Member)(nil),                    // 63: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 64: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),             // 65: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 66: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 67: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 68: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 69: driftproof.v1.ClusterStatus
+	(*EraseRequest)(nil),              // 70: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 71: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 72: driftproof.v1.Erasure
+	(*ActivityResponse_HotShard)(nil), // 73: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 74: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
-	7,  // 1: driftproof.v1.RenewRequest.session:type_name -> driftproof.v1.Session
-	7,  // 2: driftproof.v1.CloseSessionRequest.session:type_name -> driftproof.v1.Session
-	7,  // 3: driftproof.v1.AcquireRequest.session:type_name -> driftproof.v1.Session
-	7,  // 4: driftproof.v1.ReleaseRequest.session:type_name -> driftproof.v1.Session
-	12, // 5: driftproof.v1.ReleaseRequest.leases:type_name -> driftproof.v1.LeaseRef
-	7,  // 6: driftproof.v1.JoinPoolRequest.session:type_name -> driftproof.v1.Session
-	7,  // 7: driftproof.v1.ChangesRequest.session:type_name -> driftproof.v1.Session
-	2,  // 8: driftproof.v1.Change.kind:type_name -> driftproof.v1.Change.Kind
-	5,  // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
-	7,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
-	16, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
-	7,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
-	19, // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
-	19, // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
-	7,  // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
-	21, // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
-	24, // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
-	5,  // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
-	12, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
-	26, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
-	30, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	35, // 22: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	37, // 23: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	39, // 24: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	39, // 25: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	43, // 26: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	45, // 27: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	47, // 28: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	1,  // 29: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	50, // 30: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	54, // 31: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
-	55, // 32: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	56, // 33: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
-	3,  // 34: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	54, // 35: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
-	4,  // 36: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	60, // 37: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	70, // 38: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	71, // 39: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	60, // 40: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	65, // 41: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	56, // 42: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	8,  // 43: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	9,  // 44: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	10, // 45: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	11, // 46: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	13, // 47: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	14, // 48: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	15, // 49: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	18, // 50: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	22, // 51: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	22, // 52: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	25, // 53: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	40, // 54: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	40, // 55: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	42, // 56: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	29, // 57: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	31, // 58: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	36, // 59: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	62, // 60: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	63, // 61: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	33, // 62: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	35, // 63: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	28, // 64: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	46, // 65: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	47, // 66: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	48, // 67: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	67, // 68: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	68, // 69: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	57, // 70: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	59, // 71: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	17, // 72: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	17, // 73: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	6,  // 74: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	17, // 75: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	17, // 76: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	17, // 77: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	17, // 78: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	20, // 79: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	23, // 80: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	23, // 81: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	27, // 82: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	41, // 83: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	41, // 84: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	44, // 85: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	30, // 86: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	32, // 87: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	38, // 88: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	66, // 89: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	64, // 90: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	34, // 91: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	38, // 92: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	6,  // 93: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	30, // 94: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	6,  // 95: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	49, // 96: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	69, // 97: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	69, // 98: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	58, // 99: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	56, // 100: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	72, // [72:101] is the sub-list for method output_type
-	43, // [43:72] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	8,  // 1: driftproof.v1.RenewRequest.session:type_name -> driftproof.v1.Session
+	8,  // 2: driftproof.v1.CloseSessionRequest.session:type_name -> driftproof.v1.Session
+	8,  // 3: driftproof.v1.AcquireRequest.session:type_name -> driftproof.v1.Session
+	8,  // 4: driftproof.v1.ReleaseRequest.session:type_name -> driftproof.v1.Session
+	13, // 5: driftproof.v1.ReleaseRequest.leases:type_name -> driftproof.v1.LeaseRef
+	8,  // 6: driftproof.v1.JoinPoolRequest.session:type_name -> driftproof.v1.Session
+	8,  // 7: driftproof.v1.ChangesRequest.session:type_name -> driftproof.v1.Session
+	3,  // 8: driftproof.v1.Change.kind:type_name -> driftproof.v1.Change.Kind
+	6,  // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
+	8,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
+	17, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
+	8,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
+	20, // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
+	20, // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
+	8,  // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
+	22, // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
+	25, // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
+	6,  // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
+	13, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
+	27, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
+	31, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
+	37, // 22: driftproof.v1.PoolSpec.group:type_name -> driftproof.v1.GroupSpec
+	1,  // 23: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
+	36, // 24: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	1,  // 25: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
+	40, // 26: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	42, // 27: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	42, // 28: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	46, // 29: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	48, // 30: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	50, // 31: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	2,  // 32: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	53, // 33: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	57, // 34: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	58, // 35: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	59, // 36: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	4,  // 37: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	57, // 38: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	5,  // 39: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	63, // 40: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	73, // 41: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	74, // 42: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	40, // 43: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	63, // 44: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	68, // 45: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	59, // 46: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	9,  // 47: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	10, // 48: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	11, // 49: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	12, // 50: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	14, // 51: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	15, // 52: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	16, // 53: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	19, // 54: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	23, // 55: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	23, // 56: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	26, // 57: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	43, // 58: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	43, // 59: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	45, // 60: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	30, // 61: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	32, // 62: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	39, // 63: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	65, // 64: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	66, // 65: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	34, // 66: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	36, // 67: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	38, // 68: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	29, // 69: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	49, // 70: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	50, // 71: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	51, // 72: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	70, // 73: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	71, // 74: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	60, // 75: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	62, // 76: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	18, // 77: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	18, // 78: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	7,  // 79: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	18, // 80: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	18, // 81: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	18, // 82: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	18, // 83: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	21, // 84: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	24, // 85: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	24, // 86: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	28, // 87: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	44, // 88: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	44, // 89: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	47, // 90: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	31, // 91: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	33, // 92: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	41, // 93: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	69, // 94: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	67, // 95: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	35, // 96: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	41, // 97: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	41, // 98: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	7,  // 99: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	31, // 100: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	7,  // 101: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	52, // 102: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	72, // 103: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	72, // 104: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	61, // 105: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	59, // 106: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	77, // [77:107] is the sub-list for method output_type
+	47, // [47:77] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -5284,14 +5557,14 @@ func file_driftproof_v1_driftproof_proto_init() {
 	file_driftproof_v1_driftproof_proto_msgTypes[13].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[54].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   67,
+			NumEnums:      6,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -180,6 +180,10 @@ func (s service) Stamp(ctx context.Context, req *pb.StampRequest) (*pb.StampResp
 	return call(ctx, s, &pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: req}}, (*pb.Response).GetStamp)
 }
 
+func (s service) SetPoolState(ctx context.Context, req *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_SetPoolState{SetPoolState: req}}, (*pb.Response).GetPools)
+}
+
 func (s service) PutPool(ctx context.Context, req *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
 	return call(ctx, s, &pb.Request{Body: &pb.Request_PutPool{PutPool: req}}, (*pb.Response).GetPools)
 }

@@ -76,6 +76,8 @@ const (
 	DriftproofStampProcedure = "/driftproof.v1.Driftproof/Stamp"
 	// DriftproofPutPoolProcedure is the fully-qualified name of the Driftproof's PutPool RPC.
 	DriftproofPutPoolProcedure = "/driftproof.v1.Driftproof/PutPool"
+	// DriftproofSetPoolStateProcedure is the fully-qualified name of the Driftproof's SetPoolState RPC.
+	DriftproofSetPoolStateProcedure = "/driftproof.v1.Driftproof/SetPoolState"
 	// DriftproofRevokeProcedure is the fully-qualified name of the Driftproof's Revoke RPC.
 	DriftproofRevokeProcedure = "/driftproof.v1.Driftproof/Revoke"
 	// DriftproofTrimProcedure is the fully-qualified name of the Driftproof's Trim RPC.
@@ -124,6 +126,7 @@ type DriftproofClient interface {
 	// Driftproof-Stamp header of every copy of the command, and no copy can undo a later command.
 	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
+	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
 	Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error)
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
 	PutRetention(context.Context, *pb.RetentionRule) (*pb.Done, error)
@@ -273,6 +276,12 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("PutPool")),
 			connect.WithClientOptions(opts...),
 		),
+		setPoolState: connect.NewClient[pb.SetPoolStateRequest, pb.ListPoolsResponse](
+			httpClient,
+			baseURL+DriftproofSetPoolStateProcedure,
+			connect.WithSchema(driftproofMethods.ByName("SetPoolState")),
+			connect.WithClientOptions(opts...),
+		),
 		revoke: connect.NewClient[pb.RevokeRequest, pb.Done](
 			httpClient,
 			baseURL+DriftproofRevokeProcedure,
@@ -347,6 +356,7 @@ type driftproofClient struct {
 	activity      *connect.Client[pb.ActivityRequest, pb.ActivityResponse]
 	stamp         *connect.Client[pb.StampRequest, pb.StampResponse]
 	putPool       *connect.Client[pb.PoolSpec, pb.ListPoolsResponse]
+	setPoolState  *connect.Client[pb.SetPoolStateRequest, pb.ListPoolsResponse]
 	revoke        *connect.Client[pb.RevokeRequest, pb.Done]
 	trim          *connect.Client[pb.TrimRequest, pb.ShardInfo]
 	putRetention  *connect.Client[pb.RetentionRule, pb.Done]
@@ -538,6 +548,15 @@ func (c *driftproofClient) PutPool(ctx context.Context, req *pb.PoolSpec) (*pb.L
 	return nil, err
 }
 
+// SetPoolState calls driftproof.v1.Driftproof.SetPoolState.
+func (c *driftproofClient) SetPoolState(ctx context.Context, req *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error) {
+	response, err := c.setPoolState.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Revoke calls driftproof.v1.Driftproof.Revoke.
 func (c *driftproofClient) Revoke(ctx context.Context, req *pb.RevokeRequest) (*pb.Done, error) {
 	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
@@ -639,6 +658,7 @@ type DriftproofHandler interface {
 	// Driftproof-Stamp header of every copy of the command, and no copy can undo a later command.
 	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
+	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
 	Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error)
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
 	PutRetention(context.Context, *pb.RetentionRule) (*pb.Done, error)
@@ -784,6 +804,12 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("PutPool")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofSetPoolStateHandler := connect.NewUnaryHandlerSimple(
+		DriftproofSetPoolStateProcedure,
+		svc.SetPoolState,
+		connect.WithSchema(driftproofMethods.ByName("SetPoolState")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftproofRevokeHandler := connect.NewUnaryHandlerSimple(
 		DriftproofRevokeProcedure,
 		svc.Revoke,
@@ -876,6 +902,8 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofStampHandler.ServeHTTP(w, r)
 		case DriftproofPutPoolProcedure:
 			driftproofPutPoolHandler.ServeHTTP(w, r)
+		case DriftproofSetPoolStateProcedure:
+			driftproofSetPoolStateHandler.ServeHTTP(w, r)
 		case DriftproofRevokeProcedure:
 			driftproofRevokeHandler.ServeHTTP(w, r)
 		case DriftproofTrimProcedure:
@@ -983,6 +1011,10 @@ func (UnimplementedDriftproofHandler) Stamp(context.Context, *pb.StampRequest) (
 
 func (UnimplementedDriftproofHandler) PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.PutPool is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.SetPoolState is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error) {
