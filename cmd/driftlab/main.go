@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/driftproof/driftproof/internal/lab"
+	"github.com/driftproof/driftproof/internal/lab/check"
 	"github.com/driftproof/driftproof/internal/lab/report"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 	"github.com/driftproof/driftproof/internal/version"
@@ -143,6 +144,7 @@ type hostCommand struct {
 	tlsFlag
 	Self     string        `required:"" placeholder:"HOST" help:"This host, as the lists name it."`
 	Servers  []string      `required:"" placeholder:"HOST" help:"The host of each server."`
+	Storage  []string      `placeholder:"HOST" help:"The host of each storage node, set by set."`
 	Gateways []string      `placeholder:"HOST" help:"The host of each gateway."`
 	Fleet    []string      `required:"" placeholder:"HOST" help:"The hosts that the machines are dealt to."`
 	Start    string        `required:"" placeholder:"TIME" help:"When the warm-up starts, in Unix seconds or RFC 3339. Leave time for every shard to be granted."`
@@ -151,7 +153,7 @@ type hostCommand struct {
 	Port     int           `default:"7400" help:"The first of 100 ports. Without --tls, they are open to whoever can reach them."`
 	Bind     string        `placeholder:"IP" help:"Listen on this address, such as 0.0.0.0, and not on that of --self."`
 	Drain    time.Duration `default:"30s" help:"How long events get to finish."`
-	Linger   time.Duration `default:"10m" help:"How long servers then stay up to be read from."`
+	Linger   time.Duration `default:"10m" help:"How long servers and storage nodes then stay up to be read from."`
 }
 
 func (c *hostCommand) Run(ctx context.Context) error {
@@ -164,7 +166,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--start: %w", err)
 	}
 	return lab.RunPart(ctx, s, lab.Part{
-		Self: c.Self, Servers: c.Servers, Gateways: c.Gateways, Fleet: c.Fleet, Port: c.Port, Bind: c.Bind,
+		Self: c.Self, Servers: c.Servers, Storage: c.Storage, Gateways: c.Gateways, Fleet: c.Fleet, Port: c.Port, Bind: c.Bind,
 		Start: start, Drain: c.Drain, Linger: c.Linger, Record: c.Record, TLS: lab.Credentials(c.TLS),
 	}, c.options(c.Dir))
 }
@@ -172,8 +174,9 @@ func (c *hostCommand) Run(ctx context.Context) error {
 type readBackCommand struct {
 	scenarioArgs
 	tlsFlag
-	Addr []string `required:"" placeholder:"HOST:PORT" help:"The door of each server to read, with its host as in --servers. The ports count up from the hosts' --port."`
-	Out  string   `required:"" placeholder:"FILE" help:"Where to write the outcome."`
+	Addr  []string    `required:"" placeholder:"HOST:PORT" help:"The door of each server to read, with its host as in --servers. The ports count up from the hosts' --port."`
+	Slice check.Slice `placeholder:"I/N" help:"Read only one of N parts of the streams, such as 2/3. For a scenario with drain_servers."`
+	Out   string      `required:"" placeholder:"FILE" help:"Where to write the outcome."`
 }
 
 func (c *readBackCommand) Run(ctx context.Context) error {
@@ -181,7 +184,7 @@ func (c *readBackCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(c.Out, func(w io.Writer) error { return lab.ReadBack(ctx, s, c.Addr, lab.Credentials(c.TLS), w) })
+	return writeFile(c.Out, func(w io.Writer) error { return lab.ReadBack(ctx, s, c.Addr, c.Slice, lab.Credentials(c.TLS), w) })
 }
 
 type mergeCommand struct {

@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"time"
 
@@ -72,7 +73,7 @@ func (c *child) run() error {
 			}
 		}()
 	}
-	if c.Role == serverRole || c.Role == gatewayRole {
+	if slices.Contains(nodeRoles, c.Role) {
 		os.Exit(cli.MainWithRuns(os.Args[1:], cli.RunShape{WindowBytes: s.History.WindowBytes, FanIn: s.History.FanIn}))
 	}
 

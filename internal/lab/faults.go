@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 )
 
 // stopLimit is how long a process that was asked to stop may keep its next start waiting.
@@ -179,9 +180,9 @@ func (p *process) pause(on bool) {
 	}
 }
 
-// damage does to a dead server's disk and memory what the fault calls for. A rollback goes back to then.
+// damage does to a dead node's disk and memory what the fault calls for. A rollback goes back to then.
 func (p *process) damage(o *occurrence, then clock.Instant) (err error) {
-	if p.role != serverRole {
+	if !p.role.hasDisk() {
 		return nil
 	}
 	var changes int
@@ -197,8 +198,9 @@ func (p *process) damage(o *occurrence, then clock.Instant) (err error) {
 	case scenario.Wipe:
 		err = errors.Join(os.RemoveAll(p.dir), os.RemoveAll(undo), os.Mkdir(p.dir, 0o700))
 	case scenario.Corrupt:
-		for _, i := range random.Perm(len(storedFiles)) {
-			if kind := storedFiles[i]; o.File == "" || o.File == kind.name {
+		files := storedFiles[p.role]
+		for _, i := range random.Perm(len(files)) {
+			if kind := files[i]; o.File == "" || o.File == kind.name {
 				for _, path := range newestFirst(filepath.Join(p.dir, kind.pattern)) {
 					if offset, err := fault.Corrupt(path, kind.live, random); !errors.Is(err, fault.ErrBlank) {
 						h.say("%s has bytes flipped in its %s %s, at offset %d", p.name, kind.name, filepath.Base(path), offset)
@@ -215,15 +217,21 @@ func (p *process) damage(o *occurrence, then clock.Instant) (err error) {
 	return err
 }
 
-// storedFiles says where a server keeps each kind of file, and how much of the newest is sure to be
+// storedFiles says where a node keeps each kind of file, and how much of the newest is sure to be
 // in use. A segment of the log may be a recycled one, whose end is dead.
-var storedFiles = []struct {
+var storedFiles = map[role][]struct {
 	name, pattern string
 	live          int64
 }{
-	{"log", "log/*.seg", 64 << 10},
-	{"snapshot", "snapshot/*.snap", math.MaxInt64},
-	{"run", "*/*.run", math.MaxInt64},
+	serverRole: {
+		{"log", "log/*.seg", 64 << 10},
+		{"snapshot", "snapshot/*.snap", math.MaxInt64},
+		{"run", "*/*.run", math.MaxInt64},
+	},
+	storageRole: {
+		{"log", "sets/*/" + bundlelog.Dir + "/*", 64 << 10},
+		{"run", "sets/*/*/*.run", math.MaxInt64},
+	},
 }
 
 func newestFirst(pattern string) []string {

@@ -153,6 +153,9 @@ func (h *host) run(ctx context.Context) (err error) {
 		return ctx.Err()
 	}
 	h.journal.add(entry{Ended: h.conclude(ctx, ended)})
+	if h.tendsSets() {
+		h.journal.add(entry{Compared: h.compareCopies(ctx)})
+	}
 	return h.journal.err()
 }
 
@@ -220,10 +223,10 @@ func (h *host) showProgress(ctx context.Context) {
 
 func (h *host) describe() *beginning {
 	b := &beginning{Host: h.name, Scenario: digest(h.scenario), Cores: runtime.NumCPU(), Gateways: len(h.with(gatewayRole))}
-	for _, p := range h.own(serverRole, gatewayRole, machineRole) {
+	for _, p := range h.own(serverRole, storageRole, gatewayRole, machineRole) {
 		b.Processes = append(b.Processes, p.name)
 	}
-	if len(h.own(serverRole)) > 0 {
+	if len(h.own(serverRole, storageRole)) > 0 {
 		b.Filesystem, b.Sync = filesystem(h.data()), syncTime(h.data())
 	}
 	return b
@@ -241,11 +244,7 @@ func (h *host) conclude(ctx context.Context, at time.Time) *ending {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
 		status, _ := h.client.Admin().Status(ctx) // without it the figure stays 0
-		for _, m := range status.Members {
-			if m.SealedEvents > e.SealedEvents {
-				e.SealedBytes, e.SealedEvents = m.SealedBytes, m.SealedEvents
-			}
-		}
+		e.SealedBytes, e.SealedEvents = sealedOnce(status)
 	}
 	return e
 }

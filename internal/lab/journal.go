@@ -63,16 +63,17 @@ func readBacksIn(records []string) (paths []string) {
 
 // entry is one line of a host's journal. Besides At, one field is set.
 type entry struct {
-	At      time.Time
-	Began   *beginning `json:",omitempty"` // again after each restart of the host
-	Epoch   time.Time  `json:",omitzero"`
-	Usage   *usage     `json:",omitempty"`
-	Reign   *reign     `json:",omitempty"`
-	Blow    *blow      `json:",omitempty"` // a later one with the same number replaces an earlier one
-	Checkup *checkup   `json:",omitempty"`
-	Rebuild *rebuild   `json:",omitempty"`
-	Crash   string     `json:",omitempty"`
-	Ended   *ending    `json:",omitempty"`
+	At       time.Time
+	Began    *beginning  `json:",omitempty"` // again after each restart of the host
+	Epoch    time.Time   `json:",omitzero"`
+	Usage    *usage      `json:",omitempty"`
+	Reign    *reign      `json:",omitempty"`
+	Blow     *blow       `json:",omitempty"` // a later one with the same number replaces an earlier one
+	Checkup  *checkup    `json:",omitempty"`
+	Rebuild  *rebuild    `json:",omitempty"`
+	Crash    string      `json:",omitempty"`
+	Compared *comparison `json:",omitempty"`
+	Ended    *ending     `json:",omitempty"`
 }
 
 type beginning struct {

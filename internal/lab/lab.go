@@ -88,7 +88,7 @@ func (h *host) diagnose(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	status, err := h.client.Admin().Status(ctx)
-	for _, p := range h.own(serverRole, gatewayRole) {
+	for _, p := range h.own(nodeRoles...) {
 		if l := p.life.Load(); l != nil {
 			p.signal(syscall.SIGQUIT)
 			select {

@@ -41,6 +41,9 @@ func wantSafe(t *testing.T, r *report.Report, faults int) {
 	if r.Offered == 0 || r.EventsChecked < r.Offered || len(r.Faults) != faults {
 		t.Errorf("%d events offered and %d checked; %d of %d faults happened", r.Offered, r.EventsChecked, len(r.Faults), faults)
 	}
+	if r.Setup.StorageNodes > 0 && r.EventsTrimmed == 0 && r.EventsCompared < r.EventsChecked {
+		t.Errorf("%d events were compared in every copy, of %d", r.EventsCompared, r.EventsChecked)
+	}
 	for _, f := range r.Faults {
 		if f.Problem != "" {
 			t.Errorf("%s: %s", f.Name(), f.Problem)

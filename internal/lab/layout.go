@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -24,7 +25,9 @@ const maxHostMachines = 9000
 // layOutHere founds a cluster on loopback, and makes every process this host's.
 func (h *host) layOutHere(secure bool) error {
 	s := h.scenario
-	cluster, err := local.Open(local.Config{Dir: h.data(), Servers: s.Cluster.Servers, Gateways: s.Gateways(), Secure: secure})
+	cluster, err := local.Open(local.Config{
+		Dir: h.data(), Servers: s.Cluster.Servers, Gateways: s.Gateways(), StorageSets: s.Cluster.StorageSets, SetSize: s.Cluster.SetSize, Secure: secure,
+	})
 	if err != nil {
 		return err
 	}
@@ -44,7 +47,18 @@ func (h *host) layOutHere(secure bool) error {
 		n.WitnessDir = h.witness(n.Name)
 		p := h.add(serverRole, i, h.name)
 		p.door, p.peer, p.dir, p.args = n.Door, n.Peer, n.Dir, n.Command()[1:]
-		if after := s.History.ArchiveAfter; after.Duration > 0 {
+	}
+	for range spares(s, scenario.ReplaceStorage) {
+		if _, err := cluster.AddStorage(); err != nil {
+			return err
+		}
+	}
+	for i, n := range cluster.Storage {
+		p := h.add(storageRole, i, h.name)
+		p.door, p.peer, p.dir, p.args = n.Door, n.Peer, n.Dir, n.Command()[1:]
+	}
+	if after := s.History.ArchiveAfter; after.Duration > 0 {
+		for _, p := range h.with(serverRole, storageRole) {
 			p.args = append(p.args, "--archive", h.archive(), "--archive-after", after.String())
 		}
 	}
@@ -56,9 +70,14 @@ func (h *host) layOutHere(secure bool) error {
 }
 
 // spareServers counts the servers that the scenario's faults add.
-func spareServers(s *scenario.Scenario) (n int) {
+func spareServers(s *scenario.Scenario) int {
+	return spares(s, scenario.AddServer, scenario.ReplaceServer)
+}
+
+// spares counts the starts of some faults, each of which takes a new node.
+func spares(s *scenario.Scenario, actions ...scenario.Action) (n int) {
 	for _, f := range s.Faults {
-		if f.Do == scenario.AddServer || f.Do == scenario.ReplaceServer {
+		if slices.Contains(actions, f.Do) {
 			n += len(f.Starts(s.Duration.Duration))
 		}
 	}
@@ -69,6 +88,9 @@ func (h *host) witness(name string) string { return filepath.Join(h.memory, name
 
 func (h *host) add(r role, index int, hostName string) *process {
 	p := &process{name: r.name(index), role: r, index: index, member: r == serverRole && index < h.scenario.Cluster.Servers}
+	if c := h.scenario.Cluster; r == storageRole && index < c.StorageNodes() {
+		p.member, p.set = true, 1+index/c.NodesPerSet()
+	}
 	if hostName == h.name {
 		p.host = h
 	}
@@ -155,7 +177,7 @@ func (h *host) injectorFor(p *process) (o fault.Options, needed bool) {
 		case scenario.Partition, scenario.SlowNet, scenario.SlowDisk, scenario.DiskFull:
 			needed = true
 		case scenario.PowerLoss, scenario.Rollback, scenario.FailSync:
-			if p.role == serverRole {
+			if p.role.hasDisk() {
 				needed, o.Undo, o.Keep = true, h.undo(p.name), max(o.Keep, f.Age.Duration)
 			}
 		}

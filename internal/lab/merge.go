@@ -3,6 +3,7 @@ package lab
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -47,12 +48,15 @@ func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.R
 
 // ReadBack reads every event from the servers at some doors, once the hosts have ended their fleets,
 // and writes what Merge needs to know of them. On a server's own host, that spares the network.
-func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, c Credentials, w io.Writer) error {
+func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, slice check.Slice, c Credentials, w io.Writer) error {
+	if slice.Of > 0 && !s.Cluster.DrainServers {
+		return errors.New("--slice needs cluster.drain_servers: otherwise each server has a copy of its own to read")
+	}
 	a, err := c.access()
 	if err != nil {
 		return err
 	}
-	in := check.Input{Scenario: s, Servers: doors, Key: a.Key}
+	in := check.Input{Scenario: s, Servers: doors, Slice: slice, Key: a.Key}
 	if in.TLS, err = a.tls(); err != nil {
 		return err
 	}
@@ -79,6 +83,7 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access, 
 	}
 	r := &report.Report{Name: s.Name, Seed: s.Seed, Violations: append([]string{}, run.crashes...)}
 	run.fillSetup(r)
+	run.fillCopies(r)
 	if err := check.Run(ctx, in, r); err != nil {
 		run.fillFaults(r)
 		return r, err
@@ -112,6 +117,7 @@ type run struct {
 	checkups     []*checkup
 	rebuilds     []*rebuild
 	crashes      []string
+	compared     comparison
 }
 
 func readRun(s *scenario.Scenario, records []string) (*run, error) {
@@ -174,6 +180,8 @@ func (r *run) addHost(entries []entry) error {
 			r.checkups = append(r.checkups, e.Checkup)
 		case e.Rebuild != nil:
 			r.rebuilds = append(r.rebuilds, e.Rebuild)
+		case e.Compared != nil:
+			r.compared = *e.Compared
 		case e.Crash != "":
 			r.crashes = append(r.crashes, e.Crash)
 		case e.Ended != nil && !ended:
@@ -233,7 +241,7 @@ func (r *run) faultsToCheck() (faults []check.Fault) {
 // fillSetup gives the slowest disk's sync time, and tmpfs if any server ran on it.
 func (r *run) fillSetup(out *report.Report) {
 	setup := &out.Setup
-	setup.Connections, setup.Hosts = r.scenario.Connections(), len(r.hosts)
+	setup.Connections, setup.Hosts, setup.StorageNodes = r.scenario.Connections(), len(r.hosts), r.scenario.Cluster.StorageNodes()
 	for _, name := range slices.Sorted(maps.Keys(r.hosts)) {
 		host := r.hosts[name]
 		setup.Cores, setup.Gateways = setup.Cores+host.Cores, host.Gateways
@@ -261,6 +269,7 @@ func (r *run) fillLeaders(out *report.Report) {
 
 func (r *run) fillUsage(out *report.Report) {
 	server, seconds := &out.Server, math.Floor(r.scenario.Duration.Seconds())
+	var written uint64
 	for _, u := range r.usages {
 		if u.Second < 0 || u.Second >= len(out.Timeline) {
 			continue
@@ -272,10 +281,17 @@ func (r *run) fillUsage(out *report.Report) {
 		server.MaxDiskMiB = max(server.MaxDiskMiB, float64(u.DiskBytes)/mib)
 		server.LeaderCores += u.ServerCPU[second.Leader] / seconds
 		server.FleetCores += u.FleetCPU / seconds
-		server.AllCores += u.GatewayCPU / seconds
+		server.StorageCores += u.StorageCPU / seconds
+		server.GatewayCores += u.GatewayCPU / seconds
+		server.AllCores += (u.StorageCPU + u.GatewayCPU) / seconds
+		written += u.Written
 		for _, cpu := range u.ServerCPU {
 			server.AllCores += cpu / seconds
 		}
+	}
+	if out.ConfirmedPerS > 0 {
+		server.CPUMicrosPerEvent = 1e6 * server.AllCores / out.ConfirmedPerS
+		server.WrittenBytesPerEvent = float64(written) / seconds / out.ConfirmedPerS
 	}
 }
 

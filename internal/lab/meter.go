@@ -17,9 +17,11 @@ import (
 // usage is what one host's processes used in one second of the timed part.
 type usage struct {
 	Second int
-	// ServerCPU is by id, in seconds like the other two.
-	ServerCPU            map[uint64]float64 `json:",omitempty"`
-	GatewayCPU, FleetCPU float64
+	// ServerCPU is by id, in seconds like the other three.
+	ServerCPU                        map[uint64]float64 `json:",omitempty"`
+	StorageCPU, GatewayCPU, FleetCPU float64
+	// Written is how many bytes the nodes sent to their disks.
+	Written uint64
 	// RSS and PeakRSS, which is since its start, are those of the largest node, in bytes.
 	RSS, PeakRSS uint64
 	OpenFiles    int   // of the process that has most; counted only now and then
@@ -29,7 +31,7 @@ type usage struct {
 // meter writes a usage for each second. Without /proc they are all zero. A process that is killed
 // takes the CPU time of its last part of a second with it.
 func (h *host) meter(ctx context.Context) {
-	processes, spent := h.own(serverRole, gatewayRole, machineRole, readersRole), map[int]float64{} // by pid
+	processes, spent := h.own(allRoles...), map[int]spending{} // by pid
 	seconds, started := int(h.scenario.Duration.Seconds()), false
 	for second := -1; second < seconds; second++ {
 		due := h.start().Add(time.Duration(second+1) * time.Second)
@@ -55,7 +57,13 @@ func (h *host) meter(ctx context.Context) {
 	}
 }
 
-func (u *usage) measure(p *process, pid int, spent map[int]float64, countFiles bool) {
+// spending is what a process has used since its start.
+type spending struct {
+	cpu     float64
+	written uint64
+}
+
+func (u *usage) measure(p *process, pid int, spent map[int]spending, countFiles bool) {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {
 		return
@@ -64,8 +72,13 @@ func (u *usage) measure(p *process, pid int, spent map[int]float64, countFiles b
 	if err != nil {
 		return
 	}
-	cpu := stat.CPUTime() - spent[pid]
-	spent[pid] = stat.CPUTime()
+	before, now := spent[pid], spending{cpu: stat.CPUTime()}
+	if p.role.hasDisk() {
+		io, _ := proc.IO() // not every kernel counts it
+		now.written = max(io.WriteBytes, before.written)
+	}
+	cpu := now.cpu - before.cpu
+	spent[pid], u.Written = now, u.Written+now.written-before.written
 	if countFiles {
 		files, _ := proc.FileDescriptorsLen()
 		u.OpenFiles = max(u.OpenFiles, files)
@@ -73,6 +86,8 @@ func (u *usage) measure(p *process, pid int, spent map[int]float64, countFiles b
 	switch p.role {
 	case serverRole:
 		u.ServerCPU[p.id()] = cpu
+	case storageRole:
+		u.StorageCPU += cpu
 	case gatewayRole:
 		u.GatewayCPU += cpu
 	default:

@@ -18,7 +18,7 @@ import (
 const operationLimit = time.Minute
 
 // operations are the faults that an operator causes, through the public API. Each step is taken by
-// the host of the server that it is about.
+// the host of the node that it is about.
 var operations = map[scenario.Action]func(*host, context.Context, *occurrence) error{
 	scenario.AddServer: func(h *host, ctx context.Context, o *occurrence) error {
 		if err := h.join(ctx, o.joining); err != nil || o.until == never || !sleepUntil(ctx, h.start().Add(o.until)) {
@@ -36,7 +36,9 @@ var operations = map[scenario.Action]func(*host, context.Context, *occurrence) e
 	scenario.Transfer: func(h *host, ctx context.Context, o *occurrence) error {
 		return insist(ctx, func(ctx context.Context) error { return h.client.Admin().TransferLeadership(ctx, o.targets[0].id()) })
 	},
-	scenario.Revoke: (*host).revoke,
+	scenario.Revoke:         (*host).revoke,
+	scenario.ReplaceStorage: (*host).replaceStorage,
+	scenario.DrainSet:       (*host).drainSet,
 }
 
 // insist repeats a step until it succeeds, since the cluster takes one change of membership at a time.

@@ -23,9 +23,9 @@ import (
 type Part struct {
 	// Self is this host's entry in the lists.
 	Self string
-	// Servers and Gateways have a host's name or address for each process, and Fleet those that the
-	// machines are dealt to. Servers beyond the scenario's number are there to be added.
-	Servers, Gateways, Fleet []string
+	// Servers, Storage and Gateways have a host's name or address for each process, and Fleet those that the
+	// machines are dealt to. Storage goes set by set. Nodes beyond the scenario's number are there to be added.
+	Servers, Storage, Gateways, Fleet []string
 	// Port is the first of 100.
 	Port int
 	// Bind is the address to listen on, if not Self.
@@ -88,7 +88,7 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 		}
 	}
 	h.say("the record is in %s", h.record)
-	if len(h.own(serverRole)) > 0 {
+	if len(h.own(serverRole, storageRole)) > 0 {
 		h.say("staying up to be read from, for %v or until interrupted", part.Linger)
 		sleep(ctx, part.Linger)
 	}
@@ -96,12 +96,18 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 }
 
 func (p *Part) validate(s *scenario.Scenario) error {
-	servers := s.Cluster.Servers + spareServers(s)
+	servers, storage := s.Cluster.Servers+spareServers(s), s.Cluster.StorageNodes()+spares(s, scenario.ReplaceStorage)
+	lowest := peerPorts
+	for i := range p.Storage {
+		lowest = min(lowest, p.storagePorts(i))
+	}
 	switch {
+	case len(p.Storage) != storage:
+		return fmt.Errorf("--storage lists %d hosts, and the scenario needs %d: one for each storage node, and then for each that a fault adds", len(p.Storage), storage)
 	case len(p.Servers) != servers:
 		return fmt.Errorf("--servers lists %d hosts, and the scenario needs %d: one for each server, and then for each that a fault adds", len(p.Servers), servers)
-	case len(p.Servers) > gatewayPorts || len(p.Gateways) > peerPorts-gatewayPorts:
-		return fmt.Errorf("a run has ports for at most %d servers and %d gateways", gatewayPorts, peerPorts-gatewayPorts)
+	case len(p.Servers) > gatewayPorts || len(p.Gateways) > lowest-gatewayPorts:
+		return fmt.Errorf("a run has ports for at most %d servers and %d gateways, less two for each storage node that a host has", gatewayPorts, peerPorts-gatewayPorts)
 	case len(p.Gateways) == 0 && s.Gateways() > 0:
 		return fmt.Errorf("the scenario needs %d gateways: list their hosts with --gateways", s.Gateways())
 	case s.History.ArchiveAfter.Duration > 0:
@@ -110,14 +116,25 @@ func (p *Part) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("across machines, history.trim_after works with at most %d shards", check.MostSharedShards)
 	case len(p.Fleet) == 0:
 		return errors.New("list the hosts for the workers with --fleet")
-	case !slices.Contains(slices.Concat(p.Servers, p.Gateways, p.Fleet), p.Self):
-		return fmt.Errorf("--self %q is in none of --servers, --gateways and --fleet", p.Self)
+	case !slices.Contains(slices.Concat(p.Servers, p.Storage, p.Gateways, p.Fleet), p.Self):
+		return fmt.Errorf("--self %q is in none of --servers, --storage, --gateways and --fleet", p.Self)
 	case p.Port < 1 || p.Port > 65436:
 		return fmt.Errorf("--port is %d: it must be from 1 to 65436", p.Port)
 	case time.Until(p.Start) > time.Hour:
 		return fmt.Errorf("--start is %v from now: give a time within the hour", time.Until(p.Start).Round(time.Second))
 	}
 	return nil
+}
+
+// storagePorts returns the first of a storage node's two ports. Those of one host count down from the servers' peer ports.
+func (p *Part) storagePorts(i int) int {
+	offset := peerPorts
+	for _, host := range p.Storage[:i+1] {
+		if host == p.Storage[i] {
+			offset -= 2
+		}
+	}
+	return offset
 }
 
 // layOutAcross works out every host's processes, and founds this host's servers if that is not yet done.
@@ -151,14 +168,20 @@ func (h *host) layOutAcross(part *Part) error {
 			}
 		}
 	}
+	for i, host := range part.Storage {
+		p, ports := h.add(storageRole, i, host), part.storagePorts(i)
+		p.door, p.peer, p.dir = addr(host, ports), addr(host, ports+1), filepath.Join(h.data(), cluster, p.name)
+		p.args = append([]string{"storage", "--id", strconv.FormatUint(p.id(), 10), "--dir", p.dir,
+			"--listen", addr(listen, ports), "--peer-addr", p.peer, "--peer-listen", addr(listen, ports+1)}, common(members)...)
+	}
 	for i, host := range part.Gateways {
 		p := h.add(gatewayRole, i, host)
 		p.door, p.args = addr(host, gatewayPorts+i), append([]string{"gateway",
 			"--listen", addr(listen, gatewayPorts+i), "--advertise", addr(host, gatewayPorts+i)}, common(members)...)
 	}
-	for _, p := range h.own(serverRole, gatewayRole) {
+	for _, p := range h.own(nodeRoles...) {
 		id := security.Identity{Cluster: cluster}
-		if p.role == serverRole {
+		if p.role.hasDisk() {
 			id.Server = p.id()
 		}
 		flags, err := part.TLS.nodeFlags(filepath.Join(h.memory, "tls", p.name), id, part.Self)

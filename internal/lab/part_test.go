@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/lab/check"
 	"github.com/driftproof/driftproof/internal/lab/scenario"
 	"github.com/driftproof/driftproof/internal/local"
 )
@@ -40,7 +42,7 @@ func runHosts(t *testing.T, shared Part, run func(context.Context, Part, Options
 	}
 	dir := t.TempDir()
 	t.Cleanup(stop)
-	for _, host := range slices.Compact(slices.Concat(shared.Servers, shared.Fleet)) {
+	for _, host := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(shared.Servers, shared.Storage, shared.Fleet)))) {
 		part := shared
 		part.Self, part.Record = host, filepath.Join(dir, host, "record")
 		records = append(records, part.Record)
@@ -99,7 +101,7 @@ func acrossHosts(t *testing.T, c Credentials) {
 			t.Fatal(err)
 		}
 		defer back.Close()
-		if err := ReadBack(t.Context(), s, []string{fmt.Sprint(host, ":", shared.Port+i)}, shared.TLS, back); err != nil {
+		if err := ReadBack(t.Context(), s, []string{fmt.Sprint(host, ":", shared.Port+i)}, check.Slice{}, shared.TLS, back); err != nil {
 			t.Fatal(err)
 		}
 		backs = append(backs, back.Name())
@@ -154,5 +156,46 @@ func TestTrimmingAcrossHosts(t *testing.T) {
 	}
 	if _, err := Merge(t.Context(), s, MergeOptions{Records: records}); err == nil || !strings.Contains(err.Error(), "127.0.0.2") {
 		t.Errorf("a merge without one host's read-back gave %v", err)
+	}
+}
+
+// Two hosts have three storage nodes each, of different sets, and a third has the one that is added.
+func TestStorageSetsAcrossHosts(t *testing.T) {
+	if testing.Short() || runtime.GOOS != "linux" {
+		t.Skip("runs a cluster for half a minute, on several loopback addresses")
+	}
+	t.Parallel()
+	s := load(t, "ci/sets.toml", "duration=6s", "cluster.drain_servers=true",
+		"fault=[{at='1s', do='kill', target='storage', for='1s'}, {at='3s', do='replace_storage', target='storage'}]")
+	s.Expect = nil
+	a, b, c := "127.0.0.1", "127.0.0.2", "127.0.0.3"
+	shared := Part{
+		Servers: []string{a, a, a}, Storage: []string{b, c, b, c, b, c, a}, Gateways: []string{b}, Fleet: []string{c},
+		Port: freePorts(t), Start: time.Now().Add(8 * time.Second).Round(time.Millisecond), Drain: 6 * time.Second, Linger: time.Hour, TLS: Credentials(t.TempDir()),
+	}
+	if err := shared.TLS.Create(); err != nil {
+		t.Fatal(err)
+	}
+	records, stop := runHosts(t, shared, func(ctx context.Context, part Part, o Options) error { return RunPart(ctx, s, part, o) })
+	var backs []string
+	for i := range shared.Servers {
+		var back bytes.Buffer
+		backs = append(backs, filepath.Join(t.TempDir(), "read-back"))
+		err := ReadBack(t.Context(), s, []string{fmt.Sprint(a, ":", shared.Port+i)}, check.Slice{Number: i + 1, Of: 3}, shared.TLS, &back)
+		if err := errors.Join(err, os.WriteFile(backs[i], back.Bytes(), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	stop()
+	r, err := Merge(t.Context(), s, MergeOptions{Records: records, ReadBacks: backs})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantSafe(t, r, 2)
+	if r.Server.StorageCores == 0 || r.Server.AllCores <= r.Server.StorageCores {
+		t.Errorf("storage nodes used %v of all nodes' %v cores", r.Server.StorageCores, r.Server.AllCores)
+	}
+	if _, err := Merge(t.Context(), s, MergeOptions{Records: records, ReadBacks: backs[:2]}); err == nil || !strings.Contains(err.Error(), "every slice") {
+		t.Errorf("a merge without one slice gave %v", err)
 	}
 }

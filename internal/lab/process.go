@@ -24,12 +24,28 @@ type role string
 
 const (
 	serverRole  role = "server"
+	storageRole role = "storage"
 	gatewayRole role = "gateway"
 	machineRole role = "machine"
 	readersRole role = "readers"
 )
 
-// name counts nodes from 1, as their ids do, and machines from 0, as their workers' labels do.
+var (
+	nodeRoles = []role{serverRole, storageRole, gatewayRole}
+	allRoles  = []role{serverRole, storageRole, gatewayRole, machineRole, readersRole}
+)
+
+func (r role) hasDisk() bool { return r == serverRole || r == storageRole }
+
+// id counts servers and gateways from 1. Storage nodes share the servers' ids, and come after them.
+func (r role) id(index int) uint64 {
+	if r == storageRole {
+		return uint64(local.FirstStorageID + index)
+	}
+	return uint64(index + 1)
+}
+
+// name counts nodes by their ids, and machines from 0, as their workers' labels do.
 func (r role) name(index int) string {
 	switch r {
 	case readersRole:
@@ -37,20 +53,21 @@ func (r role) name(index int) string {
 	case machineRole:
 		return fmt.Sprintf("%s-%d", r, index)
 	}
-	return fmt.Sprintf("%s-%d", r, index+1)
+	return fmt.Sprintf("%s-%d", r, r.id(index))
 }
 
-// process is a server, gateway or machine, which may be started many times.
+// process is a node or a machine, which may be started many times.
 type process struct {
 	name      string
 	role      role
 	index     int
 	door      string   // a node's
-	peer, dir string   // a server's
+	peer, dir string   // a server's or a storage node's
 	args      []string // a node's, for driftproof
 
 	// Every host works these out for every process, from the scenario alone. Only the scheduler uses them.
 	member   bool
+	set      int // a storage node's, while it is a member
 	hitUntil time.Duration
 
 	// host is nil for another host's process, which has none of the rest.
@@ -83,7 +100,7 @@ type life struct {
 
 func (p *process) here() bool { return p.host != nil }
 
-func (p *process) id() uint64 { return uint64(p.index + 1) }
+func (p *process) id() uint64 { return p.role.id(p.index) }
 
 func (p *process) logFile() string { return filepath.Join(p.host.logs(), p.name+".log") }
 

@@ -23,7 +23,8 @@ const never = time.Duration(1<<63 - 1)
 
 var targetRoles = map[scenario.TargetKind]role{
 	scenario.Leader: serverRole, scenario.Follower: serverRole, scenario.Followers: serverRole, scenario.Servers: serverRole,
-	scenario.Gateway: gatewayRole, scenario.Machines: machineRole, scenario.HotOwner: machineRole,
+	scenario.StorageNode: storageRole, scenario.Set: storageRole,
+	scenario.Gateway: gatewayRole, scenario.Gateways: gatewayRole, scenario.Machines: machineRole, scenario.HotOwner: machineRole,
 }
 
 // occurrence is one start of a fault.
@@ -34,7 +35,8 @@ type occurrence struct {
 	from, until time.Duration
 
 	targets []*process // on any host
-	joining *process   // the server that it adds
+	joining *process   // the node that it adds
+	set     int        // of its first target
 	shards  []uint32   // those that it revokes
 }
 
@@ -60,8 +62,8 @@ func occurrences(s *scenario.Scenario) (all []*occurrence) {
 // scheduler takes a host through the scenario's faults.
 type scheduler struct {
 	*host
-	added   int // spare servers used so far
-	running sync.WaitGroup
+	added, replaced int // spare servers and storage nodes used so far
+	running         sync.WaitGroup
 	// watch runs a function that the end of the fleet ends, and that nothing waits for before that.
 	watch func(func(context.Context))
 }
@@ -92,10 +94,10 @@ func (h *host) injectFaults(ctx context.Context, watch func(func(context.Context
 	return s
 }
 
-// lift waits for the faults that are being undone, and then undoes the rest, so that every server can be read.
+// lift waits for the faults that are being undone, and then undoes the rest, so that every copy can be read.
 func (s *scheduler) lift(ctx context.Context) {
 	s.running.Wait()
-	for _, p := range s.own(serverRole) {
+	for _, p := range s.own(serverRole, storageRole) {
 		for _, o := range slices.Clone(p.faults) {
 			if ctx.Err() != nil {
 				return
@@ -126,12 +128,17 @@ func (s *scheduler) choose(o *occurrence, random *rand.Rand) error {
 		if o.targets = s.candidates(kind, o, random); len(o.targets) == 0 {
 			return fmt.Errorf("there was no %s to hit", kind)
 		}
+		o.set = o.targets[0].set
 	}
 	for _, p := range o.targets {
 		if o.For.Duration > 0 || o.Do != scenario.ClockStep && o.Do != scenario.Transfer {
 			p.hitUntil = max(p.hitUntil, o.until)
 		}
-		p.member = p.member && o.Do != scenario.RemoveServer && o.Do != scenario.ReplaceServer
+		p.member = p.member && o.Do != scenario.RemoveServer && o.Do != scenario.ReplaceServer && o.Do != scenario.ReplaceStorage
+	}
+	if o.Do == scenario.ReplaceStorage {
+		o.joining = s.with(storageRole)[s.scenario.Cluster.StorageNodes()+s.replaced]
+		s.replaced, o.joining.member, o.joining.set = s.replaced+1, true, o.set
 	}
 	if o.Do == scenario.AddServer || o.Do == scenario.ReplaceServer {
 		o.joining = s.with(serverRole)[s.scenario.Cluster.Servers+s.added]
@@ -144,7 +151,7 @@ func (s *scheduler) choose(o *occurrence, random *rand.Rand) error {
 func (s *scheduler) candidates(kind scenario.TargetKind, o *occurrence, random *rand.Rand) (chosen []*process) {
 	all := s.with(targetRoles[kind])
 	leader, hot := s.view.leader(), s.view.hotOwner()
-	if kind == scenario.Machines {
+	if kind == scenario.Machines || kind == scenario.Gateways {
 		for _, i := range sample(random, len(all), o.Target.Count(len(all))) {
 			chosen = append(chosen, all[i])
 		}
@@ -156,15 +163,19 @@ func (s *scheduler) candidates(kind scenario.TargetKind, o *occurrence, random *
 			return p.id() != leader
 		case scenario.Follower, scenario.Followers:
 			return !p.member || p.id() == leader
-		case scenario.Servers:
+		case scenario.Servers, scenario.StorageNode, scenario.Set:
 			return !p.member
 		case scenario.HotOwner:
 			return p.index != hot
 		}
 		return false
 	})
-	if len(chosen) == 0 || kind != scenario.Follower && kind != scenario.Gateway {
+	if len(chosen) == 0 || !slices.Contains([]scenario.TargetKind{scenario.Follower, scenario.Gateway, scenario.StorageNode, scenario.Set}, kind) {
 		return chosen
+	}
+	if kind == scenario.Set {
+		set := 1 + random.IntN(s.scenario.Cluster.StorageSets)
+		return slices.DeleteFunc(chosen, func(p *process) bool { return p.set != set })
 	}
 	if calm := slices.DeleteFunc(slices.Clone(chosen), func(p *process) bool { return p.hitUntil > o.from }); len(calm) > 0 {
 		chosen = calm
@@ -219,7 +230,7 @@ func (s *scheduler) play(ctx context.Context, o *occurrence, unchosen error) {
 			s.say("undo %s %s", o.Do, summarize(blow.Hit))
 			err, lasts = errors.Join(err, each(mine, func(p *process) error { return p.undo(o) })), false
 			for _, p := range mine {
-				if o.Do == scenario.Wipe && err == nil {
+				if o.Do == scenario.Wipe && err == nil && p.role == serverRole {
 					s.watch(func(ctx context.Context) { s.timeRebuild(ctx, p) })
 				}
 			}

@@ -15,18 +15,18 @@ import (
 const stallLimit = time.Minute
 
 func (h *host) startCluster(ctx context.Context) error {
-	for _, p := range h.own(serverRole, gatewayRole, machineRole, readersRole) {
+	for _, p := range h.own(allRoles...) {
 		if err := h.prepare(p); err != nil {
 			return err
 		}
-		// A spare server has a folder if it was added before this host lost power.
+		// A spare node has a folder if it was added before this host lost power.
 		if _, err := os.Stat(p.dir); p.role == gatewayRole || p.member || err == nil {
 			if err := p.start(); err != nil {
 				return err
 			}
 		}
 	}
-	err := h.await(ctx, "a leader and every gateway", func(ctx context.Context) (progress any, done bool, err error) {
+	err := h.await(ctx, "a leader, every set and every gateway", func(ctx context.Context) (progress any, done bool, err error) {
 		if h.client == nil {
 			if h.client, err = h.access.dial(ctx, h.doors(), false); err != nil {
 				return nil, false, err
@@ -39,6 +39,9 @@ func (h *host) startCluster(ctx context.Context) error {
 		status, err := h.client.Admin().Status(ctx)
 		if err != nil || status.Health != driftproof.Healthy {
 			return status.Reasons, false, err
+		}
+		if ready, err := h.addSets(ctx, status.Sets); !ready {
+			return "the sets are being added", false, err
 		}
 		err = h.client.Admin().PutPool(ctx, driftproof.Pool{Name: source.Pool, Shards: h.scenario.Fleet.Shards})
 		if age := h.scenario.History.Retention.Duration; age > 0 && err == nil {

@@ -32,7 +32,7 @@ type checkup struct {
 // examine notes the vitals of each of this host's nodes that answers.
 func (h *host) examine(ctx context.Context, final bool) {
 	var all sync.WaitGroup
-	for _, p := range h.own(serverRole, gatewayRole) {
+	for _, p := range h.own(nodeRoles...) {
 		l := p.life.Load()
 		if l == nil || l.PID() == 0 || l.paused.Load() {
 			continue

@@ -41,6 +41,8 @@ type Input struct {
 	Servers []string
 	TLS     *tls.Config
 	Key     string
+	// Slice, unless zero, limits ReadBack to some of the streams.
+	Slice Slice
 	// ReadBacks are files from the function ReadBack. The servers that they cover are not read again.
 	ReadBacks []string
 	// Trail, if set, has read the servers so far, and has been stopped.

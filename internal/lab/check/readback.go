@@ -39,6 +39,7 @@ const (
 type readBack struct {
 	Doors      []string // of the servers that were asked
 	Server     string   // the one that Streams, Events and Labels are from
+	Slice      Slice
 	Labels     uint64
 	Streams    streams
 	Events     int64          // in them
@@ -80,6 +81,9 @@ func gather(ctx context.Context, in Input) (*readBack, error) {
 		}
 		parts = append(parts, part)
 		in.Servers = slices.DeleteFunc(slices.Clone(in.Servers), func(door string) bool { return slices.Contains(part.Doors, door) })
+	}
+	if slices.ContainsFunc(parts, func(b *readBack) bool { return b.Slice.Of > 0 }) {
+		return joinSlices(parts)
 	}
 	if len(parts) == 0 || len(in.Servers) > 0 {
 		part, err := readServers(ctx, in)
@@ -184,6 +188,7 @@ func readOnce(ctx context.Context, in Input, wrong *violations) (*readBack, erro
 		return nil, errors.New(v.list()[0])
 	}
 	back := agree(summaries, &v)
+	back.Slice = in.Slice
 	back.Doors, back.Probes, back.Grants, back.moved = in.Servers, probes, grants, moved
 	return back, nil
 }
@@ -219,6 +224,9 @@ func newServer(in Input, addr string, src *source.Source, v *violations) *server
 	shares := max(1, min(runtime.GOMAXPROCS(0)/len(in.Servers), 12))
 	if in.Scenario.History.TrimAfter.Duration > 0 {
 		shares = max(shares, trailShares)
+	}
+	if in.Slice.Of > 0 {
+		shares = sliceShares
 	}
 	return &server{in: in, copyOf: newCopy("the server at "+addr, src, v, shares), addr: addr, positions: make([][]byte, shares)}
 }
@@ -296,7 +304,8 @@ func (s *server) feed(ctx context.Context, i int, after func(*driftproof.FeedPag
 		return err
 	}
 	defer c.Close()
-	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: i, Shares: len(s.shares), Position: s.positions[i]}) {
+	share, shares := s.in.Slice.share(i, len(s.shares))
+	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: share, Shares: shares, Position: s.positions[i]}) {
 		if err != nil {
 			return err
 		}
@@ -321,6 +330,9 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client, v *violations
 	for _, pick := range picks {
 		shard := s.source.Pick(pick, random.Float64(), 0)
 		stream := s.sum.streams.stream(shard)
+		if s.in.Slice.Of > 0 && len(stream) == 0 {
+			continue // it may be in another slice
+		}
 		info, err := c.Describe(ctx, source.Name(shard))
 		if err != nil {
 			return err

@@ -47,6 +47,7 @@ type Report struct {
 	Overload Overload `json:"overload"`
 
 	EventsChecked     int64 `json:"events_checked"`
+	EventsCompared    int64 `json:"events_compared"`
 	EventsTrimmed     int64 `json:"events_trimmed"`
 	ConfirmedByCursor int64 `json:"confirmed_by_cursor"`
 	ReadsChecked      int64 `json:"reads_checked"`
@@ -89,6 +90,8 @@ type Setup struct {
 	SyncMsP50   float64 `json:"sync_ms_p50"`
 	Gateways    int     `json:"gateways"`
 	Hosts       int     `json:"hosts"`
+
+	StorageNodes int `json:"storage_nodes"`
 }
 
 // Server is what the service used, and what the fleet used beside it.
@@ -101,9 +104,14 @@ type Server struct {
 	DiskBytesPerEvent float64 `json:"disk_bytes_per_event"`
 	MaxDiskMiB        float64 `json:"max_disk_mib"`
 	ArchivedMiB       float64 `json:"archived_mib"`
+
+	StorageCores         float64 `json:"storage_cores"`
+	GatewayCores         float64 `json:"gateway_cores"`
+	CPUMicrosPerEvent    float64 `json:"cpu_us_per_event"`
+	WrittenBytesPerEvent float64 `json:"written_bytes_per_event"`
 }
 
-// Node is a server or gateway at the start of the timed part, and after its end.
+// Node is a server, storage node or gateway at the start of the timed part, and after its end.
 type Node struct {
 	Name  string `json:"name"`
 	Start Vitals `json:"start"`

@@ -86,6 +86,10 @@ func (r *Report) summary() (rows [][2]string) {
 		}
 	}
 	add("cores", "leader %s, all nodes %s, fleet %s, of %s", r.Server.LeaderCores, r.Server.AllCores, r.Server.FleetCores, float64(r.Setup.Cores))
+	add("an event", "%s µs of the nodes' CPU, %s bytes written to their disks", r.Server.CPUMicrosPerEvent, r.Server.WrittenBytesPerEvent)
+	if r.Setup.StorageNodes > 0 {
+		add("sets", "%s nodes used %s cores; %s events compared in every copy", float64(r.Setup.StorageNodes), r.Server.StorageCores, float64(r.EventsCompared))
+	}
 	add("space", "%s MiB in the largest node, %s bytes on disk for an event", r.Server.MaxRSSMiB, r.Server.DiskBytesPerEvent)
 	add("setup", "%s connections, %s gateways, %s ms a sync", float64(r.Setup.Connections), float64(r.Setup.Gateways), r.Setup.SyncMsP50)
 	rows[len(rows)-1][1] += " on " + r.Setup.Filesystem

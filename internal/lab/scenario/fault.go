@@ -62,11 +62,14 @@ const (
 	ReplaceServer Action = "replace_server"
 	Transfer      Action = "transfer"
 	Revoke        Action = "revoke"
+
+	ReplaceStorage Action = "replace_storage"
+	DrainSet       Action = "drain_set"
 )
 
 var (
-	anyProcess = []TargetKind{Leader, Follower, Followers, Servers, Gateway, Machines, HotOwner}
-	anyServer  = []TargetKind{Leader, Follower, Followers, Servers}
+	anyProcess = []TargetKind{Leader, Follower, Followers, Servers, StorageNode, Set, Gateway, Gateways, Machines, HotOwner}
+	anyDisk    = []TargetKind{Leader, Follower, Followers, Servers, StorageNode, Set}
 	oneServer  = []TargetKind{Leader, Follower}
 )
 
@@ -82,12 +85,12 @@ var actions = map[Action]struct {
 	Pause:         {targets: anyProcess, allows: []string{"freeze_clock"}},
 	Partition:     {targets: anyProcess, allows: []string{"from", "one_way"}},
 	SlowNet:       {targets: anyProcess, needs: []string{"delay"}},
-	SlowDisk:      {targets: anyServer, needs: []string{"delay"}},
-	DiskFull:      {targets: anyServer},
-	FailSync:      {targets: anyServer},
-	Wipe:          {targets: anyServer},
-	Rollback:      {targets: anyServer, needs: []string{"age"}, allows: []string{"reboot"}},
-	Corrupt:       {targets: anyServer, allows: []string{"file"}},
+	SlowDisk:      {targets: anyDisk, needs: []string{"delay"}},
+	DiskFull:      {targets: anyDisk},
+	FailSync:      {targets: anyDisk},
+	Wipe:          {targets: anyDisk},
+	Rollback:      {targets: anyDisk, needs: []string{"age"}, allows: []string{"reboot"}},
+	Corrupt:       {targets: anyDisk, allows: []string{"file"}},
 	ClockStep:     {targets: anyProcess, needs: []string{"by"}, allows: []string{"clock"}},
 	ClockDrift:    {targets: anyProcess, needs: []string{"rate"}},
 	ClockFreeze:   {targets: anyProcess},
@@ -96,6 +99,9 @@ var actions = map[Action]struct {
 	ReplaceServer: {targets: oneServer, final: true},
 	Transfer:      {targets: oneServer, final: true},
 	Revoke:        {targets: []TargetKind{Shards, HotOwner}, final: true},
+
+	ReplaceStorage: {targets: []TargetKind{StorageNode}, final: true},
+	DrainSet:       {targets: []TargetKind{Set}},
 }
 
 // Ends reports whether the action ends its process, which is started again when it is undone.
@@ -153,6 +159,8 @@ func (f *Fault) validate() error {
 		return unknown("clock", f.Clock, clocks)
 	case f.File != "" && !slices.Contains(files, f.File):
 		return unknown("file", f.File, files)
+	case f.File == "snapshot" && (f.Target.Kind == StorageNode || f.Target.Kind == Set):
+		return errors.New("a storage node has no snapshot: use the file log or run")
 	case min(f.At.Duration, f.For.Duration, f.Every.Duration, f.Until.Duration, f.Jitter.Duration, f.Delay.Duration, f.Age.Duration) < 0:
 		return errors.New("at, for, every, until, jitter, delay and age cannot be negative")
 	case f.Every.Duration > 0 && f.Every.Duration < 10*time.Millisecond:
@@ -170,24 +178,27 @@ type TargetKind string
 
 // The kinds of target.
 const (
-	Leader    TargetKind = "leader"
-	Follower  TargetKind = "follower"
-	Followers TargetKind = "followers"
-	Servers   TargetKind = "servers"
-	Gateway   TargetKind = "gateway"
-	Machines  TargetKind = "machines"
-	HotOwner  TargetKind = "hot-owner"
-	Shards    TargetKind = "shards"
+	Leader      TargetKind = "leader"
+	Follower    TargetKind = "follower"
+	Followers   TargetKind = "followers"
+	Servers     TargetKind = "servers"
+	StorageNode TargetKind = "storage"
+	Set         TargetKind = "set"
+	Gateway     TargetKind = "gateway"
+	Gateways    TargetKind = "gateways"
+	Machines    TargetKind = "machines"
+	HotOwner    TargetKind = "hot-owner"
+	Shards      TargetKind = "shards"
 )
 
 // Target says whom a fault hits, such as "leader" or "machines:10%".
 type Target struct {
 	Kind    TargetKind
-	Amount  float64 // Machines and Shards only
+	Amount  float64 // Gateways, Machines and Shards only
 	Percent bool
 }
 
-// Count returns how many of n machines or shards are meant: at least one.
+// Count returns how many of n gateways, machines or shards are meant: at least one.
 func (t Target) Count(n int) int {
 	if t.Percent {
 		return max(1, int(math.Round(t.Amount*float64(n)/100)))
@@ -214,11 +225,11 @@ func (t *Target) UnmarshalText(text []byte) error {
 	kind, amount, counted := strings.Cut(string(text), ":")
 	*t = Target{Kind: TargetKind(kind)}
 	switch t.Kind {
-	case "", Leader, Follower, Followers, Servers, Gateway, HotOwner:
+	case "", Leader, Follower, Followers, Servers, StorageNode, Set, Gateway, HotOwner:
 		if !counted {
 			return nil
 		}
-	case Machines, Shards:
+	case Gateways, Machines, Shards:
 		amount, t.Percent = strings.CutSuffix(amount, "%")
 		t.Amount, _ = strconv.ParseFloat(amount, 64) // the range check below turns a failure down
 		if t.Amount > 0 && (t.Percent && t.Amount <= 100 || !t.Percent && t.Amount == float64(int32(t.Amount))) {
@@ -226,6 +237,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 		}
 	}
 	return unknown("target", string(text), []string{
-		"leader", "follower", "followers", "servers", "gateway", "machines:N", "machines:N%", "hot-owner", "shards:N", "shards:N%",
+		"leader", "follower", "followers", "servers", "storage", "set", "gateway", "gateways:N", "gateways:N%",
+		"machines:N", "machines:N%", "hot-owner", "shards:N", "shards:N%",
 	})
 }

@@ -96,7 +96,7 @@ func decode(data []byte, withLines bool) (*Scenario, error) {
 
 // shorthands are the keys that an override may name without their table.
 var shorthands = map[string]string{
-	"servers": "cluster", "gateways": "cluster",
+	"servers": "cluster", "gateways": "cluster", "storage_sets": "cluster",
 	"machines": "fleet", "workers": "fleet", "share_connection": "fleet", "shards": "fleet", "lease": "fleet",
 	"clock_offset": "fleet", "clock_drift": "fleet",
 	"rate": "traffic", "zipf": "traffic", "hot": "traffic", "hot_moves_every": "traffic", "group": "traffic",

@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -31,7 +32,18 @@ type Cluster struct {
 	Servers int `toml:"servers"`
 	// Gateways is nil if the file leaves the number to Scenario.Gateways.
 	Gateways *int `toml:"gateways,omitempty"`
+	// StorageSets counts the sets beside the servers' own. Each has SetSize nodes, or 3 if that is 0.
+	StorageSets int `toml:"storage_sets"`
+	SetSize     int `toml:"set_size"`
+	// DrainServers leaves all events to those sets.
+	DrainServers bool `toml:"drain_servers"`
 }
+
+// NodesPerSet returns the size of a storage set.
+func (c Cluster) NodesPerSet() int { return cmp.Or(c.SetSize, 3) }
+
+// StorageNodes counts the nodes of all storage sets.
+func (c Cluster) StorageNodes() int { return c.StorageSets * c.NodesPerSet() }
 
 // Storage says what becomes of stored events. The zero value keeps them all on the servers.
 type Storage struct {
@@ -152,7 +164,7 @@ func (s *Scenario) Gateways() int {
 	}
 	needed := s.Connections() > max(s.Cluster.Servers-1, 1)*doorConnections/2
 	for _, f := range s.Faults {
-		needed = needed || f.Target.Kind == Gateway
+		needed = needed || f.Target.Kind == Gateway || f.Target.Kind == Gateways
 	}
 	if !needed {
 		return 0

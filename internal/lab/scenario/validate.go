@@ -26,6 +26,7 @@ func (s *Scenario) validate() error {
 		within("duration", s.Duration.Duration, time.Second, 24*time.Hour),
 		within("cluster.servers", s.Cluster.Servers, 1, 7),
 		within("cluster.gateways", s.Gateways(), 0, 1000),
+		within("cluster.storage_sets", s.Cluster.StorageSets, 0, 16),
 		within("fleet.machines", fleet.Machines, 1, 100_000),
 		within("fleet.workers", fleet.Workers, max(fleet.Machines, 1), maxCount),
 		within("fleet.shards", fleet.Shards, len(traffic.Hot)+1, maxCount),
@@ -42,6 +43,12 @@ func (s *Scenario) validate() error {
 		within("traffic.payload.max", traffic.Payload.Max, traffic.Payload.P99, maxPayload),
 	}
 	errs = append(errs, s.validateHistory())
+	if size := s.Cluster.NodesPerSet(); size != 3 && size != 5 {
+		errs = append(errs, fmt.Errorf("cluster.set_size is %d: it must be 3 or 5", size))
+	}
+	if s.Cluster.DrainServers && s.Cluster.StorageSets == 0 {
+		errs = append(errs, errors.New("cluster.drain_servers needs cluster.storage_sets above 0"))
+	}
 	var hot float64
 	for _, rate := range traffic.Hot {
 		errs = append(errs, within("traffic.hot", rate, 1, maxRate))
@@ -113,6 +120,10 @@ func (s *Scenario) validateTarget(t Target) error {
 		return fmt.Errorf("the target %q is more than fleet.shards", t)
 	case t.Kind == HotOwner && len(s.Traffic.Hot) == 0:
 		return fmt.Errorf("the target %q needs an entry in traffic.hot", t)
+	case t.Kind == Gateways && t.Count(s.Gateways()) > s.Gateways():
+		return fmt.Errorf("the target %q is more than cluster.gateways", t)
+	case (t.Kind == StorageNode || t.Kind == Set) && s.Cluster.StorageSets == 0:
+		return fmt.Errorf("the target %q needs cluster.storage_sets above 0", t)
 	case t.Kind == Gateway && s.Gateways() == 0:
 		return fmt.Errorf("the target %q needs cluster.gateways above 0", t)
 	case (t.Kind == Follower || t.Kind == Followers) && s.Cluster.Servers == 1:
