@@ -59,11 +59,12 @@ func ExampleClient_Work() {
 
 	err := client.Work(ctx, "scans", func(l *driftproof.Lease) error { // once for each grant; returning releases
 		for batch := range source.After(l.Draining(), l.Shard(), l.Cursor()) { // ends on recall, shutdown or loss
-			if _, err := l.Append(batch.Position, batch.Scans...); err != nil { // waits out a suspension
+			if err := l.Send(context.Background(), batch.Position, batch.Scans...); err != nil { // waits out a suspension
 				return err
 			}
 		}
-		return nil
+		_, err := l.Flush(context.Background())
+		return err
 	})
 	if err != nil {
 		log.Fatal(err)
