@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Batching follows load, with no timer. A bundle fills until its pace says that it is due, or it is
+// Batching follows load. A bundle fills until its pace says that it is due, or it is
 // large enough to cost little for each event.
 const (
 	largeBundle = 256 << 10
@@ -18,6 +18,8 @@ const (
 	mostFlying = 8 << 20
 	// So many large bundles are compressed at once. One core packs about 300 MB/s.
 	mostPacking = 4
+	// An append that arrives ends a rest. A timer does so only this much later.
+	restOverdue = 500 * time.Microsecond
 )
 
 // Push-back. Below calmBytes unanswered a door takes everything. Above, a connection gets at most
@@ -43,6 +45,7 @@ type appendLane struct {
 	flyingBytes int
 	// packing are the bundles between filling and the set, oldest first. They leave in that order.
 	packing []*appendBundle
+	resting bool // a timer will call endRest
 	sending bool // a goroutine is passing packed bundles on
 	bytes   int  // unanswered
 	pace    pace
@@ -196,12 +199,29 @@ func (l *appendLane) claimEarly(by time.Duration) bool {
 		return false
 	}
 	b, now := l.filling[0], l.clock.Now()
-	if size := b.builder.Size(); size < largeBundle && (len(l.packing) > 0 || !l.pace.due(l.flying, l.rides(size), now.Add(by))) {
-		return false
+	if b.builder.Size() < largeBundle {
+		wait := l.pace.wait(l.flying, now.Add(by))
+		if wait > 0 && l.flying == 0 && !l.resting {
+			l.resting = true
+			l.clock.AfterFunc(wait+restOverdue, l.endRest)
+		}
+		if wait > 0 || len(l.packing) > 0 {
+			return false
+		}
 	}
 	l.filling, l.packing = slices.Delete(l.filling, 0, 1), append(l.packing, b)
-	l.flying, l.pace.sent, b.sent, b.taken, b.packed = l.flying+1, now, now, false, false
+	l.flying, b.sent, b.taken, b.packed = l.flying+1, now, false, false
+	l.pace.send(len(b.acks), now)
 	return true
+}
+
+// endRest sends what would otherwise wait for good, if the load has stopped during a rest.
+func (l *appendLane) endRest() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.resting = false; l.claim() {
+		go l.packAll()
+	}
 }
 
 // packOne follows a claim. It lets go of the lock while it compresses and sends.
@@ -241,7 +261,7 @@ func (b *appendBundle) answered(statuses []byte) error {
 	now := l.clock.Now()
 	l.sets.waits.Observe(now.Sub(b.opened), len(b.acks))
 	l.mu.Lock()
-	l.pace.answered(now.Sub(b.sent))
+	l.pace.answered(now.Sub(b.sent), l.flying > 1 || len(l.filling) > 0)
 	l.flying, l.flyingBytes = l.flying-1, l.flyingBytes-b.size
 	for _, s := range b.spans {
 		s.from.bytes -= s.bytes

@@ -7,31 +7,62 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 )
 
-func TestBundlesAreSpacedEvenlyOverARoundTrip(t *testing.T) {
-	const step = 50 * time.Microsecond
-	for _, trip := range []time.Duration{time.Millisecond, 6 * time.Millisecond, 80 * time.Millisecond} {
-		var p pace
-		var flying []clock.Instant
-		var longest time.Duration
-		for elapsed := time.Duration(0); elapsed < 200*trip; elapsed += step {
-			now := clock.Instant(elapsed)
-			if len(flying) > 0 && now.Sub(flying[0]) >= trip {
-				p.answered(trip)
-				flying = flying[1:]
-			}
-			if elapsed == 100*trip {
-				p.answered(time.Hour)
-				p.answered(-time.Hour)
-			}
-			if p.due(len(flying), true, now) {
-				if elapsed > 100*trip {
-					longest = max(longest, now.Sub(p.sent))
-				}
-				p.sent, flying = now, append(flying, now)
-			}
+const paceStep = 50 * time.Microsecond
+
+// longestGap runs a pace for 400 round trips, and returns the longest time between bundles in the last 100.
+// arrive says how many appends come in a step, given how many are unanswered.
+func longestGap(trip time.Duration, arrive func(unanswered int) int) (longest time.Duration) {
+	type bundle struct {
+		sent    clock.Instant
+		appends int
+	}
+	var p pace
+	var flying []bundle
+	filling, unanswered := 0, 0
+	for elapsed := time.Duration(0); elapsed < 400*trip; elapsed += paceStep {
+		now := clock.Instant(elapsed)
+		if len(flying) > 0 && now.Sub(flying[0].sent) >= trip {
+			unanswered -= flying[0].appends
+			p.answered(trip, unanswered > 0)
+			flying = flying[1:]
 		}
+		if elapsed == 300*trip {
+			p.answered(time.Hour, unanswered > 0)
+			p.answered(-time.Hour, unanswered > 0)
+		}
+		n := arrive(unanswered)
+		filling, unanswered = filling+n, unanswered+n
+		if filling > 0 && p.wait(len(flying), now) <= 0 {
+			if elapsed > 300*trip {
+				longest = max(longest, now.Sub(p.sent))
+			}
+			p.send(filling, now)
+			flying, filling = append(flying, bundle{now, filling}), 0
+		}
+	}
+	return longest
+}
+
+func TestBundlesAreSpacedEvenlyOverARoundTrip(t *testing.T) {
+	for _, trip := range []time.Duration{time.Millisecond, 6 * time.Millisecond, 80 * time.Millisecond} {
+		longest := longestGap(trip, func(int) int { return 1 })
 		if even := max(leastSpacing, trip/bundlesPerTrip); longest < even || longest > even*11/10 {
 			t.Errorf("with a round trip of %v, bundles were up to %v apart", trip, longest)
 		}
+	}
+}
+
+func TestRoundsGrowWithASteadyLoad(t *testing.T) {
+	const heavy = int(heavyLoad * paceStep / time.Second)
+	for perStep, want := range map[int]time.Duration{heavy / 2: mostRest / 2, heavy: mostRest, 3 * heavy: mostRest} {
+		if got := longestGap(time.Millisecond, func(int) int { return perStep }); got < want || got > want+2*paceStep {
+			t.Errorf("with %d appends in a step, bundles were %v apart, want %v", perStep, got, want)
+		}
+	}
+}
+
+func TestCallersWhoWaitForTheirAnswersAreNotSlowed(t *testing.T) {
+	if got := longestGap(time.Millisecond, func(unanswered int) int { return 1000 - unanswered }); got != time.Millisecond {
+		t.Errorf("bundles were %v apart, with a round trip of 1 ms", got)
 	}
 }

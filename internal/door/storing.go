@@ -26,14 +26,10 @@ type storing struct {
 	pipeline   *sets.Pipeline[*appendBundle]
 }
 
-func (s *storing) rides(size int) bool {
-	return s.set == 0 && (size <= cmp.Or(s.sets.door.cfg.RidingBytes, ridingBytes) || !s.ready.Load())
-}
-
 // pack compresses a bundle and empties its builder.
 func (s *storing) pack(b *appendBundle) {
 	b.number = s.sets.door.upstream.nextNumber()
-	if b.rides = s.rides(b.builder.Size()); b.rides {
+	if b.rides = s.set == 0 && (b.builder.Size() <= cmp.Or(s.sets.door.cfg.RidingBytes, ridingBytes) || !s.ready.Load()); b.rides {
 		b.entry = b.builder.Finish(b.entry[:0], b.number)
 		b.size = len(b.entry)
 		return
