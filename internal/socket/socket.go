@@ -6,7 +6,19 @@
 // still done by the runtime's poller, so deadlines and Close work as ever.
 package socket
 
-import "io"
+import (
+	"io"
+	"net"
+)
+
+// InMemory is the network of a connection from a process to itself.
+const InMemory = "memory"
+
+// IsInMemory reports whether conn is of that network.
+func IsInMemory(conn io.Writer) bool {
+	c, ok := conn.(net.Conn)
+	return ok && c.LocalAddr() != nil && c.LocalAddr().Network() == InMemory
+}
 
 // NowWriter is a connection that can take bytes without ever blocking.
 type NowWriter interface {

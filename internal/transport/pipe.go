@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/socket"
 )
 
 // pipeBuffer is how far a writer may run ahead of the reader.
@@ -119,5 +121,5 @@ func (*pipeEnd) SetWriteDeadline(time.Time) error { return errors.ErrUnsupported
 
 type pipeAddr struct{}
 
-func (pipeAddr) Network() string { return "memory" }
+func (pipeAddr) Network() string { return socket.InMemory }
 func (pipeAddr) String() string  { return "self" }

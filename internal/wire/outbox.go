@@ -16,7 +16,9 @@ type Outbox struct {
 	conn  io.WriteCloser
 	now   socket.NowWriter // conn, or nil if it is not one
 	limit int
-	drain func() // o.flush, bound once
+	// inMemory says that a write is only a copy, so that nothing is gained by leaving it to a goroutine.
+	inMemory bool
+	drain    func() // o.flush, bound once
 
 	mu           sync.Mutex
 	taken        sync.Cond // the queue was handed to a write, or dropped
@@ -39,6 +41,7 @@ const (
 func NewOutbox(conn io.WriteCloser, limit int) *Outbox {
 	o := &Outbox{conn: conn, limit: limit, open: -1}
 	o.now, _ = conn.(socket.NowWriter)
+	o.inMemory = o.now != nil && socket.IsInMemory(conn)
 	o.drain, o.taken.L = o.flush, &o.mu
 	return o
 }
@@ -60,6 +63,10 @@ func (o *Outbox) StageMore(t Type, items func([]byte) []byte) { o.add(t, items, 
 func (o *Outbox) Flush() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.writeNow()
+}
+
+func (o *Outbox) writeNow() {
 	if o.writing || len(o.queue) == 0 {
 		return
 	}
@@ -151,7 +158,11 @@ func (o *Outbox) add(t Type, body func([]byte) []byte, mode addMode) {
 		o.queue = BeginFrame(o.queue, t)
 	}
 	o.queue = body(o.queue)
-	if mode&stage == 0 {
+	switch {
+	case mode&stage != 0:
+	case o.inMemory:
+		o.writeNow()
+	default:
 		o.start()
 	}
 }
