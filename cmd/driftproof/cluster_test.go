@@ -220,7 +220,11 @@ func TestPoolsAndRetention(t *testing.T) {
 	s.pipe("", "pool", "grow", "p", "--shards", "4").exits(1, "cannot shrink")
 	s.pipe("", "pool", "grow", "q", "--shards", "4").exits(1, "no pool")
 	s.ok("pool", "grow", "p", "--shards", "16")
-	s.pipe("", "pool", "describe", "p", "--json").exits(0, `"shards":16,"block":2,"max_per_worker":6`)
+	s.pipe("", "pool", "describe", "p", "--json").exits(0, `"shards":16,"block":2,`, `"max_per_worker":6,`)
+	s.ok("pool", "create", "b", "--shards", "10000", "--partitions", "2")
+	s.pipe("", "pool", "grow", "b", "--shards", "10001").exits(1, "whole blocks of 5000")
+	s.ok("pool", "grow", "b", "--shards", "15000")
+	s.pipe("", "pool", "describe", "b", "--json").exits(0, `"shards":15000,"block":5000,`, `"partitions":3`)
 	s.pipe("", "pool", "list").exits(0, "16")
 	s.pipe("x\n", "append", "p/0").exits(1, "pool")
 
