@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -139,22 +140,58 @@ func TestBlocksAreHandedOnThroughAFailover(t *testing.T) {
 	}
 }
 
+// lossyConn drops what it reads once deaf is set, and what it writes once mute is. Both are for good.
+type lossyConn struct {
+	net.Conn
+	deaf, mute atomic.Bool
+}
+
+func (c *lossyConn) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); !c.deaf.Load() {
+			return n, err
+		} else if err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (c *lossyConn) Write(p []byte) (int, error) {
+	if c.mute.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
 // The first batch is stored and its answer lost. The second never arrives. Both are asked about only after later grants have stored more.
 func TestALostBlockLearnsTheFateOfEachBatch(t *testing.T) {
 	ctx, cluster := start(t, oneServer)
 	admin := cluster.Client(longLease)
 	check(t, admin.Admin().PutPool(ctx, driftproof.Pool{Name: "p", Shards: 2, Partitions: 1}))
-	var network driftprooftest.Network
-	defer network.Heal()
-	cutOff, _ := takeBlocks(ctx, t, cluster.Client(network.Attach, quiet, func(c *driftproof.Config) { c.Lease = 3 * time.Second }))
+	var latest atomic.Pointer[lossyConn]
+	var down atomic.Bool
+	defer down.Store(false)
+	cutOff, _ := takeBlocks(ctx, t, cluster.Client(quiet, func(c *driftproof.Config) {
+		c.Lease = 5 * time.Second
+		c.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
+			if down.Load() {
+				return nil, net.ErrClosed
+			}
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			latest.Store(&lossyConn{Conn: conn})
+			return latest.Load(), err
+		}
+	}))
 	b := receive(ctx, t, cutOff)
 	both := func(n int) []driftproof.Item {
 		return []driftproof.Item{{Shard: 0, Data: event(n)}, {Shard: 1, Data: event(n)}}
 	}
-	network.CutReplies()
+	down.Store(true)
+	conn := latest.Load()
+	conn.deaf.Store(true)
 	check(t, b.Send(ctx, []byte("1"), both(1)...))
 	eventually(t, "the batch is stored", func() bool { return must(admin.Describe(ctx, "p/0"))(t).Next == 2 })
-	network.Cut()
+	conn.mute.Store(true)
 	check(t, b.Send(ctx, []byte("never"), both(99)...))
 	for n := 2; n <= 3; n++ {
 		blocks, stop := takeBlocks(ctx, t, admin)
@@ -165,7 +202,8 @@ func TestALostBlockLearnsTheFateOfEachBatch(t *testing.T) {
 		check(t, errors.Join(next.Append([]byte("idle")), next.Append([]byte(strconv.Itoa(n)), both(n)...)))
 		stop()
 	}
-	network.Heal()
+	down.Store(false)
+	_ = conn.Close()
 	stored, err := b.Flush(ctx)
 	if wantError(t, err, driftproof.ErrNotStored, driftproof.ErrLost); stored != 1 {
 		t.Fatalf("%d batches are said to be stored, and one is", stored)
