@@ -106,4 +106,6 @@ type Limits struct {
 	KeepBytes uint64
 	// SegmentBytes is the size of the log's files (default 64 MiB).
 	SegmentBytes int64
+	// ApplyBytes is how much log is applied in one step (default 4 MiB).
+	ApplyBytes uint64
 }

@@ -8,8 +8,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wal"
 )
 
-const applyBytes = 4 << 20
-
 // Apply is a job for Disk.Apply. Then call Core.Applied.
 type Apply struct {
 	entries []*raftpb.Entry // none: restore the snapshot
@@ -39,7 +37,7 @@ func (a *applier) start(c *Core) {
 		if through <= a.applied {
 			return
 		}
-		job.entries = c.log.entries(a.applied+1, through+1, applyBytes)
+		job.entries = c.log.entries(a.applied+1, through+1, c.limits.ApplyBytes)
 	}
 	a.busy, c.out.Apply = true, new(job)
 }

@@ -142,7 +142,7 @@ func (c *cluster) noteFiles() {
 // start is all that the simulation knows of a node's insides: thresholds so small that one run reaches them all.
 func (n *node) start(p *process, data, witness mount) (stop func() error, failed func() error, _ error) {
 	w, s := n.c.w, n.c.w.setup
-	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host),
+	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host, n.tempt),
 		RidingBytes: s.RidingBytes}
 	if n.id == 0 {
 		g, err := server.StartGateway(server.GatewayConfig{Node: common})
@@ -158,7 +158,7 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	}
 	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Store: store,
 		Limits: replica.Limits{WindowBytes: s.WindowBytes, SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
-			Log: consensus.Limits{TailBytes: 8 << 10, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
+			Log: consensus.Limits{TailBytes: 8 << 10, ApplyBytes: s.ApplyBytes, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
 	running, err := server.Start(config)
 	return running.Stop, func() error {
 		<-running.Done()
@@ -252,6 +252,29 @@ func (n *node) crash(d dice, power bool, then func()) {
 	n.c.w.after(200*time.Millisecond, doom)
 }
 
+// tempt may end a process, or cut it off, at the moment that it logs something. That is when its state has just changed.
+func (n *node) tempt() {
+	w := n.c.w
+	w.locked(func() {
+		s := storm{w, n.dice}
+		if n.c != w.cluster || w.stormy.Err() != nil || n.stop == nil || !slices.Contains(s.victims(), n) || !s.chance(w.setup.Twitchy) {
+			return
+		}
+		switch power := s.chance(0.6); s.IntN(4) {
+		case 0:
+			s.isolate(n.host)
+		case 1:
+			for _, other := range s.victims() {
+				if other.set == n.set {
+					other.kill(power)
+				}
+			}
+		default:
+			n.kill(power)
+		}
+	})
+}
+
 func (n *node) beforeChange() {
 	if n.doomAfter--; n.doom != nil && n.doomAfter < 0 {
 		n.doom()
@@ -269,7 +292,7 @@ func (n *node) retire() {
 // connect dials until it has a client, or returns nil once ctx has ended.
 func (c *cluster) connect(ctx context.Context, p *process, config driftproof.Config) *driftproof.Client {
 	w, given := c.w, config.Addrs
-	config.Cluster, config.IgnoreEnv, config.Dialer, config.Logger = c.id, true, p.dial, w.logger(p.host)
+	config.Cluster, config.IgnoreEnv, config.Dialer, config.Logger = c.id, true, p.dial, w.logger(p.host, func() {})
 	config.Key, config.Lease, config.Worker = cmp.Or(config.Key, c.key), w.setup.Lease, p.host.name
 	config.TLS, config.DatagramDialer = c.clientTLS, p.dialDatagrams
 	for ok := true; ok; ok = p.rest(ctx, 200*time.Millisecond) {

@@ -274,10 +274,11 @@ func (s storm) misdirect() {
 }
 
 func (s storm) slowReplay() {
-	n := s.victim()
-	s.until("slow in "+n.name, &n.data.slowUntil)
-	if s.chance(0.7) {
-		n.crash(s.dice, false, func() {})
+	restart := s.chance(0.7)
+	for _, n := range pick(s.dice, []*node{s.victim()}, s.someSet()) {
+		if s.until("slow in "+n.name, &n.data.slowUntil); restart {
+			n.crash(s.dice, false, func() {})
+		}
 	}
 }
 
@@ -305,7 +306,7 @@ func (s storm) mayHarm(n *node) bool {
 	if n.isStorage() {
 		size = n.set.size
 	} else if s.setup.Reshapes {
-		size = min(size, 3)
+		size = min(size, s.setup.FewestServers)
 	}
 	others := slices.DeleteFunc(slices.Clone(c.harmed), func(o *node) bool { return o == n || o.set != n.set })
 	if s.stormy.Err() != nil || n.vouching || 2*(len(others)+1) >= size {

@@ -200,7 +200,7 @@ func (o operator) eavesdrop(c *driftproof.Client, shard string, revokedAt *atomi
 func (o operator) reshape() {
 	c, admin := o.w.cluster, o.c.Admin()
 	servers := c.serversNow()
-	if len(servers) == 3 || len(servers) == 4 && o.chance(0.3) {
+	if len(servers) <= o.w.setup.FewestServers || len(servers) <= 4 && o.chance(0.3) {
 		if c.lastID >= uint64(o.w.setup.Servers)+2 {
 			return // a client that was cut off must still know the address of some member
 		}
@@ -251,7 +251,9 @@ func (c *cluster) monitor(ctx context.Context) {
 	for w.observer.rest(ctx, 300*time.Millisecond) {
 		var harms int
 		var harmed bool
-		w.locked(func() { harms, harmed = c.harms, c.harmed != nil && c.rotting == 0 && !slices.ContainsFunc(c.harmed, isDown) })
+		w.locked(func() {
+			harms, harmed = c.harms, c.harmed != nil && c.rotting == 0 && !slices.ContainsFunc(c.harmed, isDown)
+		})
 		short, cancel := clock.WithTimeout(ctx, w.observer, 3*time.Second)
 		status, err := client.Admin().Status(short)
 		if w.expect(short, err, "asking for the status") {

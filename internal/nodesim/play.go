@@ -42,7 +42,11 @@ func (w *world) play() {
 	w.spawn("the consumer to rest", func() { feed.run(w.stormy, feedProcess, feedClient) })
 	w.startOperators()
 	go storm{w, newDice(w.seed, "storm")}.rage()
-	w.sleep(s.Length)
+	early := d.upTo(s.Length)
+	if w.sleep(early); s.LosesLog {
+		w.copyLogs()
+	}
+	w.sleep(s.Length - early)
 
 	endStorm()
 	w.calm()
@@ -84,13 +88,15 @@ func (w *world) play() {
 		}
 	})
 	endMonitor()
+	w.locked(func() {
+		for _, h := range w.clients {
+			h.process.kill(true)
+		}
+	})
 	if s.Restoring {
-		w.locked(func() {
-			for _, h := range w.clients {
-				h.process.kill(true)
-			}
-		})
 		w.restore(d)
+	} else if w.oldLogs != nil {
+		w.loseLogs(d)
 	}
 }
 
@@ -109,7 +115,7 @@ func (w *world) startOperators() {
 	if s.Keys {
 		w.operate("keeper of keys", operator.revokeKey)
 	}
-	if s.Reshapes && s.Servers >= 3 {
+	if s.Reshapes {
 		w.operate("keeper of members", operator.reshape)
 	}
 	if s.ChangesSets {

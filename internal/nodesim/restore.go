@@ -58,6 +58,25 @@ func (w *world) restore(d dice) {
 	}
 }
 
+// checkFeedIsWhole requires that the feed of a cluster at rest has every event of every stream, in order.
+func (w *world) checkFeedIsWhole(c *driftproof.Client) {
+	ctx, last := context.Background(), map[string]seq{}
+	for page, err := range c.Feed(ctx, driftproof.FeedOptions{}) {
+		w.must(err, "taking the whole feed")
+		for _, e := range page.Events {
+			if last[e.Shard]++; e.Seq != last[e.Shard] {
+				w.failf("promise 2: the whole feed has number %d of %s where %d was due", e.Seq, e.Shard, last[e.Shard])
+			}
+		}
+	}
+	for _, shard := range allShards {
+		info, err := c.Describe(ctx, shard)
+		if w.must(err, "describing a shard"); info.Next != last[shard]+1 {
+			w.failf("the whole feed has %d events of %s, which has %d", last[shard], shard, info.Next-1)
+		}
+	}
+}
+
 // checkRestored returns the highest token that it was granted.
 func (w *world) checkRestored(from saved, old token) (highest token) {
 	ctx, l := context.Background(), w.ledger
@@ -86,6 +105,9 @@ func (w *world) checkRestored(from saved, old token) (highest token) {
 			w.failf("the restored %s ends at %d, and a read ended at %d or inside a batch", shard, info.Next-1, next-1)
 		}
 	}
+	if !w.setup.Deletes {
+		w.checkFeedIsWhole(c)
+	}
 	for _, shard := range namedShards {
 		lease, err := c.Acquire(ctx, shard)
 		if w.must(err, "acquiring a restored shard"); lease.Token() <= old {
@@ -99,6 +121,7 @@ func (w *world) checkRestored(from saved, old token) (highest token) {
 				w.failf("a new event of the restored %s reads back as %.40q", shard, e.Data)
 			}
 		}
+		w.must(lease.Release(ctx), "releasing a restored shard")
 	}
 	return highest
 }

@@ -31,6 +31,8 @@ type setup struct {
 	Latency, Sync time.Duration
 	SocketBytes   int
 	Hiccups       float64
+	// Twitchy is the chance that a node has a fault as it logs something.
+	Twitchy float64
 	// WildClocks lets clocks leave the drift bound, where promise 5 does not hold.
 	WildClocks bool
 	// Sheltered keeps faults to storage nodes, so that no lease may be lost: promise 8.
@@ -38,13 +40,18 @@ type setup struct {
 
 	WindowBytes, RidingBytes, FanIn, Cores int
 	SnapshotBytes, SegmentBytes            int64
+	ApplyBytes                             uint64
 	Archive                                bool
 
 	Lease, AppendGap time.Duration
 	// LargeBytes is how much the run may append in large events.
 	LargeBytes                         int
 	Reshapes, Deletes, Keys, Restoring bool
-	TLS, HTTP, Vouches, ChangesSets    bool
+	// FewestServers is how far reshaping shrinks the cluster.
+	FewestServers int
+	// LosesLog ends the run with the loss of the end of every server's log.
+	LosesLog                        bool
+	TLS, HTTP, Vouches, ChangesSets bool
 }
 
 // floodBytes is more than a door holds for a set that does not answer.
@@ -66,6 +73,8 @@ func newSetup(d dice) setup {
 	for range pick(d, 0, 0, 1, 1, 1, 2) {
 		s.Sets = append(s.Sets, d.setSize())
 	}
+	s.Twitchy, s.ApplyBytes, s.FewestServers = pick(d, 0, 0, 0.02, 0.1), pick[uint64](d, 1<<10, 4<<20), pick(d, 1, 2, 3, 3)
+	s.LosesLog = !s.Reshapes && !s.ChangesSets && !s.Restoring && !s.Deletes && !s.Archive
 	kinds := slices.Sorted(maps.Keys(faults))
 	if s.Sheltered = len(s.Sets) > 0 && d.chance(0.2); s.Sheltered {
 		kinds, s.WildClocks, s.Reshapes = faultsOfOneNode, false, false
@@ -102,6 +111,7 @@ type world struct {
 	calmAt         time.Duration // when the last fault will have been undone
 	followed       sync.Map      // the next number that the follower of each stream waits for
 	backups        []saved
+	oldLogs        *oldLogs
 	// jolts asks for a fault at once.
 	jolts chan struct{}
 
@@ -157,23 +167,26 @@ func (w *world) Write(line []byte) (int, error) {
 
 func (w *world) notef(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
 
-func (w *world) logger(h *host) *slog.Logger {
+// logger calls logged after each line.
+func (w *world) logger(h *host, logged func()) *slog.Logger {
 	plain := func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
 			return slog.Attr{}
 		}
 		return a
 	}
-	return slog.New(slog.NewTextHandler(labelled{w, h}, &slog.HandlerOptions{ReplaceAttr: plain}))
+	return slog.New(slog.NewTextHandler(labelled{w, h, logged}, &slog.HandlerOptions{ReplaceAttr: plain}))
 }
 
 type labelled struct {
-	w    *world
-	host *host
+	w      *world
+	host   *host
+	logged func()
 }
 
 func (l labelled) Write(line []byte) (int, error) {
 	l.w.notef("    %v: %s", l.host, bytes.TrimSuffix(bytes.TrimPrefix(line, []byte("msg=")), []byte("\n")))
+	l.logged()
 	return len(line), nil
 }
 

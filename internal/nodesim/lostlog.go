@@ -1,0 +1,95 @@
+package nodesim
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/wal"
+)
+
+// oldLogs are the servers' disks at one instant, and the streams' bounds from before it.
+type oldLogs struct {
+	disks map[*node]*disk.Mem
+	was   map[string]bounds
+}
+
+// copyLogs copies nothing while a disk is harmed.
+func (w *world) copyLogs() {
+	old := &oldLogs{map[*node]*disk.Mem{}, w.ledger.bounds()}
+	w.locked(func() {
+		for _, n := range w.cluster.servers() {
+			old.disks[n] = n.data.Clone()
+			old.disks[n].Crash()
+		}
+		if w.cluster.harmed == nil {
+			w.notef("the servers' logs are copied")
+			w.oldLogs = old
+		}
+	})
+}
+
+// loseLogs puts every server's log back, and leaves the events on the disks. That is beyond the fault model, and
+// cannot be told from a reboot. The cluster must go on from the old log, and never serve an event of the history that it gave up.
+func (w *world) loseLogs(d dice) {
+	w.notef("the servers' logs go back")
+	w.locked(func() {
+		for n, old := range w.oldLogs.disks {
+			n.kill(true)
+			if err := putBackLog(n.data.Mem, old); err != nil {
+				w.failf("putting a log back: %v", err)
+			}
+		}
+	})
+	ctx := context.Background()
+	w.within("the cluster to serve what its old log has", func() {
+		w.checkRestored(saved{was: w.oldLogs.was}, 0)
+	})
+	// The new history must pass the old one's end, where its runs could be mistaken for this one's.
+	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
+	lease, err := c.Acquire(ctx, namedShards[0])
+	w.must(err, "acquiring a shard")
+	first, data := lease.Next(), payload(d, "later", 600)
+	w.within("appends after the loss", func() {
+		for range 100 {
+			_, err := lease.Append([]byte("later"), data)
+			w.must(err, "appending after the loss")
+		}
+	})
+	w.within("the cluster to be whole after the loss", func() {
+		w.checkFeedIsWhole(c)
+		for e, err := range c.Read(ctx, lease.Shard(), driftproof.ReadOptions{From: first}) {
+			if w.must(err, "reading after the loss"); !slices.Equal(e.Data, data) {
+				w.failf("number %d of %s reads back as %.40q", e.Seq, e.Shard, e.Data)
+			}
+		}
+		for status, err := c.Admin().Status(ctx); err != nil || status.Health != driftproof.Healthy; status, err = c.Admin().Status(ctx) {
+			w.locked(func() { w.cluster.status = status })
+			w.sleep(300 * time.Millisecond)
+		}
+	})
+}
+
+func putBackLog(now, old *disk.Mem) (err error) {
+	ofLog := func(name string) bool { return strings.HasPrefix(name, "log/") || path.Dir(name) == wal.SnapshotDir }
+	for _, name := range now.Files() {
+		if ofLog(name) {
+			err = errors.Join(err, now.Remove(name))
+		}
+	}
+	for _, name := range old.Files() {
+		if data, failed := disk.ReadFile(old, name); ofLog(name) {
+			err = errors.Join(err, failed, disk.Replace(now, name, func(to io.Writer) error {
+				_, err := to.Write(data)
+				return err
+			}))
+		}
+	}
+	return err
+}
