@@ -79,6 +79,23 @@ func (s *set) sees(at At) bool {
 	return v.GetDigest() == at.Digest
 }
 
+// sharesHistory fails if the node has left a verdict so far behind that it cannot tell whether it had the same one.
+// Servers whose logs have lost their ends may ask before the node has been given their ledger.
+func (h local) sharesHistory(at At) error {
+	s, err := h.node.set(h.id)
+	if err != nil {
+		return err
+	}
+	l := s.layout.Load()
+	if len(l.windows) == 0 || at.Index >= l.windows[0].After || at.Digest == 0 {
+		return nil // the call itself compares the digests
+	}
+	if r, ok := l.runs.Next(at.Index - 1); ok && r.Through == at.Index && r.Digest == at.Digest {
+		return nil
+	}
+	return unavailable(fmt.Errorf("the asking server is at log entry %d, far behind this node", at.Index))
+}
+
 func (h local) reach(ctx context.Context, at At) (*set, error) {
 	return h.reachWithin(ctx, at, readPatience)
 }
@@ -116,8 +133,10 @@ func (h local) long(ctx context.Context, at At, call func(context.Context, *set)
 }
 
 func (h local) Await(ctx context.Context, at At) error {
-	_, err := h.reach(ctx, at)
-	return err
+	if _, err := h.reach(ctx, at); err != nil {
+		return err
+	}
+	return h.sharesHistory(at)
 }
 
 func (h local) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
@@ -153,11 +172,16 @@ func (h local) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.F
 	if err != nil {
 		return nil, err
 	}
-	return s.page(ctx, q, to)
+	return s.page(ctx, at.Index, q, to)
 }
 
 func (h local) Expire(ctx context.Context, at At, rules Retention) error {
-	return h.long(ctx, at, func(ctx context.Context, s *set) error { return s.expire(ctx, at.Index, rules) })
+	return h.long(ctx, at, func(ctx context.Context, s *set) error {
+		if err := h.sharesHistory(at); err != nil {
+			return err
+		}
+		return s.expire(ctx, at.Index, rules)
+	})
 }
 
 func (h local) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ error) {

@@ -43,12 +43,18 @@ type pager struct {
 	named          bool // its name has been counted
 }
 
-func (s *set) page(ctx context.Context, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
+// page gives nothing above the asker's latest verdict. If this node has more there, that is of a history which the log has lost.
+func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
+	goal := q.Goal
+	q.Goal = min(goal, latest)
 	p := pager{set: s, PageQuery: q, ctx: ctx, to: to, at: &pb.FeedPlace{After: max(q.From.GetAfter(), catalog.Origin),
 		Milli: q.From.GetMilli(), Through: q.From.GetThrough(), Shard: q.From.GetShard(), Seq: q.From.GetSeq()}}
 	// What came before a failure is delivered. The next page meets the failure again.
 	if err := s.serve(ctx, p.advance); err != nil && p.bytes == 0 {
 		return nil, err
+	}
+	if p.at.Through == 0 && p.at.After >= q.Goal {
+		p.at.After = max(p.at.After, goal)
 	}
 	return p.at, nil
 }
