@@ -29,8 +29,10 @@ const (
 	patience = 8 * pulse
 	// A callee that has asked its caller for something waits this long.
 	callerPatience = 5 * patience
-	// maxIdle connections to one node are kept.
+	// maxIdle connections to one node are kept. One that has been idle for idleFor is not used again: its
+	// other end may have lost power and come back, and finding that out would fail a call.
 	maxIdle = 16
+	idleFor = patience
 )
 
 // ErrUnreachable is wrapped when a call got no answer.
@@ -40,7 +42,8 @@ var ErrUnreachable = errors.New("no answer")
 type Conn struct {
 	conn   net.Conn
 	frames *wire.Reader
-	clock  clock.Clock // only of a callee
+	clock  clock.Clock   // only of a callee
+	kept   clock.Instant // when a caller last put it aside
 
 	sending sync.Mutex
 	buf     []byte
@@ -242,17 +245,24 @@ func (x *exchange) run(ctx context.Context, clk clock.Clock) error {
 }
 
 func (c *Client) take(key address) (*Conn, bool) {
+	now := c.Clock.Now()
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	conns := c.idle[key]
-	if len(conns) == 0 {
-		return nil, false
+	if last := len(conns) - 1; last >= 0 && now.Sub(conns[last].kept).Abs() < idleFor {
+		defer c.mu.Unlock()
+		c.idle[key] = conns[:last]
+		return conns[last], true
 	}
-	c.idle[key] = conns[:len(conns)-1]
-	return conns[len(conns)-1], true
+	delete(c.idle, key)
+	c.mu.Unlock()
+	for _, old := range conns {
+		_ = old.conn.Close()
+	}
+	return nil, false
 }
 
 func (c *Client) keep(key address, conn *Conn) {
+	conn.kept = c.Clock.Now()
 	c.mu.Lock()
 	room := !c.closed && len(c.idle[key]) < maxIdle
 	if room {

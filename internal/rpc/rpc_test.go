@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -56,5 +57,19 @@ func TestACalleeThatStopsDoesNotAnswer(t *testing.T) {
 	})
 	if conn.written > 0 {
 		t.Error("the caller was told that its call failed, and so asks no other node")
+	}
+}
+
+func TestALongIdleConnectionIsNotUsedAgain(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	clk := new(clock.Manual)
+	c := Client{Clock: clk}
+	for _, idle := range []time.Duration{idleFor / 2, idleFor} {
+		c.keep(address{}, newConn(near))
+		clk.Advance(idle)
+		if _, reused := c.take(address{}); reused != (idle < idleFor) {
+			t.Errorf("after %v, reused is %v", idle, reused)
+		}
 	}
 }
