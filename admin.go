@@ -37,6 +37,10 @@ type Pool struct {
 	// Partitions, if set, makes a pool for WorkBlocks: it has this many equal blocks, one for each partition
 	// of a source. It must divide Shards. Such a pool grows by whole blocks.
 	Partitions int
+	// Adopt has a new pool take over the streams that have its shards' names, with their events, tokens and cursors.
+	Adopt bool
+	// StartPaused creates the pool paused. Neither this nor Adopt affects a pool that exists.
+	StartPaused bool
 }
 
 // PoolInfo describes a pool.
@@ -49,10 +53,18 @@ type PoolInfo struct {
 	LeastPerWorker, MostPerWorker int
 	// Grants counts every grant since the pool was created.
 	Grants uint64
+	State  PoolState
+	// OnProbation counts the workers that are dealt nothing for now, as their handlers fail or they may be crashing in a loop.
+	OnProbation int
+	// Group is set for a consumer group, and Lag is then the age of the oldest position that its shares have saved.
+	Group *Group
+	Lag   time.Duration
 }
 
 // PutPool creates a pool, or grows or changes one. Calling it twice changes nothing.
-func (a Admin) PutPool(ctx context.Context, p Pool) error {
+func (a Admin) PutPool(ctx context.Context, p Pool) error { return a.putPool(ctx, p, nil) }
+
+func (a Admin) putPool(ctx context.Context, p Pool, group *pb.GroupSpec) error {
 	if err := checkNames(p.Name); err != nil {
 		return err
 	}
@@ -62,6 +74,7 @@ func (a Admin) PutPool(ctx context.Context, p Pool) error {
 	return a.do(ctx, &pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{
 		Name: p.Name, Shards: uint32(p.Shards), Block: uint32(p.Block), MaxPerWorker: uint32(p.MaxPerWorker),
 		RebalanceDelayMs: uint32(ceilMillis(p.RebalanceDelay)), Partitions: uint32(p.Partitions),
+		Adopt: p.Adopt, StartPaused: p.StartPaused, Group: group,
 	}}})
 }
 
@@ -93,7 +106,12 @@ func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
 				MaxPerWorker: int(s.GetMaxPerWorker()), RebalanceDelay: millis(s.GetRebalanceDelayMs()), Partitions: int(s.GetPartitions())},
 			Workers: int(p.Workers), Held: int(p.Held), Recalling: int(p.Recalling),
 			LeastPerWorker: int(p.LeastPerWorker), MostPerWorker: int(p.MostPerWorker), Grants: p.Grants,
+			State: poolStates[p.State], OnProbation: int(p.OnProbation), Lag: millis(p.LagMs),
 		})
+		if g, info := s.GetGroup(), &pools[len(pools)-1]; g != nil {
+			info.Group = &Group{Name: info.Name, Prefix: g.Prefix, Shares: info.Shards, FromNow: g.FromNow,
+				MaxPerWorker: info.MaxPerWorker, RebalanceDelay: info.RebalanceDelay}
+		}
 	}
 	return pools, err
 }

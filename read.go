@@ -7,6 +7,8 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -156,33 +158,37 @@ type FeedPage struct {
 
 // Feed yields the events of many streams, page by page. An error is the last thing yielded.
 func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, error] {
+	err := checkPrefix(o.Prefix)
+	if err == nil && (!fitsUint32(o.Share, o.Shares) || o.Share >= max(o.Shares, 1)) {
+		err = invalid(fmt.Errorf("there is no share %d of %d: shares count from 0", o.Share, o.Shares))
+	}
+	if err != nil {
+		return iterate(func(func(FeedPage) bool) error { return err })
+	}
+	return c.feed(ctx, &pb.FeedRequest{Prefix: o.Prefix, Position: o.Position, FromNow: o.FromNow && len(o.Position) == 0,
+		Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1))}, o.Follow, o.SkipTrimmed)
+}
+
+// feed yields the page that a request asks for, and those that follow it.
+func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTrimmed bool) iter.Seq2[FeedPage, error] {
 	return iterate(func(yield func(FeedPage) bool) error {
-		if err := checkPrefix(o.Prefix); err != nil {
-			return err
-		}
-		if !fitsUint32(o.Share, o.Shares) || o.Share >= max(o.Shares, 1) {
-			return invalid(fmt.Errorf("there is no share %d of %d: shares count from 0", o.Share, o.Shares))
-		}
-		position, wait := o.Position, uint32(0)
-		for {
+		for r := proto.CloneOf(first); ; {
 			began := c.clock.Now()
-			reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{
-				Prefix: o.Prefix, Position: position, FromNow: o.FromNow && len(position) == 0,
-				Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), WaitMs: wait,
-			}}}, wait)
+			reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}}, r.WaitMs)
 			if err != nil {
 				return err
 			}
-			if gap := reply.GetFeed().Gap(); gap != nil && !o.SkipTrimmed {
+			if gap := reply.GetFeed().Gap(); gap != nil && !skipTrimmed {
 				return public(gap)
 			}
 			page := feedPageOf(reply.GetFeed())
-			position = append([]byte(nil), page.Position...) // the caller owns the page's copy
-			if !yield(page) || (page.CaughtUp && !o.Follow) {
+			r = proto.CloneOf(r)
+			r.Position, r.FromNow = append([]byte(nil), page.Position...), false // the caller owns the page's copy
+			if !yield(page) || (page.CaughtUp && !follow) {
 				return nil
 			}
 			if page.CaughtUp {
-				wait = uint32(pollWait.Milliseconds())
+				r.WaitMs = uint32(pollWait.Milliseconds())
 				c.pace(ctx, began)
 			}
 		}

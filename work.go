@@ -23,6 +23,7 @@ const (
 // pool grants. The handler should return soon after Lease.Draining ends. Returning flushes and
 // releases the lease. If it returns before then, that is logged, and the pool deals the shard
 // again; should it come back here, the next call is delayed, longer each time, up to 30 s.
+// If most of this worker's handlers fail while other workers' do not, the pool deals those shards to the others.
 //
 // Work has a session of its own, and opens another if that one ends. When ctx ends or the client
 // shuts down, it leaves the pool, drains every lease, waits for the handlers, hands the shards on
@@ -56,7 +57,7 @@ func (c *Client) work(ctx context.Context, pool string, join joinFunc, handler f
 	defer cancel()
 	defer context.AfterFunc(c.closing, cancel)()
 
-	w := &worker{client: c, pool: pool, join: join, handler: handler, backOff: map[string]time.Duration{}}
+	w := &worker{client: c, pool: pool, join: join, handler: handler, backOff: map[string]backOff{}}
 	running, stopped := context.WithCancel(context.Background())
 	defer stopped()
 	defer context.AfterFunc(ctx, func() { w.giveUpIfCutOff(running) })()
@@ -92,7 +93,13 @@ type worker struct {
 
 	mu       sync.Mutex
 	stopping bool                     // no handler starts any more
-	backOff  map[string]time.Duration // for the shards whose last handler here returned early
+	backOff  map[string]backOff // for the shards whose last handler here returned early
+}
+
+// backOff delays the grant that follows one whose handler returned early. It lapses once another worker has had the shard.
+type backOff struct {
+	after Token
+	delay time.Duration
 }
 
 // serve works through one session. It returns nil if it was told to stop, and did so cleanly.
@@ -177,7 +184,10 @@ func (w *worker) start(l *Lease) {
 		l.StartRelease()
 		return
 	}
-	delay := w.backOff[l.Shard()]
+	var delay time.Duration
+	if b := w.backOff[l.Shard()]; l.Token() == b.after+1 {
+		delay = b.delay
+	}
 	w.handlers.Go(func() { w.run(l, delay) })
 }
 
@@ -196,9 +206,9 @@ func (w *worker) run(l *Lease, delay time.Duration) {
 	case !early:
 		delete(w.backOff, l.Shard())
 	case clk.Now().Sub(began) >= healthyRun:
-		w.backOff[l.Shard()] = firstBackOff
+		w.backOff[l.Shard()] = backOff{l.Token(), firstBackOff}
 	default:
-		w.backOff[l.Shard()] = min(max(2*delay, firstBackOff), longestBackOff)
+		w.backOff[l.Shard()] = backOff{l.Token(), min(max(2*delay, firstBackOff), longestBackOff)}
 	}
 	w.mu.Unlock()
 

@@ -96,9 +96,10 @@ func (s *Session) grant(change *pb.Change) {
 		l.granted = &granted{change.Cursor, int(change.BlockShards)}
 	}
 	var want *Want
-	if change.Pool != "" {
+	if change.Pool != "" || change.BlockShards > 0 {
 		l.Index = int32(change.PoolIndex)
-	} else {
+	}
+	if change.Pool == "" {
 		want = s.fulfil(l)
 	}
 	if s.phase != open || change.Pool == "" && want == nil {

@@ -32,6 +32,7 @@ const (
 	release
 	join
 	joinBlocks
+	joinGroup
 	leave
 )
 
@@ -40,6 +41,9 @@ func (s *Session) Join(pool string, done func(error)) { s.changePool(pool, join,
 
 // JoinBlocks is Join for a pool with partitions.
 func (s *Session) JoinBlocks(pool string, done func(error)) { s.changePool(pool, joinBlocks, done) }
+
+// JoinGroup is Join for a consumer group.
+func (s *Session) JoinGroup(pool string, done func(error)) { s.changePool(pool, joinGroup, done) }
 
 // Leave undoes Join. Every grant from the pool is told before done is called.
 func (s *Session) Leave(pool string, done func(error)) { s.changePool(pool, leave, done) }
@@ -122,7 +126,7 @@ func (s *Session) request(cmd *command) *pb.Request {
 		return &pb.Request{Body: &pb.Request_Release{Release: r}}
 	default:
 		return &pb.Request{Body: &pb.Request_JoinPool{JoinPool: &pb.JoinPoolRequest{
-			Session: s.id, Counter: s.counter, Have: s.have, Pool: cmd.pool, Leave: cmd.kind == leave, Blocks: cmd.kind == joinBlocks,
+			Session: s.id, Counter: s.counter, Have: s.have, Pool: cmd.pool, Leave: cmd.kind == leave, Blocks: cmd.kind == joinBlocks, Consumer: cmd.kind == joinGroup,
 		}}}
 	}
 }

@@ -19,14 +19,15 @@ const (
 )
 
 func (a asked) feed(id uint64, req *pb.FeedRequest) error {
-	if req.GetPart() >= max(req.GetParts(), 1) {
-		return pb.Errorf(pb.Code_CODE_INVALID, "the feed has no part %d of %d: parts count from 0", req.GetPart(), req.GetParts())
-	}
 	if err := a.barrier(); err != nil {
 		return err
 	}
-	if err := a.authorize(pb.Role_ROLE_READ, req.GetPrefix()); err != nil {
+	group, authorize, err := a.joinGroup(req)
+	if err != nil {
 		return err
+	}
+	if req.GetPart() >= max(req.GetParts(), 1) {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the feed has no part %d of %d: parts count from 0", req.GetPart(), req.GetParts())
 	}
 	patience, cancel := a.patience(req.GetWaitMs())
 	defer cancel()
@@ -36,7 +37,7 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
 		grew := a.grew.wait()
 		f := &feedPage{asked: a, missed: map[wire.ShardID]wire.Seq{}}
-		if err := f.begin(req); err != nil {
+		if err := f.begin(req, group); err != nil {
 			return err
 		}
 		var rest *pb.FeedResponse
@@ -50,7 +51,7 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 				return false, nil
 			}
 			p.body = wire.AppendMessage(p.body, rest)
-			return true, a.authorize(pb.Role_ROLE_READ, req.GetPrefix()) // the key may have been revoked during the wait
+			return true, authorize() // the key may have been revoked during the wait
 		})
 		if sent || err != nil {
 			return err

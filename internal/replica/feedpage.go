@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,6 +24,7 @@ type feedPage struct {
 	index   uint64
 	nowMs   int64
 	sources []source
+	added   []uint64 // by set: it has nothing up to this index
 	moves   []uint64
 	ranges  []wire.ShardID
 
@@ -42,11 +42,9 @@ func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (
 	if err := f.advance(ctx, query); err != nil && len(p.body) == 0 {
 		return nil, err
 	}
-	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: true}
-	for _, at := range f.at.places {
-		if at.After < f.index {
-			rest.CaughtUp, rest.LagMs = false, max(rest.LagMs, uint64(max(f.nowMs-at.Milli, 0)))
-		}
+	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp()}
+	if !rest.CaughtUp {
+		rest.LagMs = uint64(max(f.nowMs-f.at.oldestMilli(), 0))
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.missed)) {
 		rest.Missed = append(rest.Missed, &pb.MissedEvents{Shard: string(f.appendName(p.name[:0], id)), Before: uint64(f.missed[id])})
@@ -55,7 +53,7 @@ func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (
 }
 
 // begin picks the state that the page goes up to, and waits for the server's own node to reach it.
-func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
+func (f *feedPage) begin(req *pb.FeedRequest, group *state.Group) (err error) {
 	fresh := len(req.GetPosition()) == 0
 	if f.at = newPosition(f.cfg.Cluster, req); !fresh {
 		if f.at, err = parsePosition(f.cfg.Cluster, req); err != nil {
@@ -64,74 +62,93 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	}
 	f.index, err = f.view(func(m *state.Machine) error {
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), allSources(m), m.Moves(), m.Ranges(req.GetPrefix())
-		for set := len(f.at.places); set < m.SetCount(); set++ {
-			f.at.places = append(f.at.places, place{After: m.Added(wire.SetID(set)), Milli: f.latestMilli()})
+		for set := range m.SetCount() {
+			f.added = append(f.added, m.Added(wire.SetID(set)))
 		}
 		return nil
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case !fresh:
+	case group != nil && group.FromNow:
+		f.at.Began, f.at.At = group.Index, place{After: group.Index, Milli: group.Created.Milliseconds()}
+	case req.GetFromNow():
+		f.at.Began, f.at.At = f.index, place{After: f.index, Milli: f.nowMs}
+	default:
+		f.at.Began, f.at.At = f.index, place{After: state.Origin}
 	}
-	if fresh {
-		f.at.Began = f.index
+	if max(f.at.At.After, f.at.At.Through, f.at.To.Index) > f.index || int(f.at.Set) >= len(f.sources) {
+		return f.unavailable("has not reached the feed's position yet")
 	}
-	for i, at := range f.at.places {
-		if max(at.After, at.Through) > f.index || i >= len(f.sources) {
-			return f.unavailable("has not reached the feed's position yet")
-		} else if fresh && req.GetFromNow() {
-			f.at.places[i] = place{After: f.index, Milli: f.nowMs}
-		}
-		f.awaitOwn(f.ctx, f.sources[i])
+	for _, src := range f.sources {
+		f.awaitOwn(f.ctx, src)
 	}
 	return nil
 }
 
-func (f *feedPage) latestMilli() (ms int64) {
-	for _, at := range f.at.places {
-		ms = max(ms, at.Milli)
-	}
-	return ms
-}
+func (f *feedPage) caughtUp() bool { return f.at.To.Index == 0 && f.at.At.After >= f.index }
 
 func (f *feedPage) full() bool {
 	return len(f.page.body)+len(f.page.stream)+len(f.missed)*missedBytes >= f.pageBytes
 }
 
-// advance goes on in the set that is furthest behind, until the page is full or all have caught up. No set
-// passes an index at which slots moved before all have reached it, so each stream stays in order.
+// advance goes on until the page is full or has caught up.
 func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
-	for !f.full() {
-		last := slices.MinFunc(f.at.places, func(a, b place) int { return cmp.Compare(a.After, b.After) })
-		if last.After >= f.index {
-			return nil
+	at := &f.at
+	for !f.caughtUp() {
+		if at.To.Index == 0 {
+			f.beginRound()
 		}
-		set := slices.Index(f.at.places, last)
-		src, at := f.sources[set], &f.at.places[set]
-		query.From, query.Goal, query.Bytes = last.message(), f.index, f.pageBytes-len(f.page.body)
-		if i, _ := slices.BinarySearch(f.moves, last.After+1); i < len(f.moves) {
-			query.Goal = f.moves[i]
-		}
-		if src.at.Index <= last.After { // it has had no verdict since
-			if *at = (place{After: query.Goal, Milli: last.Milli}); query.Goal == f.index {
-				at.Milli = f.nowMs
-			}
-			continue
-		}
-		err := f.ask(ctx, src, f.local, func(h storage.History) error {
-			size, missed := len(f.page.body), maps.Clone(f.missed)
-			next, err := h.Page(ctx, src.at, query, f)
-			if f.endStream(); err != nil {
-				f.page.body, f.missed = f.page.body[:size], missed
+		if src := f.sources[at.Set]; src.at.Index <= at.At.After { // it has had no verdict since
+			at.At = place{After: at.To.Index, Milli: at.At.Milli}
+		} else if !f.full() {
+			if err := f.take(ctx, src, query); err != nil {
 				return err
 			}
-			*at = placeOf(next)
+		}
+		switch {
+		case at.At.After < at.To.Index:
+			if len(f.sources) == 1 { // no other set waits its turn, so the next page may aim further
+				at.From, at.To = mark{}, mark{}
+			}
 			return nil
-		})
-		if err != nil || at.After < query.Goal {
-			return err
+		case int(at.Set) == len(f.sources)-1:
+			at.From, at.To, at.Set, at.At = mark{}, mark{}, 0, place{After: at.To.Index, Milli: max(at.To.Milli, at.At.Milli)}
+		default:
+			at.To.Milli = max(at.To.Milli, at.At.Milli)
+			at.Set++
+			at.At = place{After: min(max(at.From.Index, f.added[at.Set]), at.To.Index), Milli: at.From.Milli}
 		}
 	}
 	return nil
+}
+
+// beginRound aims for the end of the log. No round passes an index at which slots moved, so each stream stays in order.
+func (f *feedPage) beginRound() {
+	at := &f.at
+	at.From, at.To = mark{at.At.After, at.At.Milli}, mark{f.index, f.nowMs}
+	if i, _ := slices.BinarySearch(f.moves, at.From.Index+1); i < len(f.moves) && f.moves[i] < f.index {
+		at.To = mark{f.moves[i], at.From.Milli}
+	}
+}
+
+// take adds one set's next events to the page, or none if it fails.
+func (f *feedPage) take(ctx context.Context, src source, query storage.PageQuery) error {
+	if f.at.At.After == f.at.To.Index {
+		return nil
+	}
+	query.From, query.Goal, query.Bytes = f.at.At.message(), f.at.To.Index, f.pageBytes-len(f.page.body)
+	return f.ask(ctx, src, f.local, func(h storage.History) error {
+		size, missed := len(f.page.body), maps.Clone(f.missed)
+		next, err := h.Page(ctx, src.at, query, f)
+		if f.endStream(); err != nil {
+			f.page.body, f.missed = f.page.body[:size], missed
+			return err
+		}
+		f.at.At = placeOf(next)
+		return nil
+	})
 }
 
 func (f *feedPage) endStream() {

@@ -117,6 +117,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Gauge("drift_bound", "The drift bound, such as 0.1.", t.Drift)
 		m.Gauge("odd_clocks", "Sessions whose clock runs near or past the drift bound.", float64(t.OddClocks))
 		reportClocks(m, r.clockRates())
+		r.reportPools(m)
 	}
 }
 

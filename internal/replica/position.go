@@ -11,10 +11,30 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// position is where a feed is. It is coded field by field: its head, a place for each set, and a CRC-32.
+// position is where a feed is. It is coded field by field, with a CRC-32 after them, and fits in a cursor however many sets there are.
+//
+// A feed goes in rounds. Each takes one set after another from one log index to a later one. So the sets before Set
+// are at To, those after it are at From, and only one needs a place of its own.
 type position struct {
 	positionHead
-	places []place
+	// Between rounds both are zero, Set is 0, and the other sets are at At.After.
+	From, To mark
+	Set      wire.SetID
+	At       place
+}
+
+// mark is a log index, and a service time that the feed has reached once it is there.
+type mark struct {
+	Index uint64
+	Milli int64
+}
+
+// oldestMilli returns the service time that every set has reached.
+func (p *position) oldestMilli() int64 {
+	if p.To.Index == 0 {
+		return p.At.Milli
+	}
+	return p.From.Milli
 }
 
 // positionHead says which streams a position is for. The feed has passed over the events of all others.
@@ -56,7 +76,7 @@ func placeOf(p *pb.FeedPlace) place {
 	return place{p.GetAfter(), p.GetMilli(), p.GetThrough(), wire.ShardID(p.GetShard()), wire.Seq(p.GetSeq())}
 }
 
-// newPosition returns a position that has no places yet.
+// newPosition returns a position that has no place yet.
 func newPosition(cluster string, req *pb.FeedRequest) position {
 	prefix := sha256.Sum256([]byte(req.GetPrefix()))
 	return position{positionHead: positionHead{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)),
@@ -64,8 +84,7 @@ func newPosition(cluster string, req *pb.FeedRequest) position {
 }
 
 func (p *position) encode() []byte {
-	b, _ := binary.Append(nil, binary.LittleEndian, &p.positionHead) // values of a fixed size cannot fail
-	b, _ = binary.Append(b, binary.LittleEndian, p.places)
+	b, _ := binary.Append(nil, binary.LittleEndian, p) // a value of a fixed size cannot fail
 	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
@@ -73,17 +92,11 @@ var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that
 
 // parsePosition reads a request's position. It binds one of version 1 to the request's streams.
 func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
-	b, want := req.GetPosition(), newPosition(cluster, req)
-	p, size := want, len(b)-crc32.Size
-	if size < 1 || binary.LittleEndian.Uint32(b[size:]) != crc32.ChecksumIEEE(b[:size]) {
-		return p, errNoPosition
-	}
-	if b[0] < 1 || b[0] > positionVersion {
-		return p, pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "the feed's position has version %d, and this server reads versions 1 to %d", b[0], positionVersion)
-	}
-	switch {
-	case !p.decode(b[:size]):
-		return p, errNoPosition
+	want := newPosition(cluster, req)
+	p := want
+	switch err := p.read(req.GetPosition()); {
+	case err != nil:
+		return p, err
 	case p.Cluster != want.Cluster:
 		return p, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s: start the feed again", cluster)
 	case p.Prefix != want.Prefix:
@@ -97,6 +110,18 @@ func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
 	return p, nil
 }
 
+func (p *position) read(b []byte) error {
+	switch size := len(b) - crc32.Size; {
+	case size < 1 || binary.LittleEndian.Uint32(b[size:]) != crc32.ChecksumIEEE(b[:size]):
+		return errNoPosition
+	case b[0] < 1 || b[0] > positionVersion:
+		return pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "the feed's position has version %d, and this server reads versions 1 to %d", b[0], positionVersion)
+	case !p.decode(b[:size]):
+		return errNoPosition
+	}
+	return nil
+}
+
 func (p *position) decode(b []byte) bool {
 	whole := func(b []byte, fields any) bool {
 		n, err := binary.Decode(b, binary.LittleEndian, fields)
@@ -107,18 +132,15 @@ func (p *position) decode(b []byte) bool {
 		if !whole(b, &first) {
 			return false
 		}
-		p.Cluster, p.Began, p.Share.InBlocks, p.places = first.Cluster, first.Began, true, []place{first.Place}
-	} else {
-		head := min(binary.Size(&p.positionHead), len(b))
-		p.places = make([]place, (len(b)-head)/binary.Size(place{}))
-		if len(p.places) == 0 || !whole(b[:head], &p.positionHead) || !whole(b[head:], p.places) {
-			return false
-		}
+		p.Cluster, p.Began, p.Share.InBlocks, p.At = first.Cluster, first.Began, true, first.Place
+	} else if !whole(b, p) {
+		return false
 	}
-	for _, at := range p.places {
-		if at.After < state.Origin || at.Through != 0 && at.Through <= at.After {
-			return false
-		}
+	if p.At.After < state.Origin || p.At.Through != 0 && p.At.Through <= p.At.After {
+		return false
 	}
-	return true
+	if p.To.Index == 0 {
+		return p.Set == 0
+	}
+	return state.Origin <= p.From.Index && p.From.Index <= p.At.After && max(p.At.After, p.At.Through) <= p.To.Index
 }

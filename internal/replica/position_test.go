@@ -30,7 +30,7 @@ func TestAPositionOfVersion1KeepsItsPlaceAndItsSplit(t *testing.T) {
 		req := &pb.FeedRequest{Prefix: "scans/", Part: 1, Parts: 3, Position: must(hex.DecodeString(text))}
 		for range 2 { // as it was saved, and as it is given out again
 			p := must(parsePosition("test", req))
-			if len(p.places) != 1 || p.places[0] != want.place || p.Began != want.began {
+			if p.To.Index != 0 || p.At != want.place || p.Began != want.began {
 				t.Fatalf("got %+v, want %+v", p, want)
 			}
 			for id := range wire.ShardID(20_000) {
@@ -49,7 +49,7 @@ func TestAPositionOfVersion1KeepsItsPlaceAndItsSplit(t *testing.T) {
 // What is accepted must survive being written and read again.
 func FuzzPosition(f *testing.F) {
 	two := newPosition("test", nil)
-	two.places = []place{{After: 1}, {After: 5, Through: 9}}
+	two.From, two.To, two.Set, two.At = mark{Index: 1}, mark{Index: 12}, 1, place{After: 5, Through: 9}
 	for _, coded := range [][]byte{two.encode(), must(hex.DecodeString(version1Inside))} {
 		f.Add(coded[:len(coded)-crc32.Size])
 	}

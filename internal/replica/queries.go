@@ -200,6 +200,7 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 func (r *Replica) askMachine(req *pb.Request) (resp *pb.Response, err error) {
 	_, err = r.view(func(m *state.Machine) error {
 		resp = m.Query(req)
+		addLag(m, resp.GetPools().GetPools())
 		return nil
 	})
 	return resp, err
@@ -294,7 +295,7 @@ func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
 			if int(id) >= m.Shards() {
 				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
 			}
-			id = m.LeaseOf(id)
+			id = m.GrantedAs(id, token)
 			stored.Saves = m.Saves(id, token)
 			if ended, stored.End, older = m.Settle(id, token); older {
 				s = streamOf(m, id)

@@ -46,10 +46,12 @@ func (m *Machine) acquireOne(s *session, name string, wait bool) error {
 	if err := m.checkAccess(s.key, pb.Role_ROLE_WRITE, name); err != nil {
 		return err
 	}
-	if p, _ := m.poolNamed(name); p != nil {
-		return invalid("%q belongs to the pool %q, which deals it: join the pool", name, p.named().name)
+	if p, index := m.poolNamed(name); p != nil {
+		if err := m.checkByName(p, name, index); err != nil {
+			return err
+		}
 	}
-	id, _, ok := m.names.find(name)
+	id, ok := m.Lookup(name)
 	if !ok {
 		if m.shardCount == maxShards || m.names.full() {
 			return invalid("the cluster has reached its limit of %d shards, or of 4 GiB of their names", maxShards)

@@ -119,7 +119,7 @@ func (m *Machine) number(a *wire.Append, sh *shard) wire.Status {
 	switch {
 	case count == 0 || count > wire.MaxAppendEvents || len(a.Cursor) > wire.MaxCursorBytes:
 		return wire.Conflict // doors let no such append through
-	case sh.last == 0 && m.isBlock(a.Shard):
+	case sh.last == 0 && m.holdsNoEvents(a.Shard):
 		return wire.Misplaced
 	case a.Seq > sh.last+1:
 		return wire.OutOfOrder

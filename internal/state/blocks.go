@@ -28,11 +28,6 @@ func (m *Machine) blockAt(id wire.ShardID) (*pool, uint32) {
 	return nil, 0
 }
 
-func (m *Machine) isBlock(id wire.ShardID) bool {
-	p, _ := m.blockAt(id)
-	return p != nil
-}
-
 // LeaseOf returns the shard whose lease covers a stream: its block in a pool with partitions, or else itself.
 func (m *Machine) LeaseOf(id wire.ShardID) wire.ShardID {
 	if p, index := m.poolOf(id); p != nil && p.inner != nil {
@@ -93,7 +88,13 @@ func (m *Machine) checkPartitions(p *pool, spec *pb.PoolSpec) error {
 // checkJoin keeps a worker from being dealt what it cannot append to.
 func (p *pool) checkJoin(r *pb.JoinPoolRequest) error {
 	switch {
-	case r.GetLeave() || r.GetBlocks() == (p.inner != nil):
+	case r.GetLeave():
+		return nil
+	case p.dealt().state == pb.PoolState_POOL_STATE_RETIRED:
+		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "the pool %q is retired: resume it first", p.name)
+	case p.group != nil || r.GetConsumer():
+		return p.checkConsumer(r)
+	case r.GetBlocks() == (p.inner != nil):
 		return nil
 	case r.GetBlocks():
 		return invalid("the pool %q has no partitions, so it deals single shards: use Work, or create a pool with partitions", p.name)

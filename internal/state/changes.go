@@ -21,6 +21,7 @@ const (
 type change struct {
 	kind    pb.Change_Kind
 	shard   wire.ShardID
+	byName  bool // a grant of a pool's shard that answers an acquire
 	token   wire.Token
 	next    wire.Seq
 	cursor  string
@@ -149,7 +150,10 @@ func (m *Machine) page(s *session, have uint64, limit int) *pb.SessionUpdate {
 			msg.Cursor = []byte(c.cursor)
 		}
 		if p, index := m.poolOf(c.shard); p != nil {
-			if msg.Pool, msg.PoolIndex = p.named().name, index; p.outer != nil {
+			if msg.PoolIndex = index; !c.byName {
+				msg.Pool = p.named().name
+			}
+			if p.outer != nil {
 				msg.BlockShards = p.outer.block
 			}
 		}

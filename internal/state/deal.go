@@ -68,10 +68,10 @@ func (p *pool) share() (each, extra int) {
 func (p *pool) freeBlocks() int { return p.blocksOf(int(p.size)) - p.busy.count }
 
 func (p *pool) canDeal(now time.Duration) bool {
-	return now >= p.gather.ends && p.freeBlocks() > 0 && p.takers.Len() > 0
+	return p.active() && now >= p.gather.ends && p.freeBlocks() > 0 && p.takers.Len() > 0
 }
 
-func (p *pool) mustRecall(now time.Duration) bool { return now >= p.calm.ends && p.surplus() > 0 }
+func (p *pool) mustRecall(now time.Duration) bool { return p.active() && now >= p.calm.ends && p.surplus() > 0 }
 
 // recallsNow says whether a recall is needed, and the pace allows it. Entries of version 1 have no pace.
 func (m *Machine) recallsNow(p *pool) bool {
@@ -96,6 +96,8 @@ func (p *pool) surplus() int {
 func (m *Machine) balance(p *pool, budget int) int {
 	for budget > 0 {
 		switch {
+		case p.toRecall > 0:
+			budget -= recallCost * m.recallNext(p)
 		case p.mustAdmit():
 			m.admit(p)
 		case p.canDeal(m.clock.now):
@@ -170,11 +172,11 @@ func (m *Machine) recall(p *pool, block uint32) {
 	for index, end := p.span(block); index < end; index++ {
 		id := p.id(index)
 		sh := m.shard(id)
-		if !sh.phase.kept() {
+		if !sh.phase.kept() || sh.byName() {
 			continue
 		}
 		if h := m.holdingOf(id); sh.phase == resting || h.session.ended {
-			m.setPhase(h, id, vacant)
+			m.vacate(h, id)
 		} else {
 			m.setPhase(h, id, recalled)
 			m.record(h.session, change{kind: pb.Change_KIND_RECALLED, shard: id, token: sh.token})
@@ -192,24 +194,28 @@ func (m *Machine) rest(h *holding, id wire.ShardID) {
 	}
 	m.setTimer(h.session, id, m.clock.now+firstRest<<sh.strikes)
 	sh.strikes = min(sh.strikes+1, maxStrikes)
+	m.noteFailure(h, id)
 }
 
 // returnToPool frees a shard and keeps its block together: if others of the block are held, the shard
 // goes to the same member again, or else they are recalled.
 func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
 	if h.session.ended {
-		m.setPhase(h, id, vacant)
+		m.vacate(h, id)
 		return
+	}
+	if h.onProbation && h.penalty > 0 {
+		m.editShard(id).strikes = 0 // they were the member's fault
 	}
 	p, index := m.poolOf(id)
 	block := index / p.block
 	others := int(p.blocks.peek(block).held) - one(m.shard(id).phase == held)
-	if others > 0 && h.member && m.fit(h.session) {
+	if others > 0 && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !(h.onProbation && h.penalty > 0) {
 		m.grant(h, id)
 		p.grants++
 		return
 	}
-	m.setPhase(h, id, vacant)
+	m.vacate(h, id)
 	if others > 0 {
 		m.recall(p, block)
 	}

@@ -17,6 +17,8 @@ type holding struct {
 	// since is when it joined, or when its probation ended. See probation.go.
 	since       time.Duration
 	onProbation bool
+	// penalty lengthens the probation of a member whose handlers fail. See failing.go.
+	penalty, failingUntil time.Duration
 
 	// shards are those that name the session as their holder, each at its pos. The first `kept` are
 	// the ones in a kept phase. Load rebuilds both from the shards' records.
@@ -45,8 +47,12 @@ func (h *holding) reserve(n int) {
 
 // holdingOf returns the holding of a shard that is not vacant.
 func (m *Machine) holdingOf(id wire.ShardID) *holding {
+	sh := m.shard(id)
+	if sh.byName() {
+		return m.sessions[sh.holder].holdings[0]
+	}
 	p, _ := m.poolOf(id)
-	return m.sessions[m.shard(id).holder].holdingIn(p)
+	return m.sessions[sh.holder].holdingIn(p)
 }
 
 // Holder returns the secret of the session that holds a shard, which must be held.
@@ -77,6 +83,11 @@ func (m *Machine) setPhase(h *holding, id wire.ShardID, to phase) *shard {
 		h.shards, sh.holder, sh.pos = h.shards[:last], 0, 0
 	}
 	sh.phase = to
+	if h.pool == nil && (from == vacant || to == vacant) {
+		if p, _ := m.poolOf(id); p != nil {
+			m.markByName(p, sh, to != vacant)
+		}
+	}
 	m.countPhase(id, from, to)
 	m.out.Moved = append(m.out.Moved, id)
 	m.out.Owners = m.out.Owners || from.writable() != to.writable()
@@ -109,13 +120,7 @@ func one(b bool) int {
 // grant starts a shard's next token. Nobody can still believe that they hold the last one.
 func (m *Machine) grant(h *holding, id wire.ShardID) {
 	sh := m.setPhase(h, id, held)
-	saves := m.Saves(id, sh.token)
-	if saves > 0 {
-		m.saves.at(uint32(id)).number = 0
-	}
-	if sh.last > sh.before || saves > 0 {
-		m.recordEnded(wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1, Saves: saves})
-	}
+	saves := m.recordToken(id, sh)
 	if m.upgraded != 0 && sh.token > m.floor && saves == 0 {
 		sh.earlier = sh.earlier.add(sh.last > sh.before)
 	} else { // the tokens jump, the entry is one of version 1, or only the history has room for the answer
@@ -123,7 +128,19 @@ func (m *Machine) grant(h *holding, id wire.ShardID) {
 	}
 	sh.token, sh.before, sh.granted = max(sh.token, m.floor)+1, sh.last, m.seconds()
 	m.totals.Grants++
-	m.record(h.session, change{kind: pb.Change_KIND_GRANTED, shard: id, token: sh.token, next: sh.last + 1, cursor: string(m.cursors.get(sh))})
+	m.record(h.session, change{kind: pb.Change_KIND_GRANTED, shard: id, token: sh.token, next: sh.last + 1, cursor: string(m.cursors.get(sh)), byName: sh.byName()})
+}
+
+// recordToken gives the history what an edited shard's token has stored, before it is replaced. It returns the number of its saves.
+func (m *Machine) recordToken(id wire.ShardID, sh *shard) uint64 {
+	saves := m.Saves(id, sh.token)
+	if saves > 0 {
+		m.saves.at(uint32(id)).number = 0
+	}
+	if sh.last > sh.before || saves > 0 {
+		m.recordEnded(wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1, Saves: saves})
+	}
+	return saves
 }
 
 func (m *Machine) seconds() uint32 { return uint32(m.clock.now / time.Second) }
@@ -144,6 +161,13 @@ func (m *Machine) free(h *holding, id wire.ShardID) {
 		m.returnToPool(h, id)
 		return
 	}
+	m.vacate(h, id)
+}
+
+// vacate takes a shard from its holder, and serves its queue.
+func (m *Machine) vacate(h *holding, id wire.ShardID) {
 	m.setPhase(h, id, vacant)
-	m.grantToWaiter(id)
+	if m.waiters > 0 {
+		m.grantToWaiter(id)
+	}
 }

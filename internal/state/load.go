@@ -105,6 +105,9 @@ func (m *Machine) rebuildHoldings(d *decoder) {
 		h.shards = append(h.shards, empty)
 		h.kept += one(sh.phase.kept())
 		m.countPhase(id, vacant, sh.phase)
+		if p, _ := m.poolOf(id); p != nil {
+			p.byName += one(sh.byName())
+		}
 	}
 	for id := range wire.ShardID(m.shardCount) {
 		sh := m.shard(id)

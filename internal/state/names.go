@@ -95,15 +95,19 @@ type extent struct {
 	id    wire.ShardID // of the first shard
 	index uint32       // of the first shard in its pool
 	count uint32
+	// adopted is the log index at which the pool took the shards over, or 0 if it created them.
+	adopted uint64
 }
 
 // extentOf returns the extent that holds a shard, or nil if it is not in a pool.
-func (m *Machine) extentOf(id wire.ShardID) *extent {
-	i := sort.Search(len(m.extents), func(i int) bool { return m.extents[i].id > id }) - 1
-	if i < 0 || uint32(id-m.extents[i].id) >= m.extents[i].count {
+func (m *Machine) extentOf(id wire.ShardID) *extent { return findExtent(m.extents, id) }
+
+func findExtent(extents []extent, id wire.ShardID) *extent {
+	i := sort.Search(len(extents), func(i int) bool { return extents[i].id > id }) - 1
+	if i < 0 || uint32(id-extents[i].id) >= extents[i].count {
 		return nil
 	}
-	return &m.extents[i]
+	return &extents[i]
 }
 
 // poolOf returns a shard's pool, if it has one, and its index there.

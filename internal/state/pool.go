@@ -3,7 +3,9 @@ package state
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sort"
+	"strconv"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -38,11 +40,18 @@ type pool struct {
 	waryUntil time.Duration
 	// A pool with partitions has an inner one, which comes next in order. See blocks.go.
 	inner, outer *pool
+	// adoptedToken is the highest token of the streams that a pool with partitions has adopted.
+	adoptedToken wire.Token
+	group        *Group // nil unless it is a consumer group
+	// Of a pool with partitions, the inner one has the state. The first toRecall blocks have yet to hear of a pause.
+	state    pb.PoolState
+	toRecall uint32
 
 	// The rest are indexes.
 	number  int // in the order of creation
 	extents []extent
 	members int
+	byName  int // shards that are held by name
 	inPhase [phases]int // the count of vacant shards is not kept
 	blocks  table[blockCount]
 	busy    bitmap // blocks with a shard that is not vacant
@@ -54,6 +63,7 @@ type pool struct {
 	// probation has the members that would be fit to work but for that, and established counts such givers.
 	probation   heap[*holding]
 	established int
+	serving     int // established givers that have room, and whose handlers are not failing
 }
 
 // blockCount counts a block's shards that are not vacant, and those in the held phase.
@@ -64,6 +74,7 @@ type filing struct {
 	load                     int // blocks that it keeps
 	fit, hasRoom, departing  bool
 	established, onProbation bool
+	serving                  bool
 	probationLeft            time.Duration
 }
 
@@ -78,7 +89,7 @@ func (m *Machine) addPool(name string, block uint32) *pool {
 	lighter := func(a, b *holding) bool {
 		return a.filed.load < b.filed.load || (a.filed.load == b.filed.load && a.session.slot < b.session.slot)
 	}
-	p := &pool{name: name, number: len(m.pools), block: block, atLoad: map[int]int{},
+	p := &pool{name: name, number: len(m.pools), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
 		takers:    heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.takerAt }},
 		givers:    heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.giverAt }},
 		probation: heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
@@ -87,12 +98,18 @@ func (m *Machine) addPool(name string, block uint32) *pool {
 	return p
 }
 
-// addExtent gives a pool more shards, from an id that is above those of every extent.
-func (m *Machine) addExtent(p *pool, id wire.ShardID, count uint32) {
-	e := extent{pool: p, id: id, index: p.size, count: count}
-	m.extents, p.extents = append(m.extents, e), append(p.extents, e)
-	p.size += count
+// addExtent gives a pool its next shards. Unless their ids are above those of every extent, sortExtents must follow.
+func (m *Machine) addExtent(e extent) {
+	m.extents, e.pool.extents = append(m.extents, e), append(e.pool.extents, e)
+	e.pool.size += e.count
 }
+
+// sortExtents works on a copy, since open snapshots share the old order.
+func (m *Machine) sortExtents() {
+	m.extents = slices.SortedFunc(slices.Values(m.extents), func(a, b extent) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (p *pool) nameOf(index uint32) string { return p.name + "/" + strconv.Itoa(int(index)) }
 
 func (p *pool) id(index uint32) wire.ShardID {
 	e := &p.extents[sort.Search(len(p.extents), func(i int) bool { return p.extents[i].index > index })-1]
@@ -138,6 +155,7 @@ func (p *pool) file(h *holding, fit bool) {
 	fit = fit && h.member && !h.onProbation
 	now := filing{load: p.blocksOf(h.kept), fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
 		departing: !h.member && !h.session.ended, established: fit && h.established(), onProbation: onProbation}
+	now.serving = now.established && now.hasRoom && !h.failing()
 	if onProbation {
 		now.probationLeft = h.probationLeft()
 	}
@@ -154,6 +172,7 @@ func (p *pool) file(h *holding, fit bool) {
 
 func (p *pool) tally(f filing, n int) {
 	p.established += n * one(f.established)
+	p.serving += n * one(f.serving)
 	if f.departing {
 		p.departed += n * f.load
 	}
@@ -187,25 +206,46 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 		return nil, err
 	}
 	p := m.poolsBy[spec.GetName()]
-	if err := m.checkSpec(p, spec); err != nil {
+	plan, err := m.checkSpec(key, p, spec)
+	if err != nil {
 		return nil, err
 	}
-	if p == nil {
-		if p = m.addPool(spec.GetName(), max(blockOf(spec), 1)); spec.GetPartitions() > 0 {
-			p.setInner(m.addPool(p.name+blocksSuffix, 1))
-		}
+	created := p == nil
+	if created {
+		p = m.createPool(spec, plan)
 	}
 	p.dealt().delay = cmp.Or(time.Duration(spec.GetRebalanceDelayMs())*time.Millisecond, defaultRebalanceDelay)
 	m.resize(p, spec.GetShards(), spec.GetMaxPerWorker())
 	if p.inner != nil {
 		m.resize(p.inner, spec.GetPartitions(), spec.GetMaxPerWorker()/p.block)
+		if created {
+			m.raiseBlockTokens(p)
+		}
 	}
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
 }
 
+// createPool adds a pool that has no shards yet, unless there is a plan to adopt some.
+func (m *Machine) createPool(spec *pb.PoolSpec, plan []stretch) *pool {
+	p := m.addPool(spec.GetName(), max(blockOf(spec), 1))
+	if spec.GetPartitions() > 0 {
+		p.setInner(m.addPool(p.name+blocksSuffix, 1))
+	}
+	if g := spec.GetGroup(); g != nil {
+		p.group = &Group{Prefix: g.GetPrefix(), Shares: spec.GetShards(), FromNow: g.GetFromNow(), Index: m.index, Created: m.clock.now}
+	}
+	if spec.GetStartPaused() {
+		p.dealt().state = pb.PoolState_POOL_STATE_PAUSED
+	}
+	if plan != nil {
+		m.adopt(p, plan)
+	}
+	return p
+}
+
 func (m *Machine) resize(p *pool, shards, maxPerWorker uint32) {
 	if size := p.size; shards > size {
-		m.addExtent(p, wire.ShardID(m.shardCount), shards-size)
+		m.addExtent(extent{pool: p, id: wire.ShardID(m.shardCount), index: size, count: shards - size})
 		m.shardCount, m.out.Sets = m.shardCount+int(p.size-size), true
 		m.recall(p, size/p.block) // a short last block has gained vacant shards
 	}
@@ -225,27 +265,42 @@ func (m *Machine) confirmPool(key uint64, spec *pb.PoolSpec) (*pb.Response, erro
 		return nil, err
 	}
 	if spec.GetShards() == 0 || spec.GetShards() > p.size || cmp.Or(blockOf(spec), p.block) != p.block || m.checkPartitions(p, spec) != nil ||
-		cmp.Or(spec.GetMaxPerWorker(), p.block) < p.block {
+		m.checkGroup(key, p, spec) != nil || 		cmp.Or(spec.GetMaxPerWorker(), p.block) < p.block {
 		return nil, superseded()
 	}
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
 }
 
-// checkSpec says why a spec cannot create a pool, or change p if it is not nil.
-func (m *Machine) checkSpec(p *pool, spec *pb.PoolSpec) error {
-	if err := m.checkPartitions(p, spec); err != nil {
-		return err
+// checkSpec says why a spec cannot create a pool, or change p if it is not nil. If a new pool is to adopt streams, it returns the plan.
+func (m *Machine) checkSpec(key uint64, p *pool, spec *pb.PoolSpec) (plan []stretch, err error) {
+	if err := cmp.Or(m.checkGroup(key, p, spec), m.checkPartitions(p, spec)); err != nil {
+		return nil, err
 	}
+	if id, _, taken := m.names.findStem(spec.GetName()); p == nil && taken {
+		if !spec.GetAdopt() {
+			return nil, pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "the shard %q has a name that the pool %q would need: have the pool adopt it, or choose another name",
+				m.name(id), spec.GetName())
+		}
+		if plan, err = m.planAdoption(spec); err != nil {
+			return nil, err
+		}
+	}
+	adopted := 0
+	for _, s := range plan {
+		adopted += int(s.count) * one(s.exists)
+	}
+	return plan, m.checkSize(p, spec, adopted)
+}
+
+func (m *Machine) checkSize(p *pool, spec *pb.PoolSpec, adopted int) error {
 	name, size, block := spec.GetName(), uint32(0), max(blockOf(spec), 1)
 	pools, blocks := 1+one(spec.GetPartitions() > 0), int(spec.GetPartitions()) // the blocks that it adds count as shards
 	if p != nil {
 		if size, block = p.size, p.block; p.inner != nil {
 			blocks -= int(p.inner.size)
 		}
-	} else if id, _, ok := m.names.findStem(name); ok {
-		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "the shard %q has a name that the pool %q would need: choose another name", m.name(id), name)
 	}
-	switch added := int(spec.GetShards()) - int(size); {
+	switch added := int(spec.GetShards()) - int(size) - adopted; {
 	case len(name) > maxPoolName:
 		return invalid("a pool's name is at most %d bytes, and this one has %d", maxPoolName, len(name))
 	case spec.GetShards() == 0:
@@ -293,7 +348,7 @@ func (m *Machine) setMember(h *holding, member bool) {
 	if h.member != member {
 		now := m.clock.now
 		if member && m.upgraded != 0 {
-			h.since, h.onProbation = now, h.pool.wary(now) && h.pool.established > 0
+			h.since, h.onProbation, h.penalty = now, h.pool.wary(now) && h.pool.established > 0, 0
 		}
 		if !h.onProbation {
 			h.pool.stir(now, member)
@@ -312,7 +367,10 @@ func (p *pool) info() *pb.PoolInfo {
 		Spec: &pb.PoolSpec{Name: p.name, Shards: p.size, Block: p.block, MaxPerWorker: p.maxPerWorker,
 			RebalanceDelayMs: uint32(p.delay.Milliseconds())},
 		Workers: uint32(p.members), Held: uint32(p.inPhase[held] + p.inPhase[recalled]),
-		Recalling: uint32(p.inPhase[recalled]), Grants: p.grants,
+		Recalling: uint32(p.inPhase[recalled]), Grants: p.grants, State: p.state, OnProbation: uint32(p.probation.Len()),
+	}
+	if p.group != nil {
+		info.Spec.Group = &pb.GroupSpec{Prefix: p.group.Prefix, FromNow: p.group.FromNow}
 	}
 	for i, h := range p.givers.items {
 		kept := uint32(h.kept)

@@ -20,7 +20,7 @@ func (h *holding) established() bool { return !h.onProbation && h.age() >= h.ses
 
 // probationLeft is the part of its probation that it has yet to live through. A session that died
 // before it joined has ended by then, at the default drift bound.
-func (h *holding) probationLeft() time.Duration { return h.session.lease*3/2 - h.age() }
+func (h *holding) probationLeft() time.Duration { return h.session.lease*3/2 + h.penalty - h.age() }
 
 // probationEndsFirst orders a pool's members on probation.
 func probationEndsFirst(a, b *holding) bool {
@@ -42,14 +42,14 @@ func (m *Machine) noteSilence(s *session) {
 // mustAdmit says whether the first member on probation is to be let in. Probation ends early if there
 // is no established member to prefer, if free shards have nowhere else to go, or if it would leave a
 // minority with all the work. For the last, the member must have lived for half a lease, and it does
-// not count itself, so that the sessions of one worker never make that majority.
+// not count itself, so that the sessions of one worker never make that majority. One whose handlers fail does not get in that way.
 func (p *pool) mustAdmit() bool {
 	if p.probation.Len() == 0 {
 		return false
 	}
 	h := p.probation.top()
 	return h.probationLeft() <= 0 || p.established == 0 || (p.freeBlocks() > 0 && p.takers.Len() == 0) ||
-		(h.age() >= h.session.lease/2 && p.probation.Len() > p.givers.Len()+1)
+		(h.penalty == 0 && h.age() >= h.session.lease/2 && p.probation.Len() > p.givers.Len()+1)
 }
 
 // admit ends the first probation. To the rest of the pool, that is when the member joins.
@@ -57,5 +57,5 @@ func (m *Machine) admit(p *pool) {
 	h := p.probation.top()
 	m.editSession(h.session)
 	p.stir(m.clock.now, false)
-	h.onProbation, h.since = false, m.clock.now
+	h.onProbation, h.since, h.failingUntil = false, m.clock.now, 0
 }

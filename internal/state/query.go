@@ -131,13 +131,17 @@ func (m *Machine) listPools(key uint64, name string) (*pb.Response, error) {
 	if _, err := m.keys.use(key, pb.Role_ROLE_READ); err != nil {
 		return nil, err
 	}
-	var infos []*pb.PoolInfo
+	return poolsResponse(m.Pools(func(name string) bool { return m.checkPoolAccess(key, pb.Role_ROLE_READ, name) == nil })), nil
+}
+
+// Pools describes the pools and consumer groups whose names are wanted.
+func (m *Machine) Pools(wanted func(name string) bool) (infos []*pb.PoolInfo) {
 	for _, p := range m.pools {
-		if p.outer == nil && m.checkPoolAccess(key, pb.Role_ROLE_READ, p.name) == nil {
+		if p.outer == nil && wanted(p.name) {
 			infos = append(infos, p.info())
 		}
 	}
-	return poolsResponse(infos), nil
+	return infos
 }
 
 func poolsResponse(infos []*pb.PoolInfo) *pb.Response {

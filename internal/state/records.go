@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -28,11 +29,14 @@ func (m *Machine) appendHead(b []byte) []byte {
 	for _, p := range m.pools {
 		b = varint.Append(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
 			uint64(p.gather.began), uint64(p.gather.ends), uint64(p.calm.began), uint64(p.calm.ends), uint64(p.recallAt), uint64(p.waryUntil),
-			uint64(one(p.outer != nil)))
+			uint64(one(p.outer != nil)), uint64(p.adoptedToken), uint64(p.state), uint64(p.toRecall), uint64(one(p.group != nil)))
+		if g := p.group; g != nil {
+			b = varint.Append(appendBytes(b, g.Prefix), uint64(g.Shares), uint64(one(g.FromNow)), g.Index, uint64(g.Created))
+		}
 	}
 	b = varint.Append(b, uint64(m.nextPool), uint64(len(m.extents)))
 	for _, e := range m.extents {
-		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count))
+		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count), uint64(e.index), e.adopted)
 	}
 	return varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)), m.upgraded)
 }
@@ -56,24 +60,45 @@ func (m *Machine) readHead(d *decoder) counts {
 			if d.bool() && d.require(p.number > 0, "blocks belong to no pool") {
 				m.pools[p.number-1].setInner(p)
 			}
+			p.adoptedToken, p.state, p.toRecall = d.token(), pb.PoolState(d.upTo(uint64(pb.PoolState_POOL_STATE_RETIRED))), d.uint32()
+			if d.bool() {
+				p.group = &Group{d.text(wire.MaxNameBytes), uint32(d.upTo(maxShares)), d.bool(), d.upTo(m.index), d.duration()}
+			}
 		}
 	}
 	m.nextPool = int(d.below(max(len(m.pools), 1)))
-	end := uint64(0)
-	for range d.upTo(maxExtents) {
-		pool, id, count := d.below(len(m.pools)), d.upTo(maxShards), d.upTo(maxShards)
-		if !d.require(id >= end && count > 0 && id+count <= uint64(m.shardCount), "a pool's shards are out of range") {
-			break
-		}
-		m.addExtent(m.pools[pool], wire.ShardID(id), uint32(count))
-		end = id + count
-	}
+	m.readExtents(d)
 	m.checkBlocks(d)
 	if d.version >= 2 {
 		m.rulesVersion, m.stamps.issued, m.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
 		m.upgraded = d.upTo(m.index)
 	}
 	return n
+}
+
+func (m *Machine) readExtents(d *decoder) {
+	end := uint64(0)
+	for range d.upTo(maxExtents) {
+		pool, id, count := d.below(len(m.pools)), d.upTo(maxShards), d.upTo(maxShards)
+		if !d.require(id >= end && count > 0 && id+count <= uint64(m.shardCount), "a pool's shards are out of range") {
+			return
+		}
+		e := extent{pool: m.pools[pool], id: wire.ShardID(id), index: m.pools[pool].size, count: uint32(count)}
+		if d.version >= 2 {
+			e.index, e.adopted = d.uint32(), d.upTo(m.index)
+		}
+		m.addExtent(e)
+		end = id + count
+	}
+	for _, p := range m.pools {
+		slices.SortFunc(p.extents, func(a, b extent) int { return cmp.Compare(a.index, b.index) })
+		next := uint32(0)
+		for _, e := range p.extents {
+			d.require(e.index == next, "a pool's shards have a gap")
+			next += e.count
+		}
+		d.require(p.state != 0 && int(p.toRecall) <= p.blocksOf(int(p.size)) && (p.group == nil || p.group.Shares == p.size), "a pool is not valid")
+	}
 }
 
 // appendShard writes one byte for a shard that was never granted.
@@ -116,13 +141,13 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	} else if sh.trimmed > 0 {
 		m.loadTrim(id, 0)
 	}
-	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(maxStrikes))
+	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(byNameStrikes))
 	if d.version >= 2 {
 		sh.earlier = earlierTokens(d.upTo(math.MaxUint8))
 		m.readSave(d, id, last)
 	}
 	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
-	d.require((sh.phase == vacant) == (sh.holder == 0), "a shard's phase does not match its holder")
+	d.require((sh.phase == vacant) == (sh.holder == 0) && (!sh.byName() || sh.phase != vacant && m.extentOf(id) != nil), "a shard's phase does not match its holder")
 }
 
 // appendSession writes one byte for a free slot.
@@ -135,7 +160,7 @@ func appendSession(b []byte, s *session) []byte {
 		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
 	b = varint.Append(appendBytes(b, s.worker), uint64(len(s.holdings)-1))
 	for _, h := range s.holdings[1:] {
-		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)), uint64(h.since), uint64(one(h.onProbation)))
+		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)), uint64(h.since), uint64(one(h.onProbation)), uint64(h.penalty), uint64(h.failingUntil))
 	}
 	b = varint.Append(b, uint64(len(s.waiting)))
 	if len(s.waiting) > 0 {
@@ -176,14 +201,14 @@ func (m *Machine) readSession(d *decoder, at slot) *session {
 		}
 		h := &holding{session: s, pool: m.pools[pool], member: member}
 		if d.version >= 2 {
-			h.since, h.onProbation = time.Duration(d.upTo(now)), d.bool()
+			h.since, h.onProbation, h.penalty, h.failingUntil = time.Duration(d.upTo(now)), d.bool(), d.duration(), d.duration()
 		}
 		s.holdings = append(s.holdings, h)
 		m.pools[pool].members += one(member)
 	}
 	for range d.upTo(maxWaitsPerSession) {
 		id, ticket := wire.ShardID(d.below(m.shardCount)), d.upTo(m.tickets)
-		if !d.require(ticket != 0 && s.waiting[id] == 0 && m.extentOf(id) == nil && m.shard(id).phase != vacant, "a queue is not valid") {
+		if !d.require(ticket != 0 && s.waiting[id] == 0 && m.shard(id).phase != vacant, "a queue is not valid") {
 			break
 		}
 		m.addWaiter(s, id, ticket)
@@ -204,7 +229,7 @@ func appendChange(b []byte, c *change) []byte {
 	if r := c.refusal; r != nil {
 		return appendBytes(appendBytes(appendBytes(varint.Append(b, uint64(c.kind), uint64(r.code)), r.shard), r.pool), r.message)
 	}
-	return appendBytes(varint.Append(b, uint64(c.kind), uint64(c.shard), uint64(c.token), uint64(c.next)), c.cursor)
+	return appendBytes(varint.Append(b, uint64(c.kind), uint64(c.shard), uint64(c.token), uint64(c.next), uint64(one(c.byName))), c.cursor)
 }
 
 func (m *Machine) readChange(d *decoder) change {
@@ -213,5 +238,5 @@ func (m *Machine) readChange(d *decoder) change {
 		return change{kind: kind, refusal: &refusal{code: pb.Code(d.below(1 << 16)), shard: d.text(large), pool: d.text(large), message: d.text(large)}}
 	}
 	return change{kind: kind, shard: wire.ShardID(d.below(m.shardCount)), token: d.token(), next: wire.Seq(d.count()),
-		cursor: string(d.bytes(wire.MaxCursorBytes))}
+		byName: d.version >= 2 && d.bool(), cursor: string(d.bytes(wire.MaxCursorBytes))}
 }

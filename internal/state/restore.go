@@ -34,6 +34,7 @@ func (m *Machine) Restored(floor wire.Token) error {
 	}
 	m.floor, m.archive, m.out = floor, nil, &Outcome{Quiet: true}
 	m.restoreSets()
+	m.forgetPositions()
 	for _, s := range m.sessions {
 		if s != nil && !s.ended {
 			m.endSession(s)

@@ -66,6 +66,10 @@ func (m *Machine) numberParts(p *pool, s *wire.Save, token wire.Token, place int
 	for part := range s.Parts {
 		id := p.id(part.Index)
 		sh := m.editShard(id)
+		if sh.token <= p.adoptedToken { // the block's first event in this stream
+			m.recordToken(id, sh)
+			sh.before, sh.earlier = sh.last, 0
+		}
 		m.out.Parts = append(m.out.Parts, wire.Append{Shard: id, Token: token, Seq: sh.last + 1, Count: part.Count})
 		m.numbered = varint.Append(m.numbered, uint64(id), uint64(sh.last+1))
 		sh.token, sh.last = token, sh.last+wire.Seq(part.Count)

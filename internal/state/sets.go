@@ -246,8 +246,13 @@ func (m *Machine) Holders(id wire.ShardID) (holders []wire.SetID) {
 		}
 		return holders
 	}
+	slot, e := m.slotOf(id), m.extentOf(id)
 	for _, o := range slices.Backward(m.owners) {
-		if add(wire.SetID(o.Sets[m.slotOf(id)])); uint32(id) >= o.Shards {
+		if e != nil && o.Index <= e.adopted {
+			add(wire.SetID(o.Sets[slot]))
+			slot, e = sets.NamedSlot(id), nil
+		}
+		if add(wire.SetID(o.Sets[slot])); uint32(id) >= o.Shards {
 			return holders
 		}
 	}

@@ -33,6 +33,7 @@ type Snapshot struct {
 	m        *Machine // nil once it is finished
 	head     []byte
 	messages []proto.Message
+	extents  []extent
 
 	shards, nextShard int
 	savedShards       []*savedChunk // by chunk
@@ -54,7 +55,7 @@ func (m *Machine) BeginSnapshot() *Snapshot { return m.beginSnapshot(false) }
 func (m *Machine) BeginBackup() *Snapshot { return m.beginSnapshot(true) }
 
 func (m *Machine) beginSnapshot(backup bool) *Snapshot {
-	s := &Snapshot{m: m, head: m.appendHead(nil),
+	s := &Snapshot{m: m, head: m.appendHead(nil), extents: m.extents,
 		shards: m.shardCount, savedShards: make([]*savedChunk, m.shardCount/chunkSize+1),
 		slots: slot(len(m.sessions)), nextSlot: 1, savedSessions: map[slot][]byte{}}
 	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys.all), m.rules), m.archive), m.stamps.latest)
@@ -137,7 +138,7 @@ func (s *Snapshot) appendChunk(b []byte) []byte {
 	}
 	for end := min(s.nextShard+chunkSize, s.shards); s.nextShard < end; s.nextShard++ {
 		id := wire.ShardID(s.nextShard)
-		if m.extentOf(id) == nil {
+		if findExtent(s.extents, id) == nil {
 			b = appendBytes(b, m.names.of(id))
 		}
 		start := len(b)

@@ -122,6 +122,10 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 		c = adminCommand{kind: "pool", name: b.PutPool.GetName(),
 			run:     func() (*pb.Response, error) { return m.putPool(key, b.PutPool) },
 			confirm: func() (*pb.Response, error) { return m.confirmPool(key, b.PutPool) }}
+	case *pb.Request_SetPoolState:
+		c = adminCommand{kind: "pool-state", name: b.SetPoolState.GetName(),
+			run:     func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, true) },
+			confirm: func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, false) }}
 	case *pb.Request_Trim:
 		c = adminCommand{kind: "trim", name: b.Trim.GetShard(), repeatable: true,
 			run: func() (*pb.Response, error) { return m.trimByName(key, b.Trim) }}

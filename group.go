@@ -1,0 +1,104 @@
+package driftproof
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Group is a consumer group: a feed that is split into shares, which the service deals to consumers as it deals a
+// pool's shards. Groups and pools have one set of names, and Admin's calls for pools also describe, pause and retire groups.
+type Group struct {
+	Name string
+	// Prefix selects streams by name. Empty selects all.
+	Prefix string
+	// Shares is from 1 to 1,024, and bounds how many consumers can work at once.
+	Shares int
+	// FromNow begins with the events that follow the group's creation, and not with the oldest.
+	FromNow bool
+	// MaxPerWorker and RebalanceDelay are as for a Pool. Only they can change.
+	MaxPerWorker   int
+	RebalanceDelay time.Duration
+}
+
+// PutGroup creates a consumer group. Calling it twice changes nothing. Every key that may write under "<Name>/" can
+// then consume the group's streams, so the caller's key must reach both.
+func (a Admin) PutGroup(ctx context.Context, g Group) error {
+	if err := checkPrefix(g.Prefix); err != nil {
+		return err
+	}
+	return a.putPool(ctx, Pool{Name: g.Name, Shards: g.Shares, MaxPerWorker: g.MaxPerWorker, RebalanceDelay: g.RebalanceDelay},
+		&pb.GroupSpec{Prefix: g.Prefix, FromNow: g.FromNow})
+}
+
+// Consume is Work for a consumer group. It calls handler once for each share that the group grants.
+func (c *Client) Consume(ctx context.Context, group string, handler func(*Share) error) error {
+	if handler == nil {
+		return c.Work(ctx, group, nil)
+	}
+	return c.work(ctx, group, (*holder.Session).JoinGroup, func(l *Lease) error { return handler(&Share{group, l, l.Cursor()}) })
+}
+
+// Share is one grant of a part of a consumer group's streams. A stream always belongs to the same share.
+type Share struct {
+	group string
+	lease *Lease
+	saved []byte
+}
+
+// Name returns "<group>/<index>". Describe shows the share's holder and position under that name.
+func (s *Share) Name() string { return s.lease.Shard() }
+
+// Index returns the share's number in its group, from 0.
+func (s *Share) Index() int { return s.lease.Index() }
+
+// Token returns the fencing token. Give it to any store that must refuse an earlier holder of the share.
+func (s *Share) Token() Token { return s.lease.Token() }
+
+// Held is as for a Lease.
+func (s *Share) Held() bool { return s.lease.Held() }
+
+// Draining is as for a Lease.
+func (s *Share) Draining() context.Context { return s.lease.Draining() }
+
+// PageOptions says how a share is read.
+type PageOptions struct {
+	// Position, unless it is empty, is where to go on in place of the group's saved position. It is for a consumer
+	// that stores each page's position in one transaction with the page's effects.
+	Position []byte
+	// SkipTrimmed is as for a feed.
+	SkipTrimmed bool
+}
+
+// Pages yields the share's events, page by page, until Draining ends. When the loop's body has finished with a page,
+// the page's position is saved under the token. If the body breaks or returns, it is not. So the next holder begins
+// with the one page that was in hand, at the earliest. An error is the last thing yielded.
+func (s *Share) Pages(o PageOptions) iter.Seq2[FeedPage, error] {
+	return iterate(func(yield func(FeedPage) bool) error {
+		if len(o.Position) == 0 {
+			o.Position = s.saved
+		}
+		draining := s.Draining()
+		r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: o.Position}
+		for page, err := range s.lease.session.client.feed(draining, r, true, o.SkipTrimmed) {
+			if draining.Err() != nil {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			position := append([]byte(nil), page.Position...) // the caller owns the page's copy
+			if len(page.Events)+len(page.Missed) > 0 && !yield(page) {
+				return nil
+			}
+			if _, err := s.lease.Append(position); err != nil {
+				return fmt.Errorf("saving the position: %w", err)
+			}
+			s.saved = position
+		}
+		return nil
+	})
+}

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"iter"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A consumer group is a pool whose shards are shares of the feed. They hold no events, and the cursor of each is
+// its position. journal/consumer-groups.md has the options.
+
+// maxShares bounds a group. Each share is a feed that the servers must serve.
+const maxShares = 1024
+
+// Group says what a consumer group reads.
+type Group struct {
+	Prefix  string
+	Shares  uint32
+	FromNow bool
+	// Index and Created are the log index and the service time of the group's creation.
+	Index   uint64
+	Created time.Duration
+}
+
+// checkGroup is the part of checkSpec about consumer groups. Whoever may join a group reads its streams, so its creator must reach them.
+func (m *Machine) checkGroup(key uint64, p *pool, spec *pb.PoolSpec) error {
+	name, g := spec.GetName(), spec.GetGroup()
+	switch {
+	case p != nil && p.group == nil && g != nil:
+		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%q is a pool, and cannot become a consumer group: choose another name", name)
+	case p != nil && p.group != nil && (g == nil || g.GetPrefix() != p.group.Prefix || g.GetFromNow() != p.group.FromNow || spec.GetShards() != p.size):
+		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%q is a consumer group with %d shares of the prefix %q, and what it reads cannot change: choose another name",
+			name, p.size, p.group.Prefix)
+	case g == nil:
+		return nil
+	case spec.GetShards() == 0 || spec.GetShards() > maxShares:
+		return invalid("a consumer group has from 1 to %d shares, and this one has %d", maxShares, spec.GetShards())
+	case spec.GetBlock() > 1 || spec.GetPartitions() > 0 || spec.GetAdopt():
+		return invalid("a consumer group has no blocks or partitions, and adopts no streams")
+	}
+	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, g.GetPrefix()); err != nil {
+		return err
+	}
+	return checkPrefix(g.GetPrefix())
+}
+
+// checkConsumer keeps consumers and other workers to their own kind of pool.
+func (p *pool) checkConsumer(r *pb.JoinPoolRequest) error {
+	switch {
+	case r.GetConsumer() == (p.group != nil):
+		return nil
+	case r.GetConsumer():
+		return invalid("%q is a pool, and not a consumer group: use Work, or create a group", p.name)
+	}
+	return invalid("%q is a consumer group: use Consume, or join with `consumer` set", p.name)
+}
+
+// Group returns a consumer group that the key may join.
+func (m *Machine) Group(key uint64, name string) (Group, error) {
+	p, err := m.findPool(key, pb.Role_ROLE_WRITE, name)
+	if err != nil {
+		return Group{}, err
+	}
+	if p.group == nil {
+		return Group{}, invalid("%q is a pool, and not a consumer group", name)
+	}
+	return *p.group, nil
+}
+
+// Positions returns a consumer group, which must exist, and the cursor of each of its shares.
+func (m *Machine) Positions(name string) (Group, iter.Seq[[]byte]) {
+	p := m.poolsBy[name]
+	return *p.group, func(yield func([]byte) bool) {
+		for share := uint32(0); share < p.size && yield(m.Cursor(p.id(share))); share++ {
+			continue
+		}
+	}
+}
+
+// forgetPositions follows a restore. The new cluster refuses the old one's positions, so each group starts again.
+func (m *Machine) forgetPositions() {
+	for _, p := range m.pools {
+		for share := range p.size * uint32(one(p.group != nil)) {
+			m.cursors.set(m.editShard(p.id(share)), nil)
+		}
+	}
+}
+
+// holdsNoEvents says whether a shard is a block or a share.
+func (m *Machine) holdsNoEvents(id wire.ShardID) bool {
+	p, _ := m.poolOf(id)
+	return p != nil && (p.outer != nil || p.group != nil)
+}
