@@ -312,6 +312,10 @@ const (
 	ChangeSetsRequest_ACTION_RESUME ChangeSetsRequest_Action = 4
 	// Have the servers copy the events of a drained `set`, and hold them from then on.
 	ChangeSetsRequest_ACTION_REMOVE ChangeSetsRequest_Action = 5
+	// Find the events that are gone from every disk of their set, in all sets, and change nothing.
+	ChangeSetsRequest_ACTION_FIND_LOSS ChangeSetsRequest_Action = 6
+	// Give those events up, and trim each of their streams through its last lost one.
+	ChangeSetsRequest_ACTION_ACCEPT_LOSS ChangeSetsRequest_Action = 7
 )
 
 // Enum value maps for ChangeSetsRequest_Action.
@@ -323,6 +327,8 @@ var (
 		3: "ACTION_DRAIN",
 		4: "ACTION_RESUME",
 		5: "ACTION_REMOVE",
+		6: "ACTION_FIND_LOSS",
+		7: "ACTION_ACCEPT_LOSS",
 	}
 	ChangeSetsRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":  0,
@@ -331,6 +337,8 @@ var (
 		"ACTION_DRAIN":        3,
 		"ACTION_RESUME":       4,
 		"ACTION_REMOVE":       5,
+		"ACTION_FIND_LOSS":    6,
+		"ACTION_ACCEPT_LOSS":  7,
 	}
 )
 
@@ -3914,7 +3922,10 @@ type StorageSet struct {
 	Slots uint32               `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	Nodes []*StorageNodeStatus `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Why the set takes no appends, or what it is busy with. Empty if it is well.
-	Problem       string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The answer to finding or accepting a loss has only these: how many streams have lost events, and the first 1,000 of them.
+	LostStreams   uint64          `protobuf:"varint,20,opt,name=lost_streams,json=lostStreams,proto3" json:"lost_streams,omitempty"`
+	Lost          []*MissedEvents `protobuf:"bytes,21,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3982,6 +3993,20 @@ func (x *StorageSet) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *StorageSet) GetLostStreams() uint64 {
+	if x != nil {
+		return x.LostStreams
+	}
+	return 0
+}
+
+func (x *StorageSet) GetLost() []*MissedEvents {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 type ListSetsRequest struct {
@@ -5183,22 +5208,24 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
-	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\x9a\x01\n" +
+	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\xee\x01\n" +
 	"\n" +
 	"StorageSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x126\n" +
 	"\x05nodes\x18\x04 \x03(\v2 .driftproof.v1.StorageNodeStatusR\x05nodes\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\"\x11\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12!\n" +
+	"\flost_streams\x18\x14 \x01(\x04R\vlostStreams\x12/\n" +
+	"\x04lost\x18\x15 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x04lost\"\x11\n" +
 	"\x0fListSetsRequest\"A\n" +
 	"\x10ListSetsResponse\x12-\n" +
-	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xc4\x02\n" +
+	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xf2\x02\n" +
 	"\x11ChangeSetsRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.driftproof.v1.ChangeSetsRequest.ActionR\x06action\x12\x15\n" +
 	"\x03set\x18\x02 \x01(\rH\x00R\x03set\x88\x01\x01\x120\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1a.driftproof.v1.StorageNodeR\x05nodes\x12\x19\n" +
-	"\bold_node\x18\x04 \x01(\x04R\aoldNode\"\x81\x01\n" +
+	"\bold_node\x18\x04 \x01(\x04R\aoldNode\"\xaf\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -5206,7 +5233,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x13ACTION_REPLACE_NODE\x10\x02\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
 	"\rACTION_RESUME\x10\x04\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x05B\x06\n" +
+	"\rACTION_REMOVE\x10\x05\x12\x14\n" +
+	"\x10ACTION_FIND_LOSS\x10\x06\x12\x16\n" +
+	"\x12ACTION_ACCEPT_LOSS\x10\aB\x06\n" +
 	"\x04_set\"l\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
@@ -5471,82 +5500,83 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	53, // 33: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
 	57, // 34: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
 	58, // 35: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	59, // 36: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
-	4,  // 37: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	57, // 38: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
-	5,  // 39: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	63, // 40: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	73, // 41: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	74, // 42: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	40, // 43: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	63, // 44: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	68, // 45: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	59, // 46: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	9,  // 47: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	10, // 48: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	11, // 49: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	12, // 50: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	14, // 51: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	15, // 52: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	16, // 53: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	19, // 54: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	23, // 55: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	23, // 56: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	26, // 57: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	43, // 58: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	43, // 59: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	45, // 60: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	30, // 61: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	32, // 62: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	39, // 63: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	65, // 64: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	66, // 65: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	34, // 66: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	36, // 67: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	38, // 68: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	29, // 69: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	49, // 70: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	50, // 71: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	51, // 72: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	70, // 73: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	71, // 74: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	60, // 75: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	62, // 76: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	18, // 77: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	18, // 78: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	7,  // 79: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	18, // 80: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	18, // 81: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	18, // 82: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	18, // 83: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	21, // 84: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	24, // 85: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	24, // 86: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	28, // 87: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	44, // 88: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	44, // 89: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	47, // 90: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	31, // 91: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	33, // 92: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	41, // 93: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	69, // 94: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	67, // 95: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	35, // 96: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	41, // 97: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	41, // 98: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	7,  // 99: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	31, // 100: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	7,  // 101: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	52, // 102: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	72, // 103: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	72, // 104: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	61, // 105: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	59, // 106: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	77, // [77:107] is the sub-list for method output_type
-	47, // [47:77] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	48, // 36: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
+	59, // 37: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	4,  // 38: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	57, // 39: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	5,  // 40: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	63, // 41: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	73, // 42: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	74, // 43: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	40, // 44: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	63, // 45: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	68, // 46: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	59, // 47: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	9,  // 48: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	10, // 49: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	11, // 50: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	12, // 51: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	14, // 52: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	15, // 53: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	16, // 54: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	19, // 55: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	23, // 56: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	23, // 57: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	26, // 58: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	43, // 59: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	43, // 60: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	45, // 61: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	30, // 62: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	32, // 63: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	39, // 64: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	65, // 65: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	66, // 66: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	34, // 67: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	36, // 68: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	38, // 69: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	29, // 70: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	49, // 71: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	50, // 72: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	51, // 73: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	70, // 74: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	71, // 75: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	60, // 76: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	62, // 77: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	18, // 78: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	18, // 79: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	7,  // 80: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	18, // 81: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	18, // 82: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	18, // 83: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	18, // 84: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	21, // 85: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	24, // 86: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	24, // 87: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	28, // 88: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	44, // 89: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	44, // 90: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	47, // 91: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	31, // 92: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	33, // 93: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	41, // 94: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	69, // 95: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	67, // 96: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	35, // 97: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	41, // 98: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	41, // 99: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	7,  // 100: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	31, // 101: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	7,  // 102: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	52, // 103: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	72, // 104: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	72, // 105: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	61, // 106: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	59, // 107: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	78, // [78:108] is the sub-list for method output_type
+	48, // [48:78] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
