@@ -39,6 +39,7 @@ type commands struct {
 	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`
 	Revoke    revokeCmd    `cmd:"" group:"operate" help:"End a shard's lease."`
 	Trim      trimCmd      `cmd:"" group:"operate" help:"Delete a stream's oldest events."`
+	Erase     eraseCmd     `cmd:"" group:"operate" help:"Remove trimmed events from every disk and from the archive."`
 	Retention retentionCmd `cmd:"" group:"operate" help:"Manage the rules that delete old events."`
 	Member    memberCmd    `cmd:"" group:"operate" help:"Manage the cluster's servers."`
 	Set       setCmd       `cmd:"" group:"operate" help:"Manage the storage sets, which hold the events."`

@@ -39,6 +39,8 @@ type snapshots struct {
 	failure error // of the last fetch
 	// short says that the disk is nearly full, so that no log is kept for members that are away.
 	short bool
+	// unwanted is an index through which an erasure wants no entry kept.
+	unwanted uint64
 }
 
 type span struct{ low, high uint64 }
@@ -164,7 +166,7 @@ func (s *snapshots) compact(c *Core) {
 	if c.writer.full != nil || s.short {
 		through = covered
 	}
-	through = min(through, s.others.high)
+	through = min(max(through, min(s.unwanted, covered)), s.others.high)
 	for _, d := range c.repair.damage {
 		if d.First <= covered {
 			through = max(through, min(d.Last, covered))

@@ -343,8 +343,10 @@ type ErasureState struct {
 	// Every set has a second cut at this index, or it is still 0. Once that is sealed, no earlier bundle can count.
 	Cut uint64 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The indexes of the latest erasures that have ended on every node's disk, and in the archive too.
-	Disks         uint64 `protobuf:"varint,4,opt,name=disks,proto3" json:"disks,omitempty"`
-	Done          uint64 `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	Disks uint64 `protobuf:"varint,4,opt,name=disks,proto3" json:"disks,omitempty"`
+	Done  uint64 `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// The index at which every set had sealed that cut, or 0. No state from there on holds a bundle from before the request.
+	Sealed        uint64 `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *ErasureState) GetDisks() uint64 {
 func (x *ErasureState) GetDone() uint64 {
 	if x != nil {
 		return x.Done
+	}
+	return 0
+}
+
+func (x *ErasureState) GetSealed() uint64 {
+	if x != nil {
+		return x.Sealed
 	}
 	return 0
 }
@@ -1231,13 +1240,14 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\barchived\x18\x06 \x03(\tR\barchived\x12\x16\n" +
 	"\x06spared\x18\a \x01(\x04R\x06spared\x12;\n" +
 	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12\x13\n" +
-	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\"{\n" +
+	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\"\x93\x01\n" +
 	"\fErasureState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bbegan_ms\x18\x02 \x01(\x03R\abeganMs\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\x04R\x03cut\x12\x14\n" +
 	"\x05disks\x18\x04 \x01(\x04R\x05disks\x12\x12\n" +
-	"\x04done\x18\x05 \x01(\x04R\x04done\"\xf2\x01\n" +
+	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
+	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\"\xf2\x01\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +

@@ -62,6 +62,9 @@ func (r *Replica) nextUpdate(node uint64, set wire.SetID, fed *fedSet, beat bool
 	m, spared := r.machine, r.standing.Load().Leader
 	s := m.SetState(set)
 	changed, listed := s != fed.state || spared != fed.spared, lists(s, node)
+	if !listed && beat && m.ErasureOf(set) != nil && r.beats.Load()%leftBeats == 0 {
+		changed = true // it may have files of the set
+	}
 	news := changed || listed && (beat || m.Latest(set).Index > fed.through)
 	if !news || fed.refused && !beat || len(s.GetMembers()) == 0 {
 		return nil
@@ -69,7 +72,10 @@ func (r *Replica) nextUpdate(node uint64, set wire.SetID, fed *fedSet, beat bool
 	u := &pb.LedgerUpdate{Set: uint32(set), After: s.Sealed, Through: s.Sealed, ServiceMs: m.ServiceTime().Milliseconds()}
 	if changed {
 		u.State = &pb.SetState{Members: s.Members, Next: s.Next, Sealed: s.Sealed, SealedDigest: s.SealedDigest, SealedWindows: s.SealedWindows,
-			Archived: archivedRuns(m, set), Spared: spared}
+			Spared: spared, Erasure: m.ErasureOf(set), AsOf: r.index}
+		if listed {
+			u.State.Archived = archivedRuns(m, set)
+		}
 	}
 	if node != r.cfg.ID {
 		u.Term = r.standing.Load().Term

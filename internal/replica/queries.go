@@ -131,6 +131,8 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 	switch body := req.GetBody().(type) {
 	case *pb.Request_Compare:
 		return a.compare(body.Compare)
+	case *pb.Request_GetErasure:
+		return a.getErasure()
 	case *pb.Request_Settle:
 		return a.settle(body.Settle)
 	case *pb.Request_Describe:

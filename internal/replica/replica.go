@@ -159,6 +159,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, fillEvery, fillMeter(r.free.Load, &r.fillRate)) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.tasks.Go(r.steward)
+	r.tasks.Go(r.eraseLogs)
 	r.sweep(r.ctx, r.expire)
 	r.startUpkeep(r.ctx, r.nodes.own)
 	r.watchSpace()

@@ -48,6 +48,7 @@ func votersOf(s *standing) (voters []*pb.SetMember) {
 }
 
 func (r *Replica) tendSets(s *standing) {
+	erasure := r.erasure() // first, so that the views have every set that it concerns
 	views, err := r.viewSets(s)
 	if err == nil {
 		r.nodes.keepOnly(views)
@@ -77,7 +78,7 @@ func (r *Replica) tendSets(s *standing) {
 	if old := r.health.Swap(health); old == nil && len(health.full) > 0 || old != nil && !slices.Equal(old.full, health.full) {
 		r.announce()
 	}
-	if steps := sets.Decide(views, votersOf(s), reports); steps != nil {
+	if steps := sets.DecideErasure(sets.Decide(views, votersOf(s), reports), erasure, views, s.Members, reports); steps != nil {
 		steps.WindowBytes = uint64(r.cfg.Limits.WindowBytes)
 		_ = r.submit(s.ctx, s, &pb.Request{Body: &pb.Request_SetSteps{SetSteps: steps}}) // or else the next round does
 	}

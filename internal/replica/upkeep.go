@@ -28,7 +28,7 @@ const (
 func (r *Replica) startUpkeep(ctx context.Context, n *storageNode) {
 	r.sweep(ctx, func() {
 		r.eachSet(n, func(_ *standing, set wire.SetID, lead bool) {
-			trims := storage.Trims{First: r.firstToKeep, Lead: lead}
+			trims := storage.Trims{First: r.firstToKeep, Erase: r.erasure().GetIndex(), Lead: lead}
 			if r.keepTrimmed.Load() == 0 {
 				trims.Last = r.lastTrim.Load()
 			}

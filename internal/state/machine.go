@@ -68,6 +68,7 @@ type Machine struct {
 	ledgers      []*ledger        // by set
 	owners       []*pb.SlotOwners // oldest first; the messages are immutable
 	windowWeight uint64
+	erasure      *pb.ErasureState              // immutable; nil if there never was one
 	released     *pb.SetsRecord_ReleasedWindow // nil unless the log is still of version 1
 
 	snapshots []*Snapshot
@@ -198,6 +199,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 			m.clock.tick(d, m.fleetIsSilent())
 			m.runAgenda(stepBudget)
 			m.cutIdle()
+			m.cutForErasure()
 		}
 	case wire.KindDeal:
 		m.work()
@@ -267,6 +269,8 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 			m.cutAll()
 		}
 		return nil, err
+	case *pb.Request_Erase:
+		return m.erase(key)
 	case *pb.Request_Verify:
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
 		m.out.Verify = m.out.Verify || err == nil

@@ -37,6 +37,7 @@ func (m *Machine) takeSteps(steps *pb.SetSteps) {
 			m.editState(l, func(s *pb.SetState) { s.Members, s.Next = s.Next, nil })
 		}
 	}
+	m.takeErasureSteps(steps)
 }
 
 func (m *Machine) ledger(set uint32) *ledger {
@@ -318,6 +319,9 @@ func (m *Machine) Layout() *pb.Layout {
 // setsMessages returns the sets' items of a snapshot. A backup's has no verdicts, since its runs hold them all.
 func (m *Machine) setsMessages(backup bool) []proto.Message {
 	all := &pb.SetsRecord{Owners: slices.Clip(m.owners), WindowBytes: m.windowWeight, Released: proto.CloneOf(m.released)}
+	if !backup {
+		all.Erasure = m.erasure
+	}
 	messages := []proto.Message{all}
 	for _, l := range m.ledgers {
 		if backup {
@@ -348,7 +352,7 @@ func (m *Machine) loadSets(d *decoder) {
 		return
 	}
 	all := records[0]
-	m.ledgers, m.owners, m.windowWeight, m.released = nil, all.Owners, all.WindowBytes, all.Released
+	m.ledgers, m.owners, m.windowWeight, m.released, m.erasure = nil, all.Owners, all.WindowBytes, all.Released, all.Erasure
 	for _, o := range m.owners {
 		d.require(len(o.Sets) == sets.Slots && int(slices.Max(o.Sets)) < len(all.Sets), "a slot belongs to no set")
 	}
@@ -372,7 +376,7 @@ func (m *Machine) restoreSets() {
 		m.ledgers[set] = l.sealedAt(l.latest())
 		m.ledgers[set].Drained = set > 0
 	}
-	if m.released = nil; len(m.owners) > 0 {
+	if m.released, m.erasure = nil, nil; len(m.owners) > 0 {
 		m.balanceSlots()
 	}
 }

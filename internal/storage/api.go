@@ -124,6 +124,8 @@ type Trims struct {
 	First func(wire.ShardID) wire.Seq
 	// Last changes whenever First does, and is zero if nothing is to be dropped.
 	Last uint64
+	// Erase is the index of the latest erasure. First has every trim from before it.
+	Erase uint64
 	// Lead is as for Archive. Only that node rewrites archived runs.
 	Lead bool
 }

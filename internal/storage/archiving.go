@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -47,6 +46,9 @@ func (s *set) archiveOnce(ctx context.Context, lead bool) (change *pb.ArchiveCha
 	}
 	if lead {
 		uploaded, failed := s.uploadNext(ctx, archived)
+		if uploaded == "" && failed == nil {
+			uploaded, failed = s.nextStray(ctx, names)
+		}
 		if uploaded != "" {
 			change = &pb.ArchiveChange{Add: []*pb.ArchivedRun{{Name: uploaded}}}
 		}
@@ -159,6 +161,8 @@ func (s *set) uploadNext(ctx context.Context, archived catalog.Runs) (uploaded s
 		for _, r := range s.settled() {
 			if a, ok := archived.Next(r.After); r.Archived || r.Level < archiveLevel || ok && !improves(r.Info, a.Info) {
 				continue
+			} else if !s.erasure.mayShare(s.layout.Load().state.GetErasure().GetDisks(), r) {
+				return nil // the node has come back with an old disk
 			}
 			h, err := s.header(r)
 			if err != nil || h.EndMilli > s.serviceTime()-s.cfg.KeepLocal.Milliseconds() {
@@ -197,15 +201,20 @@ func (s *set) upload(ctx context.Context, r catalog.Run) error {
 	if err := s.node.archive.Put(ctx, s.objectName(r.Info), io.NewSectionReader(h.File, 0, r.Bytes)); err != nil {
 		return err
 	}
-	object := s.object(ctx, r.Info, scan)
-	stored, err := run.Open(r.Info, object)
+	return s.checkObject(ctx, r.Info)
+}
+
+// checkObject reads an upload back, and checks that the peers find it.
+func (s *set) checkObject(ctx context.Context, info run.Info) error {
+	object := s.object(ctx, info, scan)
+	stored, err := run.Open(info, object)
 	if err == nil {
 		err = stored.Verify(ctx, object)
 	}
 	if err != nil {
 		return fmt.Errorf("reading back the upload: %v", err) //nolint:errorlint // the local run is not to blame
 	}
-	return s.checkShared(ctx, r.Info)
+	return s.checkShared(ctx, info)
 }
 
 // collector is what the node that leads knows of the objects that are no longer needed.
@@ -224,11 +233,9 @@ func (s *set) collect(ctx context.Context, committed []string, archived catalog.
 		}
 		needless := map[string]int64{}
 		for _, name := range names {
-			file, ours := strings.CutPrefix(name, s.objectPrefix())
-			stem, _, _ := strings.Cut(file, ".")
-			info, isRun := run.ParseName(stem)
+			info, ours := s.parseObject(name)
 			// Other names with a committed run's stem are left over from broken uploads.
-			if a, ok := archived.Next(info.After); ours && isRun && ok && name != s.objectName(a.Info) && (a.Info == info || a.Supersedes(info)) {
+			if a, ok := archived.Next(info.After); ours && ok && name != s.objectName(a.Info) && (a.Info == info || a.Supersedes(info)) {
 				needless[name] = cmp.Or(c.needless[name], now)
 			}
 		}

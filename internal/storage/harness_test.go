@@ -38,6 +38,7 @@ type voter struct {
 	// frozen keeps the ledger from being sealed further.
 	frozen   bool
 	archived []string
+	erasure  *pb.ErasureState
 }
 
 // node is a storage node with one set.
@@ -116,7 +117,7 @@ func (v *voter) up() []*node {
 }
 
 func (v *voter) setState() *pb.SetState {
-	s := &pb.SetState{Sealed: v.sealed, SealedDigest: v.history.at(v.sealed).Digest, Archived: slices.Clone(v.archived)}
+	s := &pb.SetState{Sealed: v.sealed, SealedDigest: v.history.at(v.sealed).Digest, Archived: slices.Clone(v.archived), Erasure: v.erasure}
 	s.SealedWindows, _ = v.history.cutsThrough(v.sealed)
 	for _, n := range v.members {
 		s.Members = append(s.Members, proto.CloneOf(n.member))

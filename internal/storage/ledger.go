@@ -47,6 +47,10 @@ func (s *set) feed(u *pb.LedgerUpdate) bool {
 		return true
 	}
 	state, changed := u.GetState(), u.GetState() != nil
+	if s.erasure.leaving || s.erasure.left && (state == nil || state.GetAsOf() <= s.erasure.leftAt) {
+		return false
+	}
+	s.erasure.left = false
 	if state == nil || u.GetAfter() != state.GetSealed() {
 		if s.state == nil || u.GetAfter() != s.chain.Known {
 			return false

@@ -36,6 +36,7 @@ type merges map[run.Extent]clock.Instant
 func (s *set) tidy(ctx context.Context, trims Trims) error {
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
+	failure := s.erase(ctx, trims)
 	if trims.Last == 0 {
 		trims.First = nil
 	}
@@ -45,7 +46,7 @@ func (s *set) tidy(ctx context.Context, trims Trims) error {
 	for merged && s.cfg.Clock.Now().Sub(began) < time.Second {
 		merged, err = s.mergeNext(ctx, trims.First)
 	}
-	return cmp.Or(s.problems.report(merging, err), s.reclaim(ctx, trims))
+	return cmp.Or(failure, s.problems.report(merging, err), s.reclaim(ctx, trims))
 }
 
 // mergeNext merges the oldest group that is due, or copies a peer's merge of it, and reports whether it did.
@@ -138,7 +139,7 @@ func (s *set) merge(ctx context.Context, group catalog.Runs, whole run.Extent, w
 	}
 	s.noteMerging([]uint64{whole.Through})
 	defer s.noteMerging(nil)
-	err := s.rewrite(ctx, group, whole.Level, first)
+	_, err := s.rewrite(ctx, group, whole.Level, first)
 	return err == nil, err
 }
 
@@ -155,9 +156,9 @@ func (s *set) anySuspect(runs catalog.Runs) bool {
 }
 
 // rewrite replaces consecutive runs by one, without their trimmed events. It does nothing if one of
-// them has been replaced already.
-func (s *set) rewrite(ctx context.Context, parts catalog.Runs, level uint8, first firstKept) error {
-	return s.attempt(ctx, func(*layout) error {
+// them has been replaced already. It returns the run that it wrote, if any.
+func (s *set) rewrite(ctx context.Context, parts catalog.Runs, level uint8, first firstKept) (written run.Info, _ error) {
+	err := s.attempt(ctx, func(*layout) error {
 		var cursors []run.Cursor
 		var readers []*run.Reader
 		var cuts []run.Cut
@@ -184,6 +185,8 @@ func (s *set) rewrite(ctx context.Context, parts catalog.Runs, level uint8, firs
 		if err != nil {
 			return err
 		}
+		written = draft.Info
 		return s.install(draft)
 	})
+	return written, err
 }

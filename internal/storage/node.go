@@ -72,7 +72,7 @@ type Node struct {
 	// idle frees the memory for sorting once the node has not sorted for a while.
 	idle clock.Timer
 
-	incarnation atomic.Uint64
+	incarnation, logErased atomic.Uint64
 	// shown is the present incarnation and the lowest log index at which a ledger has shown it, or nil.
 	shown atomic.Pointer[shownAt]
 
@@ -207,6 +207,9 @@ func (n *Node) Feed(u *pb.LedgerUpdate) bool {
 		s = n.host(id)
 	}
 	if !listed && (s == nil || u.GetState() != nil) {
+		if s != nil {
+			s.eraseLeft(u.GetState())
+		}
 		return true
 	}
 	return s != nil && s.feed(u)
@@ -237,7 +240,7 @@ func (n *Node) host(id wire.SetID) *set {
 // Report implements Host.
 func (n *Node) Report(context.Context) (*pb.NodeReport, error) {
 	// The incarnation comes first, so that the rest is no older.
-	report := &pb.NodeReport{Node: n.cfg.ID, Incarnation: n.incarnation.Load()}
+	report := &pb.NodeReport{Node: n.cfg.ID, Incarnation: n.incarnation.Load(), LogErased: n.logErased.Load()}
 	n.mu.RLock()
 	sets := slices.SortedFunc(maps.Values(n.sets), func(a, b *set) int { return cmp.Compare(a.id, b.id) })
 	report.Problem = n.problem

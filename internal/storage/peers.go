@@ -54,15 +54,17 @@ func (n *Node) openBundle(_ context.Context, path string) (*io.SectionReader, fu
 	return io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body))), func() {}, err
 }
 
-func runBlob(id wire.SetID, r catalog.Run) string {
-	return fmt.Sprintf("%s/%d/%s", kindRun, id, r.File())
+// runBlob names a run, for a node that takes it only if it is clean for an erasure.
+func runBlob(id wire.SetID, erasure uint64, r catalog.Run) string {
+	return fmt.Sprintf("%s/%d/%d/%s", kindRun, id, erasure, r.File())
 }
 
 // openRun offers any run's file, since its name says all about it. Of an archived run that is only the index.
 func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(), error) {
 	var id wire.SetID
 	var file string
-	_, _ = fmt.Sscanf(path, "%d/%s", &id, &file) // or else the name does not parse
+	var erasure uint64
+	_, _ = fmt.Sscanf(path, "%d/%d/%s", &id, &erasure, &file) // or else the name does not parse
 	r, ok := catalog.ParseFile(file)
 	if !ok {
 		return nil, nil, fmt.Errorf("%q names no run", path)
@@ -70,6 +72,9 @@ func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(
 	s, err := n.set(id)
 	if err != nil {
 		return nil, nil, err
+	}
+	if !s.erasure.mayShare(erasure, r) {
+		return nil, nil, unavailable(errors.New("it may hold events that have been erased elsewhere"))
 	}
 	h, err := s.catalog.Hold(r)
 	if failed, ok := errors.AsType[*run.Error](err); ok {

@@ -29,6 +29,7 @@ const (
 	archiving
 	droppingLog
 	merging
+	erasingRuns
 	reclaiming
 	expiring
 	activities
@@ -38,7 +39,7 @@ var activityNames = [activities]string{
 	logging: "store bundles", indexing: "read new history", sealing: "seal new history", abandoning: "set aside a run that the log has lost",
 	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
 	scrubbing: "check its archived history", archiving: "archive old history", droppingLog: "free its bundle log", merging: "merge runs",
-	reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
+	erasingRuns: "erase trimmed events", reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
 }
 
 // problems holds why each activity last failed, until it next succeeds.

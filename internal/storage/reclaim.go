@@ -59,7 +59,7 @@ func (s *set) reclaim(ctx context.Context, trims Trims) error {
 				surveys[r.Info] = v
 			}
 			if v.dead > 0 && v.dead*keptPerDead >= v.kept {
-				err = s.shrink(ctx, r, v, trims.First)
+				_, err = s.shrink(ctx, r, v, trims.First)
 			}
 		}
 		if failure = cmp.Or(failure, err); ctx.Err() != nil {
@@ -74,18 +74,19 @@ func (s *set) reclaim(ctx context.Context, trims Trims) error {
 		}
 		if (group[0].Level >= topLevel || group[0].Archived) && events <= marks && s.hasRoom(group.Bytes()+mergeReserve) &&
 			!slices.ContainsFunc(group, func(r catalog.Run) bool { return !mine(r) }) {
-			failure = cmp.Or(failure, s.rewrite(ctx, group, group[0].Level+1, trims.First))
+			_, err := s.rewrite(ctx, group, group[0].Level+1, trims.First)
+			failure = cmp.Or(failure, err)
 		}
 	}
 	return s.problems.report(reclaiming, failure)
 }
 
-func (s *set) shrink(ctx context.Context, r catalog.Run, v survey, first firstKept) error {
+func (s *set) shrink(ctx context.Context, r catalog.Run, v survey, first firstKept) (run.Info, error) {
 	kept := int64(float64(r.Bytes-v.indexBytes) * float64(v.kept) / float64(v.kept+v.dead))
 	// A margin stays free for the log. But this is the way out of a full disk, so a run that keeps next to nothing needs less.
 	need, margin := v.indexBytes+kept, min(16*kept, shrinkMargin)
 	if !s.hasRoom(need + margin) {
-		return fmt.Errorf("the disk has no room for the %d MiB that run %s keeps: trim more, or add space", need>>20+1, r.Name())
+		return run.Info{}, fmt.Errorf("the disk has no room for the %d MiB that run %s keeps: trim more, or add space", need>>20+1, r.Name())
 	}
 	return s.rewrite(ctx, catalog.Runs{r}, r.Level, first)
 }

@@ -285,7 +285,7 @@ func (h remote) Export(ctx context.Context, after uint64, at At, first func(wire
 }
 
 func (h remote) Tidy(ctx context.Context, trims Trims) error {
-	_, err := h.call(ctx, typeTidy, At{}, &pb.HistoryCall{Index: trims.Last, Lead: trims.Lead}, firstRows(trims.First), nil)
+	_, err := h.call(ctx, typeTidy, At{}, &pb.HistoryCall{Index: trims.Last, Erase: trims.Erase, Lead: trims.Lead}, firstRows(trims.First), nil)
 	return err
 }
 

@@ -129,7 +129,8 @@ func (n *node) mergeAlone() {
 	for !n.merged() {
 		for group := range n.runs().Groups(n.cfg.FanIn) {
 			if group[0].Level < topLevel {
-				must(n.t, n.rewrite(n.t.Context(), group, group[0].Level+1, nil))
+				_, err := n.rewrite(n.t.Context(), group, group[0].Level+1, nil)
+				must(n.t, err)
 			}
 		}
 	}

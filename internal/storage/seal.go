@@ -92,7 +92,7 @@ func (j job) sort() error {
 // download copies a peer's run, and keeps it if vet passes it.
 func (j job) download(r catalog.Run, vet func(*catalog.Draft) error) (*catalog.Draft, error) {
 	draft, err := j.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
-		return r, j.node.blobs.Fetch(j.ctx, j.from, runBlob(j.id, r), r.Bytes, progressing{dst, j.progressed})
+		return r, j.node.blobs.Fetch(j.ctx, j.from, runBlob(j.id, j.demand(), r), r.Bytes, progressing{dst, j.progressed})
 	})
 	if err != nil {
 		return nil, err

@@ -173,7 +173,7 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 			return c.conn.Send(typeRunEnd, []byte(info.Name()))
 		})
 	case typeTidy:
-		return c.Tidy(ctx, Trims{First: c.table.first, Last: c.args.GetIndex(), Lead: c.args.GetLead()})
+		return c.Tidy(ctx, Trims{First: c.table.first, Last: c.args.GetIndex(), Erase: c.args.GetErase(), Lead: c.args.GetLead()})
 	case typeArchive:
 		change, err := c.Archive(ctx, c.args.GetLead())
 		c.result = wire.AppendMessage(nil, change)

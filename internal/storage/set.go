@@ -49,6 +49,7 @@ type set struct {
 
 	problems  problems
 	repairs   repairs
+	erasure   erasure
 	merges    merges              // belongs to the caller of Tidy
 	surveys   map[run.Info]survey // likewise
 	collector collector           // belongs to the caller of Archive
@@ -73,6 +74,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 		problems: problems{logger: logger}, repairs: repairs{wake: newBell()}}
 	s.resting, s.watched = map[plan.Task]clock.Instant{}, map[uint64]*watch{}
 	s.layout.Store(new(layout))
+	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
 	if s.catalog, err = catalog.Open(s.fs); err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
@@ -154,7 +156,7 @@ func (s *set) peers() (peers []*pb.Member) {
 func (s *set) report() *pb.SetReport {
 	complete := s.completeThrough()
 	s.mu.Lock()
-	r := &pb.SetReport{Set: uint32(s.id), Known: s.chain.Known, Complete: complete}
+	r := &pb.SetReport{Set: uint32(s.id), Known: s.chain.Known, Complete: complete, Erased: s.erasure.ended.Load(), ArchiveErased: s.erasure.archive.Load()}
 	if s.sealable.Index > s.chain.Sealed {
 		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
 	}

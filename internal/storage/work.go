@@ -77,12 +77,13 @@ func (s *set) hasRoom(bytes int64) bool {
 func (s *set) planOnce(short bool) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.state == nil {
+	if s.state == nil || s.erasure.left {
 		return 0
 	}
 	s.watchPeers()
 	now := s.cfg.Clock.Now()
-	p := plan.Decide(s.view(now, short))
+	view := s.view(now, short || s.erasing())
+	p := plan.Decide(view)
 	if p.Sealable != s.sealable {
 		s.sealable = p.Sealable
 		s.node.changed.ring()
@@ -109,6 +110,7 @@ func (s *set) planOnce(short bool) uint64 {
 	sealed := func(i run.Info) bool { return i.Through <= s.windows[0].After }
 	s.wrong, s.checked = slices.DeleteFunc(s.wrong, sealed), slices.DeleteFunc(s.checked, sealed)
 	s.noteLost(p.Lost, now)
+	s.noteDropped(p.DropBelow, view.Current)
 	if changed {
 		s.publish()
 	} else if len(p.Start) > 0 {

@@ -28,7 +28,7 @@ type segment struct {
 
 	// Guarded by Log.mu.
 	highest uint64 // no entry above this index lies here
-	tainted bool   // it has a bad sector, which after recycling could pass for damage to a new write
+	tainted bool   // it must not be recycled: a bad sector could pass for damage to a new write, or it is being erased
 }
 
 // freeSegment is a dropped segment, whose blocks are written already.

@@ -50,12 +50,17 @@ func (l *Log) Reset(state State, index, term uint64) error {
 // Repair writes again those of the entries that are damaged. It ignores the others, and any whose
 // term is not the one that the log has for that index.
 func (l *Log) Repair(entries []Entry) error {
+	return l.writeAgain(entries, func(p place) bool { return p.missing })
+}
+
+// writeAgain gives new places to those of the entries that the log holds at a place that matches.
+func (l *Log) writeAgain(entries []Entry, match func(place) bool) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	var wanted []Entry
 	l.mu.RLock()
 	for _, e := range entries {
-		if l.terms.holds(e.Index, e.Term) && l.placeOf(e.Index).missing {
+		if l.terms.holds(e.Index, e.Term) && match(*l.placeOf(e.Index)) {
 			wanted = append(wanted, e)
 		}
 	}

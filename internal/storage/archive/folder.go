@@ -79,4 +79,9 @@ func (f Folder) List(context.Context) ([]string, error) {
 }
 
 // Delete implements Bucket.
-func (f Folder) Delete(_ context.Context, name string) error { return f.FS.Remove(f.path(name)) }
+func (f Folder) Delete(_ context.Context, name string) error {
+	if err := f.FS.Remove(f.path(name)); err != nil {
+		return err
+	}
+	return f.FS.SyncDir(f.path("."))
+}

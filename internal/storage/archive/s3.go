@@ -77,6 +77,22 @@ func (s *s3) abortParts(ctx context.Context, name, upload string) error {
 	return s.client.AbortMultipartUpload(ctx, s.bucket, s.prefix+name, upload)
 }
 
+func (s *s3) abortUploads(ctx context.Context, match func(name string) bool) error {
+	for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; {
+		var err error
+		page, err = s.client.ListMultipartUploads(ctx, s.bucket, s.prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
+		for _, upload := range page.Uploads {
+			if name := strings.TrimPrefix(upload.Key, s.prefix); err == nil && match(name) {
+				err = s.abortParts(ctx, name, upload.UploadID)
+			}
+		}
+		if err != nil && (len(page.Uploads) > 0 || minio.ToErrorResponse(err).Code != minio.NoSuchUpload) { // some stores say that of an empty list
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error {
 	var opts minio.GetObjectOptions
 	if err := opts.SetRange(offset, offset+int64(len(b))-1); err != nil {

@@ -28,6 +28,15 @@ type multipart interface {
 	abortParts(ctx context.Context, name, upload string) error
 }
 
+// AbortUploads discards the parts of the unfinished uploads whose names match, which no listing of objects shows.
+func (a *Archive) AbortUploads(ctx context.Context, match func(name string) bool) error {
+	b, ok := a.bucket.(*s3)
+	if !ok {
+		return nil
+	}
+	return a.call(ctx, "aborting unfinished uploads", quickTries, 10*callTimeout, func(ctx context.Context) error { return b.abortUploads(ctx, match) })
+}
+
 func uploadTimeout(bytes int64) time.Duration {
 	return callTimeout + time.Duration(bytes/slowestUpload)*time.Second
 }

@@ -295,6 +295,9 @@ func (l *Log) Get(name wire.BundleName, sum uint64, buf []byte) ([]byte, error) 
 	// No lock is held, so the segment may be dropped and even written over. The checksum shows that too.
 	body, err := p.load(buf)
 	if err != nil {
+		if moved, _ := l.find(name, sum); moved.segment != nil && moved.segment != p.segment {
+			return l.Get(name, sum, body)
+		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.places[name] == p {
@@ -336,12 +339,8 @@ func (l *Log) Drop(below uint64, keepSpares bool) (err error) {
 		if s == l.active || !needless(s) {
 			return false
 		}
-		for _, name := range s.names {
-			if l.places[name].segment == s {
-				delete(l.places, name)
-			}
-		}
-		s.names, l.spares = nil, append(l.spares, s)
+		l.forget(s)
+		l.spares = append(l.spares, s)
 		return true
 	})
 	kept := min(len(l.spares), max(len(l.segments), minSpares))
@@ -361,6 +360,16 @@ func (l *Log) Drop(below uint64, keepSpares bool) (err error) {
 		err = errors.Join(err, l.cfg.FS.SyncDir(Dir))
 	}
 	return err
+}
+
+// forget needs l.mu.
+func (l *Log) forget(s *segment) {
+	for _, name := range s.names {
+		if l.places[name].segment == s {
+			delete(l.places, name)
+		}
+	}
+	s.names = nil
 }
 
 // all needs l.mu.

@@ -40,7 +40,7 @@ type View struct {
 	Busy, Resting []Task
 	// Wrong are peers' runs that failed a check, and Checked own ones that have passed one.
 	Wrong, Checked []run.Info
-	// Short says that the disk is short of space.
+	// Short says that no sealed window may be kept: the disk is short of space, or an erasure is under way.
 	Short bool
 	// Cores is how many the node has.
 	Cores int

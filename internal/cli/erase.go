@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/driftproof/driftproof"
+)
+
+type eraseCmd struct {
+	format
+	NoWait bool `help:"Return at once. The erasure goes on."`
+	Resume bool `help:"Begin no erasure, and follow the latest one."`
+}
+
+func (eraseCmd) Help() string {
+	return `A trim makes events unreadable at once, but their bytes can stay on disk. This removes all events trimmed so far from every node's disk and from the archive, while appends go on. It waits until they are gone, whatever --timeout says. That takes every node, so start or remove any that is down.
+
+Backups, copies of folders and the disks of removed nodes are yours to delete.
+
+Example:
+
+    driftproof trim orders/7 --before 1000
+    driftproof erase`
+}
+
+type erasureView struct {
+	Index   uint64   `json:"index"`
+	Done    bool     `json:"done"`
+	Waiting []string `json:"waiting"`
+}
+
+func (c eraseCmd) Run(a *app) error {
+	return a.withClient(func(client *driftproof.Client) error {
+		var e driftproof.Erasure
+		find := client.Admin().BeginErasure
+		if c.Resume {
+			find = client.Admin().Erasure
+		}
+		if err := a.within(func(ctx context.Context) (err error) {
+			e, err = find(ctx)
+			return err
+		}); err != nil {
+			return err
+		}
+		if e.Index == 0 {
+			return errors.New("this cluster has never had an erasure: run `driftproof erase` without --resume")
+		}
+		var shown []string
+		show := func(waiting []string) {
+			for _, wait := range waiting {
+				if !c.JSON && !slices.Contains(shown, wait) {
+					a.out.printf("Waiting for %s.\n", wait)
+				}
+			}
+			shown = waiting
+			_ = a.out.Flush() // the last line fails too
+		}
+		if show(e.Waiting); !c.NoWait {
+			if err := client.Admin().AwaitErasure(a.ctx, e.Index, show); err != nil {
+				return a.explain(a.ctx, err)
+			}
+			e.Done, e.Waiting = true, nil
+		}
+		switch {
+		case c.JSON:
+			return a.out.json(erasureView{e.Index, e.Done, append([]string{}, e.Waiting...)})
+		case e.Done:
+			a.out.printf("Every event that was trimmed before log index %d is gone from all disks and from the archive.\n", e.Index)
+		default:
+			a.out.printf("The erasure of log index %d is under way. Follow it with `driftproof erase --resume`.\n", e.Index)
+		}
+		return nil
+	})
+}

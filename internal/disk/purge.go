@@ -1,0 +1,81 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// PurgeSpares returns once no file of a Recycler has any bytes of a file that was removed before the call.
+// It calls pause while it waits for the spares that are being written over. Any other FS has no spares.
+func PurgeSpares(fsys FS, pause func() error) error {
+	r, ok := fsys.(*Recycler)
+	if !ok {
+		return nil
+	}
+	// The pools go on listing them, and Create makes a new file in place of one that is gone.
+	isSpare := func(name string) bool { return strings.Trim(name, "0123456789") == "" }
+	if err := RemoveAll(r.FS, SpareDir, isSpare); err != nil {
+		return err
+	}
+	finished := func(u *usage) bool { return u.handles == 0 || path.Ext(u.name) != ".tmp" }
+	r.mu.Lock()
+	open := slices.Collect(maps.Values(r.opened))
+	r.mu.Unlock()
+	for {
+		r.mu.Lock()
+		open = slices.DeleteFunc(open, finished)
+		r.mu.Unlock()
+		if len(open) == 0 {
+			return nil
+		}
+		if err := pause(); err != nil {
+			return err
+		}
+	}
+}
+
+// RemoveAll durably removes the files in a folder whose base names match. The folder need not exist.
+func RemoveAll(fsys FS, dir string, match func(name string) bool) error {
+	names, err := fsys.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if match(name) {
+			if err := fsys.Remove(path.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return fsys.SyncDir(dir)
+}
+
+// WriteNumber replaces a file by one that holds a number and its complement.
+func WriteNumber(fsys FS, name string, n uint64) error {
+	return Replace(fsys, name, func(w io.Writer) error {
+		_, err := io.WriteString(w, numberText(n))
+		return err
+	})
+}
+
+// ReadNumber returns what WriteNumber wrote, or 0 if the file is missing or damaged.
+func ReadNumber(fsys FS, name string) uint64 {
+	text, _ := ReadFile(fsys, name)
+	n, _ := strconv.ParseUint(string(text[:max(slices.Index(text, ' '), 0)]), 10, 64)
+	if string(text) != numberText(n) {
+		return 0
+	}
+	return n
+}
+
+func numberText(n uint64) string {
+	return strconv.FormatUint(n, 10) + " " + strconv.FormatUint(^n, 16) + "\n"
+}

@@ -1,0 +1,43 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestPurgingReachesSparesThatAreReadOrWrittenOver(t *testing.T) {
+	mem := &roomy{NewMem(rand.New(rand.NewPCG(1, 1))), 1 << 40}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fs, err := Recycle(mem, "runs")
+	check(errors.Join(err, fs.MkdirAll("runs"), WriteNumber(fs, SpareDir+"/other", 7)))
+	secret := []byte("secret")
+	for _, name := range []string{"runs/a", "runs/b", "runs/c"} {
+		check(Replace(fs, name, func(w io.Writer) error { _, err := w.Write(bytes.Repeat(secret, minSpare)); return err }))
+	}
+	reader, err := fs.Open("runs/c")
+	check(errors.Join(err, fs.Remove("runs/a"), fs.Remove("runs/b"), fs.Remove("runs/c")))
+	draft, err := fs.Create("runs/d.tmp")
+	check(err)
+
+	check(PurgeSpares(fs, draft.Close))
+	_, err = reader.ReadAt(make([]byte, 6), 0)
+	check(errors.Join(err, reader.Close(), WriteNumber(fs, "runs/e", 8), WriteNumber(fs, "runs/f", 9)))
+	mem.Crash()
+	for _, name := range mem.Files() {
+		if file, _ := ReadFile(mem, name); bytes.Contains(file, secret) {
+			t.Errorf("%s has the secret", name)
+		}
+	}
+	check(mem.Corrupt("runs/e", 0, 1))
+	if other, damaged, last := ReadNumber(mem, SpareDir+"/other"), ReadNumber(mem, "runs/e"), ReadNumber(mem, "runs/f"); other != 7 || damaged != 0 || last != 9 {
+		t.Errorf("the numbers are %d, %d and %d", other, damaged, last)
+	}
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/state"
+)
+
+// logErasedFile has the index of the latest erasure that has ended in the server's log and snapshots.
+const logErasedFile = "log-erased"
+
+// leftBeats apart, a node is told again of an erasure in a set that does not list it.
+const leftBeats = 10
+
+// erasure returns the latest erasure, or nil.
+func (r *Replica) erasure() *pb.ErasureState {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.machine == nil || r.index < r.replayed.Load() {
+		return nil
+	}
+	return r.machine.Erasure()
+}
+
+// eraseLogs removes the bundles that rode with their heads, after each erasure. A snapshot has
+// them until they are sealed, so the log must go back to no snapshot from before that.
+func (r *Replica) eraseLogs() {
+	ended, failing := disk.ReadNumber(r.cfg.FS, logErasedFile), false
+	r.storage.NoteLogErased(ended)
+	clock.Every(r.ctx, r.cfg.Clock, upkeepPause/2, func() {
+		e := r.erasure()
+		if e.GetSealed() == 0 || e.GetIndex() == ended {
+			return
+		}
+		gone, needsSnapshot := r.node.DropThrough(e.GetSealed())
+		if needsSnapshot && !r.snapshots.writing.Load() {
+			r.space.freeLog.Store(true)
+		}
+		if !gone {
+			return
+		}
+		err := r.node.RewriteLog(r.ctx)
+		if err == nil {
+			err = disk.PurgeSpares(r.cfg.FS, func() error { return clock.Sleep(r.ctx, r.cfg.Clock, beat) })
+		}
+		if err == nil {
+			err = disk.WriteNumber(r.cfg.FS, logErasedFile, e.GetIndex())
+		}
+		if err == nil {
+			ended = e.GetIndex()
+			r.storage.NoteLogErased(ended)
+		} else if !failing && r.ctx.Err() == nil {
+			r.cfg.Logger.Warn("cannot erase trimmed events from the log; trying again", "error", err)
+		}
+		failing = err != nil
+	})
+}
+
+// getErasure is answered by the leader, which has the nodes' reports.
+func (a asked) getErasure() (*pb.Response, error) {
+	var e *pb.ErasureState
+	var views []sets.View
+	if _, err := a.view(func(m *state.Machine) error {
+		e, views = m.Erasure(), m.Sets()
+		return m.Authorize(a.key, pb.Role_ROLE_ADMIN, "")
+	}); err != nil {
+		return nil, err
+	}
+	reports := map[uint64]sets.Report{}
+	for _, v := range views {
+		for _, m := range sets.Nodes(v) {
+			if report := a.storageNode(m).report.Load(); report != nil {
+				reports[m.GetId()] = *report
+			}
+		}
+	}
+	waits := sets.ErasureWaits(e, views, a.standing.Load().Members, reports)
+	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: e.GetIndex(), Done: e.GetDone(), Waiting: waits}}}, nil
+}

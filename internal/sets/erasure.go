@@ -1,0 +1,86 @@
+package sets
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// ErasureWaits says what the next step of an erasure is waiting for. No majority will do: every server, and every
+// node that a set lists, must have reported its end, also in the files that it keeps of sets that it has left.
+func ErasureWaits(e *pb.ErasureState, views []View, servers []*pb.Member, reports map[uint64]Report) (waits []string) {
+	index := e.GetIndex()
+	concerned := slices.DeleteFunc(slices.Clone(views), func(v View) bool { return v.Added >= index })
+	if e.GetDone() == index {
+		return nil
+	}
+	if e.GetDisks() == index {
+		for _, v := range concerned {
+			if !slices.ContainsFunc(Nodes(v), func(m *pb.SetMember) bool { return reports[m.GetId()].Of(v.ID).GetArchiveErased() == index }) {
+				waits = append(waits, fmt.Sprintf("set %d: any runs in the archive are being rewritten, and the old ones deleted%s", v.ID, problemOf(v, reports)))
+			}
+		}
+		return waits
+	}
+	for _, v := range concerned {
+		if e.GetCut() == 0 || v.GetSealed() < e.GetCut() {
+			waits = append(waits, fmt.Sprintf("set %d: its latest events are being sealed", v.ID))
+		}
+	}
+	nodes := map[uint64]bool{} // true for a server
+	for _, v := range views {
+		for _, m := range Nodes(v) {
+			nodes[m.GetId()] = false
+		}
+	}
+	for _, m := range servers {
+		nodes[m.GetId()] = true
+	}
+	for _, id := range slices.Sorted(maps.Keys(nodes)) {
+		if wait := nodeWait(index, concerned, id, nodes[id], reports[id]); wait != "" {
+			waits = append(waits, fmt.Sprintf("node %d: %s", id, wait))
+		}
+	}
+	return waits
+}
+
+func nodeWait(index uint64, views []View, id uint64, isServer bool, r Report) string {
+	if r.NodeReport == nil {
+		return "it does not answer or has yet to join, so start it or remove it"
+	}
+	for _, v := range views {
+		if own := r.Of(v.ID); own.GetErased() != index && (own != nil || Find(Nodes(v), id) != nil) {
+			return cmp.Or(r.GetProblem(), fmt.Sprintf("it is erasing its files of set %d, unless a backup or a verification holds that up", v.ID))
+		}
+	}
+	if isServer && r.GetLogErased() != index {
+		return "it is erasing its log and its snapshots"
+	}
+	return ""
+}
+
+func problemOf(v View, reports map[uint64]Report) string {
+	for _, m := range Nodes(v) {
+		if problem := reports[m.GetId()].Of(v.ID).GetProblem(); problem != "" {
+			return fmt.Sprintf(" (node %d: %s)", m.GetId(), problem)
+		}
+	}
+	return ""
+}
+
+// DecideErasure adds an erasure's next step, if it is due, to steps, which may be nil.
+func DecideErasure(steps *pb.SetSteps, e *pb.ErasureState, views []View, servers []*pb.Member, reports map[uint64]Report) *pb.SetSteps {
+	if e.GetDone() == e.GetIndex() || len(ErasureWaits(e, views, servers, reports)) > 0 {
+		return steps
+	}
+	steps = cmp.Or(steps, new(pb.SetSteps))
+	if e.GetDisks() == e.GetIndex() {
+		steps.ErasedArchive = e.GetIndex()
+	} else {
+		steps.ErasedDisks = e.GetIndex()
+	}
+	return steps
+}

@@ -1,0 +1,107 @@
+package bundlelog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// purgeBytes are moved at a time, so that doors' bundles wait little behind them.
+const purgeBytes = 1 << 20
+
+// Purge leaves no byte of a bundle that names a window below the given one. A segment may mix such bundles with
+// later ones, or have them behind its end from an earlier use. So the later ones move to new files, and all old files go.
+// Appends go on meanwhile. It reports whether a bundle turned out to be damaged, which then counts as missing.
+func (l *Log) Purge(ctx context.Context, below uint64) (damaged bool, err error) {
+	if err := l.storeAll([]stored{{name: wire.BundleName{}}}); err != nil { // whatever was queued is in an old file now
+		return false, err
+	}
+	files, old, spares, err := l.retire()
+	if err != nil {
+		return false, err
+	}
+	for i := 0; i < len(old) && err == nil; i++ {
+		var found bool
+		found, err = l.moveOut(ctx, old[i], below)
+		damaged = damaged || found
+	}
+	l.mu.Lock()
+	if err != nil {
+		l.segments, old = append(l.segments, old...), nil
+	}
+	for _, s := range old {
+		l.forget(s)
+	}
+	l.mu.Unlock()
+	for _, s := range slices.Concat(old, spares) {
+		err = errors.Join(err, s.remove(l.cfg.FS))
+	}
+	if err != nil {
+		return damaged, err
+	}
+	return damaged, disk.RemoveAll(l.cfg.FS, Dir, func(name string) bool { return slices.Contains(files, name) })
+}
+
+// retire takes all segments out of use, though their bundles can still be read. It lists the folder as it is then.
+func (l *Log) retire() (files []string, old, spares []*segment, err error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.preparing.Lock()
+	defer l.preparing.Unlock()
+	if files, err = l.cfg.FS.List(Dir); err != nil {
+		return nil, nil, nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old, spares = l.segments, l.all()[len(l.segments):]
+	l.segments, l.spares, l.active, l.next = nil, nil, nil, nil
+	return files, old, spares, nil
+}
+
+type stored struct {
+	name wire.BundleName
+	body []byte
+}
+
+func (l *Log) moveOut(ctx context.Context, s *segment, below uint64) (damaged bool, _ error) {
+	var batch []stored
+	size := 0
+	for _, name := range s.names {
+		l.mu.Lock()
+		p := l.places[name]
+		wanted := p.segment == s && name.Window >= below
+		if p.written = false; wanted { // or else Append would take it for a repeat
+			l.places[name] = p
+		}
+		l.mu.Unlock()
+		if !wanted {
+			continue
+		}
+		body, err := l.Get(name, p.sum, nil)
+		if err != nil {
+			damaged = true
+			continue
+		}
+		if batch, size = append(batch, stored{name, body}), size+len(body); size >= purgeBytes {
+			if err := errors.Join(l.storeAll(batch), ctx.Err()); err != nil {
+				return damaged, err
+			}
+			batch, size = nil, 0
+		}
+	}
+	return damaged, l.storeAll(batch)
+}
+
+func (l *Log) storeAll(bundles []stored) (err error) {
+	done := make(chan error, len(bundles))
+	for _, b := range bundles {
+		l.Append(b.name, wire.BundleSum(b.body), b.body, func(err error) { done <- err })
+	}
+	for range bundles {
+		err = errors.Join(err, <-done)
+	}
+	return err
+}

@@ -1,0 +1,47 @@
+package bundlelog
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+func TestPurgingKeepsLaterBundlesAndNothingElseThroughACrashAtAnyStep(t *testing.T) {
+	const bundles, firstKept = 40, 30
+	for step, done := 0, false; !done; step++ {
+		fs := disk.NewMem(rand.New(rand.NewPCG(uint64(step), 0)))
+		l := open(t, fs)
+		for n := uint64(1); n < bundles; n++ {
+			if err := store(l, n); err != nil {
+				t.Fatal(err)
+			}
+			_ = l.Drop(max(n/5, 3)-3, true) // so that segments are reused
+		}
+		fs.StopAfter(step)
+		_, err := l.Purge(t.Context(), firstKept/5)
+		done = err == nil
+		l.Close()
+		fs.Crash()
+		if l = open(t, fs); !done {
+			if _, err := l.Purge(t.Context(), firstKept/5); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for n := uint64(1); n < bundles; n++ {
+			if has(l, n) != (n >= firstKept) {
+				t.Fatalf("after a crash at step %d, bundle %d is there: %v", step, n, has(l, n))
+			}
+		}
+		l.Close()
+		for _, name := range fs.Files() {
+			file, _ := disk.ReadFile(fs, name)
+			for n := byte(1); n < firstKept; n++ {
+				if bytes.Contains(file, bytes.Repeat([]byte{n}, 16)) {
+					t.Fatalf("after a crash at step %d, %s has bytes of bundle %d", step, name, n)
+				}
+			}
+		}
+	}
+}

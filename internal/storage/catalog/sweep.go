@@ -1,0 +1,21 @@
+package catalog
+
+import (
+	"errors"
+
+	"github.com/driftproof/driftproof/internal/disk"
+)
+
+// Sweep durably removes the runs that begin before a log index and are not current: abandoned ones, and any
+// whose removal failed. The caller sees to it that no such run is being installed.
+func (c *Catalog) Sweep(before uint64) error {
+	return errors.Join(
+		disk.RemoveAll(c.fs, AbandonedDir, func(name string) bool {
+			r, ok := ParseFile(name)
+			return !ok || r.After < before
+		}),
+		disk.RemoveAll(c.fs, Dir, func(name string) bool {
+			r, ok := ParseFile(name)
+			return ok && r.After < before && !c.Has(r)
+		}))
+}

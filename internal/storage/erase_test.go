@@ -1,0 +1,167 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// beginErasure trims a little, and takes the last two cuts for an erasure's. Merging is over by then.
+func (v *voter) beginErasure() {
+	v.settle()
+	v.history.trimSome()
+	_, cut := v.history.cutsThrough(v.applied.Load())
+	_, index := v.history.cutsThrough(cut - 1)
+	v.erasure = &pb.ErasureState{Index: index, Cut: cut, Sealed: cut}
+	v.poll()
+}
+
+func (n *node) eraseOnce(lead bool) {
+	index := n.voter.erasure.GetIndex()
+	must(n.t, n.call().Tidy(n.t.Context(), Trims{First: n.history.first, Erase: index, Lead: lead}))
+}
+
+func (n *node) eraseDisk() {
+	n.until("the erasure ends on the disk", func() bool {
+		n.eraseOnce(false)
+		return n.report().GetErased() == n.voter.erasure.GetIndex()
+	})
+}
+
+// dirtyRuns counts the runs from before the erasure that hold a trimmed event.
+func (n *node) dirtyRuns() int {
+	return n.countRuns(func(r catalog.Run) bool {
+		h, err := n.catalog.Hold(r)
+		must(n.t, err)
+		defer h.Release()
+		dirty, err := h.HoldsTrimmed(n.history.first)
+		must(n.t, err)
+		return dirty && r.After < n.voter.erasure.GetIndex()
+	})
+}
+
+func TestAnErasureEndsOnlyWithTheTrimsThatItIsFor(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1, 40)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(400)
+	n.beginErasure()
+	index := n.voter.erasure.GetIndex()
+	for range 3 {
+		must(t, n.call().Tidy(t.Context(), Trims{Erase: index, First: func(wire.ShardID) wire.Seq { return 0 }})) // during a backup
+		must(t, n.call().Tidy(t.Context(), Trims{First: func(wire.ShardID) wire.Seq { return 1 }}))               // by a former leader
+		n.until("the windows are let go", func() bool { return n.layout.Load().windows[0].After == n.sealed })
+	}
+	if n.report().GetErased() != 0 || n.dirtyRuns() == 0 {
+		t.Fatalf("the node reports %v, with %d runs to rewrite", n.report(), n.dirtyRuns())
+	}
+	n.eraseDisk()
+	n.shut()
+	n.open()
+	if n.apply(); n.dirtyRuns() > 0 || n.report().GetErased() != index {
+		t.Errorf("the node reports %v, with %d runs to rewrite", n.report(), n.dirtyRuns())
+	}
+	n.check()
+}
+
+func TestNoPeerCopiesErasedEventsFromAnOldDisk(t *testing.T) {
+	t.Parallel()
+	h := newHistory(2, 40)
+	old := newNode(t, h, newMem(1), small)
+	v := old.voter
+	h.grow(400)
+	v.beginErasure()
+	v.erasure = &pb.ErasureState{Index: v.erasure.Index, Cut: v.erasure.Cut, Disks: v.erasure.Index, Done: v.erasure.Index}
+	wiped := v.add(newMem(2), small)
+	v.until("a copy has been refused", func() bool {
+		wiped.mu.Lock()
+		defer wiped.mu.Unlock()
+		return len(wiped.resting) > 0 || wiped.runs().Reach(catalog.Origin) >= v.sealed
+	})
+	old.eraseDisk()
+	if v.apply(); wiped.dirtyRuns() > 0 {
+		t.Errorf("the wiped node has %d runs with erased events", wiped.dirtyRuns())
+	}
+	wiped.check()
+}
+
+func TestAnErasureClearsWhatFormerLeadersLeftInTheArchive(t *testing.T) {
+	t.Parallel()
+	h, objects, r := newHistory(3, 40), newMem(9), new(record)
+	n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: objects}))
+	h.grow(500)
+	n.settle()
+	must(t, n.tryArchive(r, true))
+	before := objects.Files()
+	must(t, disk.Replace(objects, before[0]+".BROKEN", func(io.Writer) error { return nil }))
+
+	// A merge of two archived runs was uploaded, and its leader lost before the commit.
+	stray, err := n.rewrite(t.Context(), n.runs()[:2], 2, nil)
+	must(t, err)
+	must(t, n.upload(t.Context(), catalog.Run{Info: stray}))
+	must(t, n.catalog.Remove(catalog.Run{Info: stray}))
+	n.runsChanged()
+	must(t, n.tryArchive(r, false))
+
+	n.beginErasure()
+	n.eraseDisk()
+	e := n.voter.erasure
+	n.voter.erasure = &pb.ErasureState{Index: e.Index, Cut: e.Cut, Disks: e.Index}
+	n.until("the erasure ends in the archive", func() bool {
+		n.eraseOnce(true)
+		must(t, n.tryArchive(r, true))
+		return n.report().GetArchiveErased() == e.Index
+	})
+	if files := objects.Files(); n.dirtyRuns() > 0 || len(files) != len(r.runs) || slices.Contains(files, n.objectName(stray)) {
+		t.Errorf("the archive holds %v, and the ledger %v", files, r.runs)
+	}
+	n.check()
+}
+
+func TestANodeErasesASetThatItHasLeftOnlyOnAStateThatIsNewEnough(t *testing.T) {
+	t.Parallel()
+	h := newHistory(4, 40)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(400)
+	n.beginErasure()
+	runs, e := len(n.catalog.Runs()), n.voter.erasure
+	leave := func(asOf uint64) (leaving bool) {
+		state := n.setState()
+		state.Members, state.AsOf = []*pb.SetMember{{Id: 99}}, asOf
+		n.node.Feed(&pb.LedgerUpdate{Set: uint32(n.voter.id), State: state, After: n.sealed, Through: n.sealed})
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.set.erasure.left
+	}
+	if leave(n.applied.Load()-1) || len(n.catalog.Runs()) != runs {
+		t.Fatal("it acted on a state from before one that lists it")
+	}
+	eventually(t, "its files are erased", func() bool { return leave(n.applied.Load()) && n.report().GetErased() == e.Index })
+	if left := n.catalog.Runs(); len(left.Overlap(0, e.Index)) > 0 || n.report().GetComplete() != catalog.Origin {
+		t.Errorf("it has %v, and reports %v", left, n.report())
+	}
+}
+
+func TestALateBundleFromBeforeAnErasureIsNotStored(t *testing.T) {
+	t.Parallel()
+	h := newHistory(5, 40)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(200)
+	n.beginErasure()
+	n.eraseDisk()
+	answers, up := make(chan error, 1), make(chan struct{}, 1)
+	link := NewLink(n.net, n.cfg.Clock, n.member, LinkEvents{Up: func() { up <- struct{}{} },
+		Receipt: func(wire.BundleName, wire.Receipt) { answers <- errors.New("it gave a receipt") },
+		Refused: func(wire.BundleName, error) { answers <- nil }})
+	defer link.Close()
+	<-up
+	link.Send(n.voter.id, wire.BundleName{Window: n.setState().GetSealedWindows() - 2, Door: 1}, []byte("secret"))
+	must(t, <-answers)
+}

@@ -1,0 +1,55 @@
+# Erasing trimmed events
+
+## The problem
+
+A trim only moves a stream's first number. A run is rewritten once half of it is dead, so a few trimmed events among many live ones stay for good.
+Searching a node's folder for a known payload also found it in the Raft log, in the bundle log and in the archive. Reading the code added snapshots
+(which hold the small bundles that are not sealed), `spare`, `abandoned`, free log segments, and the tails of reused segments behind their new records.
+
+## Options
+
+| Option | Why or why not |
+| --- | --- |
+| A key for each stream, which is then destroyed | It puts a cipher on the append path and ends compression across streams. It cannot erase part of a stream, and the keys need erasing in turn |
+| Always rewrite at once after a trim | Retention trims all the time, so every run would be rewritten at each sweep. It still tells nobody when the bytes are gone |
+| Ask each node over a connection, and add up the answers | It does not survive a change of leader, and a node that comes back with an old disk is never asked |
+| **A number in the replicated state, and a file on each disk that says which number it has reached** | Chosen. Nothing is remembered about progress but those two |
+
+## The steps
+
+An erasure goes by the log index of its request.
+
+1. Every set is cut at the request, and again a second later. A bundle may count in the window that it names or the next. So once the second cut is
+   sealed, no earlier bundle is needed, whether it had a verdict or not.
+2. Each node rewrites its runs that have a trimmed event, moves its bundle log to new files, removes spares, and writes `erased`.
+3. Each server takes a snapshot past that seal, drops its log through there, moves the rest to new files, and writes `log-erased`.
+4. When every node has reported that, the leader commits it. Only then does one node of each set list the archive: before, another could still upload an old run.
+
+## What was not obvious
+
+- **Dropping segments is not enough.** Both logs write over used files, and mix old and new records in one. Waiting for them to turn over takes
+  forever on a quiet cluster. Both logs already allow a record to be written twice (for repairs), so the live records are copied forward.
+- **The first plan for the Raft log could deadlock.** It rolled to a new segment and compacted past the roll. But a server never compacts past the newest
+  snapshot of the others, so that a damaged snapshot can be replaced, and a server that had finished would take no further one. Compacting to one index that
+  the state names, and copying the rest, keeps that rule.
+- **"No trimmed event in any run" never holds while retention runs.** So a run counts as clean if it was written or surveyed with the trims of the request.
+- **A hold looked like a clean run.** During a backup, every stream's first number was given as 1. It is now 0, which a survey recognizes.
+- **A clean node can copy a dirty run,** to repair one or to fill a wiped disk. So a fetch names the erasure that it requires, and the peer refuses a run that it
+  does not know to be clean. Hiding such runs from the list instead would have made the planner give them up for lost.
+- **A paused door can deliver an old bundle at any time.** After an erasure, nodes refuse names that can no longer count. Doors rename those anyway.
+- **An object that a former leader uploaded and never committed must not be deleted.** A deposed leader cannot tell it from its successor's committed one.
+  It is committed instead, and then superseded and collected like any other.
+- **Deleting the files of a set that a node has left** is the rule that the [model](storage-model.md) rejects: the state may be old, and receipts may still count.
+  Here the state carries its index, which must be no lower than all that the node has been fed, or than its incarnation's. Only runs from before the erasure and
+  bundles that can never count go, and the node takes no update meanwhile. This narrower rule has a test, but is not in the model.
+
+## A bug on the way
+
+`TestArchivingGoesOnThroughRestartsAndAWipe` failed once in some 40 runs: trimmed events never left the archive. Surveys of runs are cached by name. If a run was
+replaced by its archived index between the listing and its survey, the survey found nothing, and that was cached under the name that both share.
+A test that archives from inside a sweep fails the same way every time. The log of the first failure was lost, so that this was its cause is an inference.
+
+## Measured
+
+Three servers on one busy machine, 6.9 million events of 200 bytes in 200 streams, one stream trimmed, and 95,000 events appended a second meanwhile.
+Every run had to be rewritten. The erasure took 27 s. The longest wait for an append was 59 ms, against 25 ms in the 4 s before. This is one run.
