@@ -1,0 +1,339 @@
+package server_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/socket"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/remains"
+)
+
+// oldCluster is the cluster of testdata/v1, on disks in memory.
+type oldCluster struct {
+	historyCluster
+	kept fs.FS
+	// Its manifest.
+	Cluster, Admin, Reader string
+	Peers, Doors           []string
+	Position               []byte
+	Streams                map[string]*oldStream
+
+	random           *rand.Rand
+	sockets          movedPorts
+	disks, witnesses []*disk.Mem
+	bucket           *disk.Mem
+	servers          []*server.Server
+}
+
+type oldStream struct {
+	// Next is its next number at the end, InBackup that in the backup, and Fed that at the feed's position.
+	First, Next, InBackup, Fed driftproof.Seq
+	Token                      driftproof.Token
+}
+
+// movedPorts puts free ports in place of those that the log has for the members.
+type movedPorts struct {
+	socket.TCP
+	to map[string]*net.TCPAddr
+}
+
+func (m movedPorts) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	return m.TCP.DialContext(ctx, network, m.to[addr].String())
+}
+
+func (m movedPorts) Listen(addr *net.TCPAddr) (net.Listener, error) {
+	return m.TCP.Listen(m.to[addr.String()])
+}
+
+func openOldCluster(t *testing.T, seed uint64) *oldCluster {
+	c := &oldCluster{historyCluster: historyCluster{t: t}, random: rand.New(rand.NewPCG(seed, 1))}
+	var cancel context.CancelFunc
+	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
+	packed, err := zip.OpenReader("testdata/v1/cluster.zip")
+	c.check(err)
+	c.kept = packed
+	c.check(json.Unmarshal(c.read("manifest.json"), c))
+	port, claim, err := local.ReservePorts(6)
+	c.check(err)
+	t.Cleanup(func() {
+		c.stopAll()
+		cancel()
+		c.check(errors.Join(claim.Close(), packed.Close()))
+	})
+	c.sockets.to = map[string]*net.TCPAddr{}
+	for i, addr := range slices.Concat(c.Doors, c.Peers) {
+		c.sockets.to[addr] = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port + i}
+	}
+	c.bucket = c.load("archive")
+	for i := range c.Doors {
+		c.disks, c.witnesses = append(c.disks, c.load(fmt.Sprint("server-", i+1))), append(c.witnesses, c.load(fmt.Sprint("witness-", i+1)))
+	}
+	return c
+}
+
+func (c *oldCluster) read(name string) []byte {
+	data, err := fs.ReadFile(c.kept, name)
+	c.check(err)
+	return data
+}
+
+func (c *oldCluster) newDisk() *disk.Mem {
+	return disk.NewMem(rand.New(rand.NewPCG(c.random.Uint64(), 0)))
+}
+
+func (c *oldCluster) load(dir string) *disk.Mem {
+	mem := c.newDisk()
+	c.check(fs.WalkDir(c.kept, dir, func(name string, entry fs.DirEntry, err error) error {
+		inside := path.Clean("./" + strings.TrimPrefix(name, dir))
+		if err != nil || entry.IsDir() {
+			return errors.Join(err, mem.MkdirAll(inside))
+		}
+		return disk.Replace(mem, inside, func(w io.Writer) error {
+			_, err := w.Write(c.read(name))
+			return err
+		})
+	}))
+	return mem
+}
+
+func (c *oldCluster) members() (members []*pb.Member) {
+	for i := range c.Doors {
+		members = append(members, &pb.Member{Id: uint64(i + 1), PeerAddr: c.Peers[i], DoorAddr: c.Doors[i]})
+	}
+	return members
+}
+
+func (c *oldCluster) startAll() (failure error) {
+	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets, RidingBytes: 1}
+	for i := range c.Doors {
+		node.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", i+1)
+		s, err := server.Start(server.Config{Node: node, ID: uint64(i + 1), FS: c.disks[i], Witness: c.witnesses[i],
+			Store: storage.Options{FanIn: 3, Bucket: archive.Folder{FS: c.bucket, Dir: c.Cluster}}})
+		if failure = errors.Join(failure, err); err == nil {
+			c.servers = append(c.servers, s)
+		}
+	}
+	return failure
+}
+
+func (c *oldCluster) stopAll() {
+	var stopping sync.WaitGroup
+	for _, s := range c.servers {
+		stopping.Go(func() { _ = s.Stop() }) // its disk may have stopped
+	}
+	stopping.Wait()
+	c.servers = nil
+}
+
+func (c *oldCluster) door(i int, key string) *driftproof.Client {
+	return c.dial(driftproof.Config{Addrs: []string{c.sockets.to[c.Doors[i]].String()}, Key: key, NoDiscovery: true, LocalReads: true})
+}
+
+func oldEvent(shard string, seq driftproof.Seq) string { return fmt.Sprintf("%s #%d", shard, seq) }
+
+// wantEvents reads every stream, and the feed from its start and from the kept position.
+func (c *oldCluster) wantEvents(client *driftproof.Client) {
+	c.t.Helper()
+	for _, way := range []string{"reads", "the feed", "the feed from its old position"} {
+		next, options := map[string]driftproof.Seq{}, driftproof.FeedOptions{}
+		take := func(e driftproof.Event) {
+			if e.Seq != next[e.Shard] || string(e.Data) != oldEvent(e.Shard, e.Seq) {
+				c.t.Fatalf("%s gave %+v where event %d was due", way, e, next[e.Shard])
+			}
+			next[e.Shard]++
+		}
+		for shard, s := range c.Streams {
+			if next[shard] = s.First; way == "reads" {
+				for e, err := range client.Read(c.ctx, shard, driftproof.ReadOptions{}) {
+					c.check(err)
+					take(e)
+				}
+			} else if way != "the feed" && c.Position != nil {
+				next[shard], options.Position = s.Fed, c.Position
+			}
+		}
+		if way != "reads" {
+			for page, err := range client.Feed(c.ctx, options) {
+				c.check(err)
+				for _, e := range page.Events {
+					take(e)
+				}
+			}
+		}
+		for shard, s := range c.Streams {
+			if next[shard] != s.Next {
+				c.t.Fatalf("%s ended %s at %d, not at %d", way, shard, next[shard], s.Next)
+			}
+		}
+	}
+}
+
+// wantWhole checks each server's own copy, and the rest of the state.
+func (c *oldCluster) wantWhole() {
+	c.t.Helper()
+	c.client = c.door(0, c.Admin)
+	admin := c.client.Admin()
+	c.until("the cluster is healthy", func() bool {
+		status, err := admin.Status(c.ctx)
+		return err == nil && status.Health == driftproof.Healthy
+	})
+	for i := range c.Doors {
+		c.wantEvents(c.door(i, c.Admin))
+	}
+	for shard, s := range c.Streams {
+		info, err := c.client.Describe(c.ctx, shard)
+		if c.check(err); !info.Held || info.Worker != "keeper" || info.Token != s.Token || string(info.Cursor) != fmt.Sprint(s.Next-1) {
+			c.t.Errorf("%s is %+v", shard, info)
+		}
+	}
+	c.wantSettings(c.client)
+	if _, err := c.door(1, c.Reader).Describe(c.ctx, "a"); !errors.Is(err, driftproof.ErrDenied) {
+		c.t.Errorf("a key reached past its prefix: %v", err)
+	}
+	c.wantAgreement()
+}
+
+func (c *oldCluster) wantSettings(client *driftproof.Client) {
+	pool, err := client.Admin().Pool(c.ctx, "pool")
+	c.check(err)
+	rules, err := client.Admin().Retention(c.ctx)
+	if c.check(err); pool.Shards != 2 || len(rules) != 1 || rules[0].MaxAge != 1000*time.Hour {
+		c.t.Errorf("the pool is %+v, and the rules are %+v", pool, rules)
+	}
+}
+
+func TestAClusterOfVersion1GoesOn(t *testing.T) {
+	t.Parallel()
+	c := openOldCluster(t, 0)
+	c.check(c.startAll())
+	c.wantWhole()
+
+	// New runs are merged with old ones and archived, and an erasure rewrites both kinds.
+	admin, a := c.client.Admin(), c.Streams["a"]
+	lease, err := c.client.Acquire(c.ctx, "new")
+	c.check(err)
+	for range 9 {
+		_, err := lease.Append(nil, []byte(oldEvent("new", lease.Next())))
+		c.check(err)
+		_, err = admin.BeginErasure(c.ctx) // for its cut
+		c.check(err)
+	}
+	c.Streams["new"] = &oldStream{First: 1, Fed: 1, Next: lease.Next()}
+	_, err = admin.Trim(c.ctx, "a", a.Fed)
+	a.First = a.Fed
+	c.check(errors.Join(err, admin.Erase(c.ctx)))
+	for _, mem := range append(c.disks, c.bucket) {
+		for _, name := range mem.Files() {
+			file, _ := disk.ReadFile(mem, name) // it may have just gone
+			if all := remains.Unpack(name, file); bytes.Contains(all, []byte(oldEvent("a", 10))) || bytes.Contains(all, []byte(oldEvent("a", a.Fed-1))) {
+				t.Errorf("%s still has an erased event", name)
+			}
+		}
+	}
+	c.stopAll()
+	c.disks[1], c.witnesses[1] = c.newDisk(), c.newDisk()
+	c.check(c.startAll())
+	c.until("the wiped server is healthy", func() bool {
+		status, err := admin.Status(c.ctx)
+		return err == nil && status.Health == driftproof.Healthy
+	})
+	c.wantEvents(c.door(1, c.Admin))
+	c.wantAgreement()
+}
+
+// hasLastOldRun reports whether a server has sorted the events that were only in the log.
+func hasLastOldRun(mem *disk.Mem) bool {
+	return slices.ContainsFunc(mem.Files(), func(name string) bool {
+		r, ok := catalog.ParseFile(path.Base(name))
+		return ok && r.Through > lastOldCut
+	})
+}
+
+const lastOldCut = 415
+
+// The disks stop after so many changes each. Then the servers lose their power, or just their processes.
+func TestACrashAtAnyStepOfTheUpgradeLosesNothing(t *testing.T) {
+	t.Parallel()
+	const steps = 64
+	stride := 1
+	if testing.Short() {
+		stride = 7
+	}
+	for step := 0; step < steps; step += stride {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			t.Parallel()
+			c := openOldCluster(t, uint64(step))
+			for _, mem := range c.disks {
+				mem.StopAfter(step)
+			}
+			_ = c.startAll() // a disk may stop during the start
+			c.until("two disks have stopped", func() bool {
+				return len(slices.DeleteFunc(slices.Clone(c.disks), (*disk.Mem).Stopped)) <= 1
+			})
+			for _, mem := range c.disks {
+				mem.StopAfter(0)
+			}
+			c.stopAll()
+			if step == steps-1 && !slices.ContainsFunc(c.disks, hasLastOldRun) {
+				t.Errorf("the upgrade takes more than %d steps", steps)
+			}
+			for i, mem := range c.disks {
+				if step%3 == 0 {
+					mem.Restart()
+				} else {
+					mem.Crash()
+					c.witnesses[i] = c.newDisk()
+				}
+			}
+			c.check(c.startAll())
+			c.wantWhole()
+		})
+	}
+}
+
+func TestABackupOfVersion1IsRestored(t *testing.T) {
+	t.Parallel()
+	c := openOldCluster(t, 0)
+	b, err := backup.Open(c.ctx, bytes.NewReader(c.read("backup")))
+	c.check(err)
+	_, err = b.Renew(c.ctx, clock.System{}, backup.Record{}, 1<<52)
+	c.check(err)
+	c.Cluster, c.Position, c.bucket = "restored", nil, c.newDisk()
+	for i := range c.disks {
+		c.disks[i], c.witnesses[i] = c.newDisk(), c.newDisk()
+		c.check(server.Found("", server.Founding{Cluster: c.Cluster, ID: uint64(i + 1), Members: c.members(), Backup: b, FS: c.disks[i]}))
+	}
+	for _, s := range c.Streams {
+		s.Next = s.InBackup
+	}
+	c.check(c.startAll())
+	c.client = c.door(0, c.Admin)
+	c.wantEvents(c.client)
+	c.wantSettings(c.client)
+	c.wantAgreement()
+}
