@@ -102,5 +102,5 @@ func (s storedHistory) report(m metrics.Sink) {
 	m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(s.archivedBytes))
 	m.Gauge("runs", "Files that the sealed history is in.", float64(s.runs))
 	m.Gauge("bundle_log_bytes", "Size of the bundle log, which holds events until they are sealed.", float64(s.logBytes))
-	m.Gauge("unsealed_windows", "Windows that are cut and have no run here yet. At 8 in a set's majority, its appends are refused.", float64(s.unsorted))
+	m.Gauge("unsealed_windows", "Windows that are cut and have no run here yet. At 24 in a set's majority, or 8 of small bundles, its appends are refused.", float64(s.unsorted))
 }

@@ -26,8 +26,9 @@ const (
 	eventWeight, endedWeight, verdictWeight = 32, 128, 2 << 10
 	// It is also cut once what voters keep of it is this large: the bundles that rode with their heads, and the numbers of parts.
 	windowRiding = 16 << 20
-	// A set's bundles are refused while it has this many times either amount unsealed.
-	unsealedWindows = 8
+	// A set's bundles are refused while it has this many times either amount unsealed. Sealing takes a few
+	// seconds, so the first also bounds how many windows a set fills in that time.
+	unsealedWindows, unsealedRiding = 24, 8
 
 	// A window is cut at this age. If it has some weight, a pause is enough, so that a full disk gets its space back.
 	windowAge, windowPause = 10 * time.Minute, 5 * time.Second
@@ -37,7 +38,7 @@ const (
 	releasedWindowBytes, releasedWindowEntries = 64 << 20, 500_000
 
 	// The rule on windows needs two to be open to bundles, while one more is sorted and one checked.
-	_ = uint(unsealedWindows - 4)
+	_ = uint(min(unsealedWindows, unsealedRiding) - 4)
 )
 
 // dueAfter is how long a node in good health may take to have a verdict's bundle.
@@ -96,7 +97,7 @@ func (l *ledger) hasRoom() bool {
 	for _, w := range l.Windows {
 		weight, riding = weight+w.Weight, riding+w.Riding
 	}
-	return weight < unsealedWindows*defaultWindowWeight && riding < unsealedWindows*windowRiding
+	return weight < unsealedWindows*defaultWindowWeight && riding < unsealedRiding*windowRiding
 }
 
 // verdict returns what the entry being applied does to a set.

@@ -70,19 +70,23 @@ func (p progressing) Write(b []byte) (int, error) {
 // keepsUp reports whether few windows wait to be sealed, so that other threads may have the core first.
 func (s *set) keepsUp() bool { return len(s.layout.Load().windows) <= 4 }
 
+// One goroutine takes 2 µs to sort an event. Helpers shorten the time for which a window takes memory, and is slow to read.
+const coresPerHelper, maxHelpers = 4, 3
+
 // sort makes a window's run.
 func (j job) sort() error {
 	h := j.window.Header()
 	if len(j.window.Unindexed()) > 0 {
 		return fmt.Errorf("the window that ends at log entry %d lacks bundles", h.Through)
 	}
-	sorted, err := j.window.Sort(j.ctx, h.After, h.Through, j.load())
+	helpers := min(j.cfg.Cores/coresPerHelper, maxHelpers)
+	sorted, err := j.window.Sort(j.ctx, h.After, h.Through, helpers, j.load())
 	if err != nil {
 		return err
 	}
 	defer j.node.idle.Reset(keepSortMemory)
 	defer sorted.Close()
-	draft, err := j.write(j.ctx, run.Contents{Header: h, Spans: sorted.Seek(0, 0), Ended: sorted.Ended, CanWait: j.keepsUp}, j.progressed)
+	draft, err := j.write(j.ctx, run.Contents{Header: h, Spans: sorted.Seek(0, 0), Ended: sorted.Ended, CanWait: j.keepsUp, Helpers: helpers}, j.progressed)
 	if err != nil {
 		return err
 	}

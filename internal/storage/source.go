@@ -128,7 +128,7 @@ func (s *set) open(ctx context.Context, ss *sources, i int, shard wire.ShardID, 
 	if src := &ss.list[i]; src.window != nil {
 		if src.sorted == nil {
 			s.node.idle.Reset(keepSortMemory)
-			if src.sorted, err = src.window.Sort(ctx, ss.after, ss.through, s.loader(ctx)); err != nil {
+			if src.sorted, err = src.window.Sort(ctx, ss.after, ss.through, 0, s.loader(ctx)); err != nil {
 				return run.Contents{}, err
 			}
 		}

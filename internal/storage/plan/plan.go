@@ -16,7 +16,7 @@ const (
 	// A node that cannot get rid of a wrong run holds up the others for this long.
 	disputeFor = 5 * stepIn
 	// A node sorts one window at a time for each coresPerSort cores, and checks as many. Sorting takes a window's worth of memory.
-	coresPerSort, minSorting, maxSorting = 4, 1, 6
+	coresPerSort, minSorting, maxSorting = 8, 1, 4
 	maxCopying                           = 4
 	// A node that cannot copy the runs of sealed windows keeps only so many of them.
 	maxSealedWindows = 8

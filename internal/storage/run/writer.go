@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"runtime"
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/wire"
@@ -28,6 +27,8 @@ type Contents struct {
 	Scratch func() (Scratch, error)
 	// CanWait, if set, is asked after each block whether other threads may have the core first.
 	CanWait func() bool
+	// Helpers is how many other goroutines may compress. The bytes are the same with any number.
+	Helpers int
 }
 
 // Scratch is a file that lasts until it is closed.
@@ -43,10 +44,12 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	defer w.recycle()
 	w.out.Reset(dst)
 	w.ctx, w.footer, w.makeScratch, w.canWait = ctx, footer{Header: c.Header}, c.Scratch, c.CanWait
+	w.helpers = c.Helpers
 	if err := w.addSpans(c.Spans, c.First); err != nil {
 		return Info{}, err
 	}
 	w.endGroup()
+	w.endBatch(0)
 	w.endPage()
 	w.footer.IndexOffset, w.footer.SpanPages = w.offset, uint32(w.top.len())
 	w.unspill()
@@ -69,10 +72,7 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	return Info{c.Extent, w.footer.Events, w.offset, sum}, w.err
 }
 
-const (
-	yieldEvery = 8 // blocks
-	spillBytes = 1 << 20
-)
+const spillBytes = 1 << 20
 
 // writer builds a run. Its buffers outlive the run, so that sealing makes no garbage.
 type writer struct {
@@ -81,7 +81,7 @@ type writer struct {
 	out     *bufio.Writer
 	err     error // the first failure; nothing is written after it
 	offset  int64
-	groups  int
+	helpers int
 	footer  footer
 	streams []wire.ShardID
 
@@ -89,7 +89,10 @@ type writer struct {
 	spans           []Span
 	heads, payloads []byte
 	previous        head
-	raw, packed     []byte
+
+	// Groups that have ended wait in these to be written.
+	filling     *batch
+	compressing []*batch
 
 	// pages holds the pages not yet written, the last of which may be open.
 	pages     []byte
@@ -112,6 +115,9 @@ var writers = sync.Pool{New: func() any { return &writer{out: bufio.NewWriterSiz
 
 func (w *writer) recycle() {
 	const keepPages = 4 << 20
+	for _, b := range w.compressing {
+		b.done.Wait()
+	}
 	if cap(w.pages) > keepPages {
 		w.pages = nil
 	}
@@ -120,7 +126,7 @@ func (w *writer) recycle() {
 	}
 	w.out.Reset(nil)
 	*w = writer{out: w.out, streams: w.streams[:0], spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
-		raw: w.raw, packed: w.packed, pages: w.pages[:0], top: w.top[:0]}
+		pages: w.pages[:0], top: w.top[:0]}
 	writers.Put(w)
 }
 
@@ -208,21 +214,28 @@ func (w *writer) addEvent(shard wire.ShardID, e *Event) {
 	}
 }
 
-// endGroup writes the open block and adds its spans to the open page.
+// endGroup passes the open block on, to be compressed and written.
 func (w *writer) endGroup() {
 	if len(w.spans) == 0 {
 		return
 	}
-	w.beginPage(key{w.spans[0].Shard, uint64(w.spans[0].First)})
-	w.packed = w.packed[:0]
-	if len(w.heads) > 0 {
-		w.raw = append(append(binary.AppendUvarint(w.raw[:0], uint64(len(w.heads))), w.heads...), w.payloads...)
-		w.packed = compress(w.packed, w.raw, codecFor(w.footer.Extent))
-		w.write(w.packed)
+	g := w.nextGroup()
+	if g.spans, g.raw = append(g.spans[:0], w.spans...), g.raw[:0]; len(w.heads) > 0 {
+		g.raw = append(append(binary.AppendUvarint(g.raw, uint64(len(w.heads))), w.heads...), w.payloads...)
 	}
-	w.pages = le.AppendUint32(binary.AppendUvarint(w.pages, uint64(len(w.packed))), checksum(w.packed))
-	w.pages = binary.AppendUvarint(w.pages, uint64(len(w.spans)))
-	for _, s := range w.spans {
+	w.spans, w.heads, w.payloads, w.previous = w.spans[:0], w.heads[:0], w.payloads[:0], head{}
+	if w.err == nil {
+		w.err = w.ctx.Err()
+	}
+}
+
+// writeGroup writes a block and adds its spans to the open page.
+func (w *writer) writeGroup(g *endedGroup) {
+	w.beginPage(key{g.spans[0].Shard, uint64(g.spans[0].First)})
+	w.write(g.packed)
+	w.pages = le.AppendUint32(binary.AppendUvarint(w.pages, uint64(len(g.packed))), checksum(g.packed))
+	w.pages = binary.AppendUvarint(w.pages, uint64(len(g.spans)))
+	for _, s := range g.spans {
 		count := uint64(s.End-s.First) << 1
 		if s.Trimmed {
 			count |= 1
@@ -230,21 +243,9 @@ func (w *writer) endGroup() {
 		w.pages = appendUvarints(w.pages, uint64(s.Shard-w.pageShard), uint64(s.First), count, s.Bytes, s.LastIndex-w.footer.After)
 		w.pageShard = s.Shard
 	}
-	w.spans, w.heads, w.payloads, w.previous = w.spans[:0], w.heads[:0], w.payloads[:0], head{}
 	if len(w.pages)-w.pageStart >= pageTarget {
 		w.endPage()
 		w.spill()
-	}
-	if w.err == nil {
-		w.err = w.ctx.Err()
-	}
-	if w.canWait != nil && w.canWait() {
-		yieldCore()
-	}
-	// Go's scheduler would let this goroutine keep its core for 10 ms, while appends wait for one.
-	// Yielding wakes an idle thread, though, which costs too much to do for every block.
-	if w.groups++; w.groups%yieldEvery == 0 {
-		runtime.Gosched()
 	}
 }
 

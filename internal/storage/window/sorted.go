@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -40,47 +41,89 @@ type counted struct {
 }
 
 // Sort sorts the indexed verdicts above after, through through. The caller closes the result.
-func (w *Window) Sort(ctx context.Context, after, through uint64, load Loader) (_ *Sorted, err error) {
+// Besides the caller's goroutine, so many helpers unpack bundles and call load.
+func (w *Window) Sort(ctx context.Context, after, through uint64, helpers int, load Loader) (*Sorted, error) {
 	w.mu.RLock()
 	end := min(w.above(through), w.indexed)
-	from, size := min(w.above(after), end), total{}
-	if end > from {
-		if size = w.totals[end-1]; from > 0 {
-			size = total{size.eventBytes - w.totals[from-1].eventBytes, size.appends - w.totals[from-1].appends}
-		}
-	}
-	s := &Sorted{verdicts: w.verdicts[from:end]}
+	from := min(w.above(after), end)
+	s, totals := &Sorted{verdicts: w.verdicts[from:end], labels: make([]label, end-from)}, w.totals
 	w.mu.RUnlock()
+	sumOf := func(verdicts int) (sum total) {
+		if verdicts > 0 {
+			if sum = totals[from+verdicts-1]; from > 0 {
+				sum = total{sum.eventBytes - totals[from-1].eventBytes, sum.appends - totals[from-1].appends}
+			}
+		}
+		return sum
+	}
+	size := sumOf(len(s.verdicts))
 	if size.eventBytes >= 1<<32 {
 		return nil, errors.New("a window is too large to sort")
 	}
 	s.arena = newArena(size.eventBytes, size.appends)
-	var u Unpacked
+	s.data, s.appends = s.data[:size.eventBytes], s.appends[:size.appends]
+	shares := make([]share, helpers+1)
+	var helping sync.WaitGroup
+	for i := range shares {
+		h := &shares[i]
+		h.from, h.end = i*len(s.verdicts)/len(shares), (i+1)*len(s.verdicts)/len(shares)
+		start, stop := sumOf(h.from), sumOf(h.end)
+		if unpack := func() { h.err = s.unpack(ctx, h, start, stop, load) }; i < helpers {
+			helping.Go(unpack)
+		} else {
+			unpack()
+		}
+	}
+	helping.Wait()
 	var bits wire.ShardID
-	for _, v := range s.verdicts {
-		if !HasBundle(v) {
-			continue
-		}
-		coded, err := u.unpackTo(s.data[len(s.data):], v, load)
-		if err == nil && (len(coded) > cap(s.data)-len(s.data) || mostCounted(&u.bundle, v) > cap(s.appends)-len(s.appends)) {
-			err = errors.New("a bundle is larger than when it was indexed")
-		}
-		if err = errors.Join(err, ctx.Err()); err != nil {
+	for _, h := range shares {
+		if h.err != nil {
 			s.Close()
-			return nil, err
+			return nil, h.err
 		}
-		for a, offset := range u.Appends {
-			s.keys, bits = append(s.keys, uint64(a.Shard)<<32|uint64(len(s.appends))), bits|a.Shard
-			s.appends = append(s.appends, counted{a.Seq, a.Token, uint32(len(s.data) + offset), a.Size, a.Count, uint32(len(s.labels))})
-		}
-		s.data, s.labels = s.data[:len(s.data)+len(coded)], append(s.labels, label{v.GetIndex(), v.GetUnixMs(), v.GetServiceMs()})
-		// Go's scheduler would let this goroutine keep its core for 10 ms, while appends wait for one.
-		if len(s.labels)%8 == 0 {
-			runtime.Gosched()
-		}
+		s.keys, bits = append(s.keys, h.keys...), bits|h.bits
 	}
 	s.sort(bits)
 	return s, nil
+}
+
+// share is the verdicts that one goroutine unpacks, and what came of it.
+type share struct {
+	from, end int
+	keys      []uint64
+	bits      wire.ShardID // of any of its streams
+	err       error
+}
+
+// unpack fills the arena from at up to stop.
+func (s *Sorted) unpack(ctx context.Context, h *share, at, stop total, load Loader) error {
+	var u Unpacked
+	keys, bits := s.spare[at.appends:at.appends:stop.appends], wire.ShardID(0)
+	for i := h.from; i < h.end; i++ {
+		v := s.verdicts[i]
+		if !HasBundle(v) {
+			continue
+		}
+		coded, err := u.unpackTo(s.data[at.eventBytes:at.eventBytes:stop.eventBytes], v, load)
+		if err == nil && (at.eventBytes+len(coded) > stop.eventBytes || at.appends+mostCounted(&u.bundle, v) > stop.appends) {
+			err = errors.New("a bundle is larger than when it was indexed")
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		for a, offset := range u.Appends {
+			keys, bits = append(keys, uint64(a.Shard)<<32|uint64(at.appends)), bits|a.Shard
+			s.appends[at.appends] = counted{a.Seq, a.Token, uint32(at.eventBytes + offset), a.Size, a.Count, uint32(i)}
+			at.appends++
+		}
+		at.eventBytes, s.labels[i] = at.eventBytes+len(coded), label{v.GetIndex(), v.GetUnixMs(), v.GetServiceMs()}
+		// Go's scheduler would let this goroutine keep its core for 10 ms, while appends wait for one.
+		if i%8 == 0 {
+			runtime.Gosched()
+		}
+	}
+	h.keys, h.bits = keys, bits
+	return nil
 }
 
 // sort is a radix sort by stream. It is stable, and log order is each stream's order.

@@ -1,0 +1,71 @@
+package run
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+)
+
+// batchGroups is how many groups one goroutine compresses, which takes it a few milliseconds.
+const batchGroups = 16
+
+// endedGroup is a block and its spans.
+type endedGroup struct {
+	spans       []Span
+	raw, packed []byte // both empty if the spans are all trimmed
+}
+
+// batch is groups that are compressed together.
+type batch struct {
+	groups [batchGroups]endedGroup
+	count  int
+	done   sync.WaitGroup
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) compress(codec byte, canWait func() bool) {
+	for i := range b.groups[:b.count] {
+		g := &b.groups[i]
+		if g.packed = g.packed[:0]; len(g.raw) > 0 {
+			g.packed = compress(g.packed, g.raw, codec)
+		}
+		if canWait != nil && canWait() {
+			yieldCore()
+		}
+	}
+}
+
+// nextGroup returns a group to fill, which counts as part of the run from then on.
+func (w *writer) nextGroup() *endedGroup {
+	if w.filling != nil && w.filling.count == batchGroups {
+		w.endBatch(w.helpers)
+	}
+	if w.filling == nil {
+		w.filling = batches.Get().(*batch)
+		w.filling.count = 0
+	}
+	w.filling.count++
+	return &w.filling.groups[w.filling.count-1]
+}
+
+// endBatch has the open batch compressed, and writes the oldest ones until only so many are under way.
+func (w *writer) endBatch(underWay int) {
+	if b, codec, canWait := w.filling, codecFor(w.footer.Extent), w.canWait; b != nil {
+		if w.filling, w.compressing = nil, append(w.compressing, b); underWay > 0 {
+			b.done.Go(func() { b.compress(codec, canWait) })
+		} else {
+			b.compress(codec, canWait)
+			runtime.Gosched() // or else this goroutine keeps its core for 10 ms, while appends wait for one
+		}
+	}
+	for len(w.compressing) > underWay {
+		b := w.compressing[0]
+		w.compressing = slices.Delete(w.compressing, 0, 1)
+		b.done.Wait()
+		for i := range b.groups[:b.count] {
+			w.writeGroup(&b.groups[i])
+		}
+		batches.Put(b)
+	}
+}
