@@ -40,7 +40,7 @@ func Example() {
 	}
 	defer client.Close()
 
-	lease, err := client.Acquire(ctx, "parcel-42")
+	lease, err := client.Acquire(ctx, "dock-42")
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -122,7 +122,7 @@ func ExampleHooks() {
 }
 
 func ExampleClient_Read() {
-	for event, err := range client.Read(context.Background(), "parcel-42", driftproof.ReadOptions{Last: 10, Follow: true}) {
+	for event, err := range client.Read(context.Background(), "dock-42", driftproof.ReadOptions{Last: 10, Follow: true}) {
 		if err != nil {
 			log.Fatal(err)
 		}

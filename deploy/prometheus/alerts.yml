@@ -167,3 +167,20 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks."
           runbook: docs/runbook.md#driftproofcertificateexpiring
+
+      # Only the leader's figures count, since a server that is cut off keeps its old ones.
+      - alert: DriftproofShardsUnowned
+        expr: max by (job, pool) (driftproof_pool_shards_unowned and driftproof_pool_paused == 0 and on (job, instance) driftproof_leader == 1) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.pool }} have no owner."
+          runbook: docs/runbook.md#driftproofshardsunowned
+
+      - alert: DriftproofConsumersBehind
+        expr: max by (job, pool) (driftproof_consumer_lag_seconds and driftproof_pool_paused == 0 and on (job, instance) driftproof_leader == 1) > 300
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The consumer group {{ $labels.pool }} is more than five minutes behind."
+          runbook: docs/runbook.md#driftproofconsumersbehind

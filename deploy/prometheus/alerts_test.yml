@@ -407,3 +407,33 @@ tests:
             exp_annotations:
               summary: "One more failure would leave storage set 1 without a majority."
               runbook: docs/runbook.md#driftproofnosparestoragenode
+
+  - name: ShardsUnownedAndConsumersBehind
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_leader{job="driftproof",instance="a"}', values: '1x90'}
+      - {series: 'driftproof_leader{job="driftproof",instance="b"}', values: '0x90'}
+      - {series: 'driftproof_pool_shards_unowned{job="driftproof",instance="a",pool="billing"}', values: '0x9 8 0x18 3x60'}
+      - {series: 'driftproof_pool_shards_unowned{job="driftproof",instance="b",pool="billing"}', values: '8x90'}
+      - {series: 'driftproof_pool_shards_unowned{job="driftproof",instance="a",pool="paused"}', values: '64x90'}
+      - {series: 'driftproof_consumer_lag_seconds{job="driftproof",instance="a",pool="billing"}', values: '3x29 60+60x60'}
+      - {series: 'driftproof_pool_paused{job="driftproof",instance="a",pool="billing"}', values: '0x90'}
+      - {series: 'driftproof_pool_paused{job="driftproof",instance="b",pool="billing"}', values: '0x90'}
+      - {series: 'driftproof_pool_paused{job="driftproof",instance="a",pool="paused"}', values: '1x90'}
+    alert_rule_test:
+      - {alertname: DriftproofShardsUnowned, eval_time: 12m}
+      - {alertname: DriftproofConsumersBehind, eval_time: 40m}
+      - alertname: DriftproofShardsUnowned
+        eval_time: 33m
+        exp_alerts:
+          - exp_labels: {job: driftproof, pool: billing, severity: page}
+            exp_annotations:
+              summary: "3 shards of billing have no owner."
+              runbook: docs/runbook.md#driftproofshardsunowned
+      - alertname: DriftproofConsumersBehind
+        eval_time: 46m
+        exp_alerts:
+          - exp_labels: {job: driftproof, pool: billing, severity: ticket}
+            exp_annotations:
+              summary: "The consumer group billing is more than five minutes behind."
+              runbook: docs/runbook.md#driftproofconsumersbehind

@@ -2,11 +2,17 @@
 // the others wait to take over. docs/fencing-your-database.md explains it.
 //
 //	DATABASE_URL=postgres://... go run . STREAM
+//
+// With -group, it does that for all the streams of a consumer group, and all the copies work.
+// docs/consumer-groups.md explains it.
+//
+//	DATABASE_URL=postgres://... go run . -group GROUP
 package main
 
 import (
 	"context"
 	_ "embed"
+	"flag"
 	"fmt"
 	"os"
 	"os/signal"
@@ -23,16 +29,21 @@ import (
 var schema string
 
 func main() {
-	if len(os.Args) != 2 {
-		fmt.Fprintln(os.Stderr, "usage: DATABASE_URL=postgres://... postgres STREAM")
+	isGroup := flag.Bool("group", false, "the name is that of a consumer group")
+	if flag.Parse(); flag.NArg() != 1 {
+		fmt.Fprintln(os.Stderr, "usage: DATABASE_URL=postgres://... postgres [-group] NAME")
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	p, err := connect(ctx, os.Getenv("DATABASE_URL"), os.Args[1], driftproof.DefaultLease)
+	p, err := connect(ctx, os.Getenv("DATABASE_URL"), flag.Arg(0), driftproof.DefaultLease)
 	if err == nil {
 		defer p.client.Close()
-		err = p.run(ctx)
+		if *isGroup {
+			err = p.consume(ctx, flag.Arg(0))
+		} else {
+			err = p.run(ctx)
+		}
 	}
 	if ctx.Err() == nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -76,16 +76,25 @@ func (p *projector) claim(ctx context.Context, token driftproof.Token) (next dri
 	return next, err
 }
 
-// write checks the token with an UPDATE, whose row lock keeps any claim out until the commit.
 func (p *projector) write(ctx context.Context, token driftproof.Token, e driftproof.Event) error {
+	return p.fenced(ctx, []driftproof.Event{e}, `UPDATE projections SET next_seq = $3 WHERE stream = $1 AND token = $2`, p.stream, token, e.Seq+1)
+}
+
+// fenced applies events in one transaction. It checks the token with an UPDATE, whose row lock keeps any claim out until the commit.
+func (p *projector) fenced(ctx context.Context, events []driftproof.Event, update string, args ...any) error {
 	return pgx.BeginFunc(ctx, p.db, func(tx pgx.Tx) error {
-		updated, err := tx.Exec(ctx, `UPDATE projections SET next_seq = $3 WHERE stream = $1 AND token = $2`, p.stream, token, e.Seq+1)
+		updated, err := tx.Exec(ctx, update, args...)
 		if err != nil {
 			return err
 		}
 		if updated.RowsAffected() == 0 {
 			return errFenced
 		}
-		return p.apply(ctx, tx, e)
+		for _, e := range events {
+			if err := p.apply(ctx, tx, e); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }

@@ -32,19 +32,22 @@ const (
 
 var url = os.Getenv("DRIFTPROOF_TEST_POSTGRES")
 
-// TestMain turns the test binary into a worker if it is given a stream.
+// TestMain turns the test binary into a worker if it is given a stream or a group.
 func TestMain(m *testing.M) {
 	if url == "" {
 		log.Fatal("DRIFTPROOF_TEST_POSTGRES is not set: source .ci/postgres.sh")
 	}
-	stream := os.Getenv("TEST_STREAM")
-	if stream == "" {
+	stream, group := os.Getenv("TEST_STREAM"), os.Getenv("TEST_GROUP")
+	if stream+group == "" {
 		m.Run()
 		return
 	}
 	p, err := connect(context.Background(), url, stream, lease)
 	if err != nil {
 		log.Fatal(err)
+	}
+	if group != "" {
+		log.Fatal(consumeWithMishap(context.Background(), p, group, os.Getenv("TEST_PAUSE")))
 	}
 	switch os.Getenv("TEST_PAUSE") {
 	case "before":

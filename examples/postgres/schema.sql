@@ -15,3 +15,10 @@ CREATE TABLE IF NOT EXISTS scan_counts (
     scans  bigint NOT NULL,
     PRIMARY KEY (stream, place)
 );
+
+-- Who may write for a share of a consumer group, and how far it has come.
+CREATE TABLE IF NOT EXISTS shares (
+    share    text PRIMARY KEY,
+    token    bigint NOT NULL,
+    position bytea
+);

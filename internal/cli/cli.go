@@ -37,6 +37,7 @@ type commands struct {
 	Verify    verifyCmd    `cmd:"" group:"operate" help:"Check that all copies of the state and of the history agree."`
 	Backup    backupCmd    `cmd:"" group:"operate" help:"Copy the whole cluster to a file, while it runs."`
 	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`
+	Group     groupCmd     `cmd:"" group:"operate" help:"Manage consumer groups."`
 	Revoke    revokeCmd    `cmd:"" group:"operate" help:"End a shard's lease."`
 	Trim      trimCmd      `cmd:"" group:"operate" help:"Delete a stream's oldest events."`
 	Erase     eraseCmd     `cmd:"" group:"operate" help:"Remove trimmed events from every disk and from the archive."`

@@ -14,6 +14,7 @@ type poolCmd struct {
 	Grow     poolGrowCmd     `cmd:"" help:"Add shards to a pool."`
 	List     poolListCmd     `cmd:"" help:"List the pools."`
 	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is dealt."`
+	poolStateCmds
 }
 
 func (poolCmd) Help() string {
@@ -22,8 +23,9 @@ func (poolCmd) Help() string {
 Examples:
 
     driftproof pool create scans --shards 1024 --block 8
-    driftproof pool create parcels --shards 2000000 --partitions 64
-    driftproof pool grow scans --shards 2048`
+    driftproof pool create docks --shards 2000000 --partitions 64
+    driftproof pool grow scans --shards 2048
+    driftproof pool pause scans`
 }
 
 type poolCreateCmd struct {
@@ -33,6 +35,8 @@ type poolCreateCmd struct {
 	Partitions     int           `placeholder:"N" help:"Split the shards into this many equal blocks, one for each partition of a source. Each is dealt as one lease with one cursor."`
 	MaxPerWorker   int           `placeholder:"N" help:"The most shards that one worker gets."`
 	RebalanceDelay time.Duration `placeholder:"DURATION" help:"How long the set of workers must be calm before shards move."`
+	Adopt          bool          `help:"Take over the streams that already have its shards' names."`
+	Paused         bool          `help:"Deal nothing until it is resumed, so that its shards can be imported by name."`
 }
 
 func (c poolCreateCmd) Run(a *app) error {
@@ -44,7 +48,7 @@ func (c poolCreateCmd) Run(a *app) error {
 			return err
 		}
 		return putPool(ctx, a, client, driftproof.Pool{Name: c.Name, Shards: c.Shards, Block: c.Block, Partitions: c.Partitions,
-			MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay})
+			MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay, Adopt: c.Adopt, StartPaused: c.Paused})
 	})
 }
 
@@ -83,7 +87,6 @@ type poolView struct {
 	Name             string `json:"name"`
 	Shards           int    `json:"shards"`
 	Block            int    `json:"block"`
-	Partitions       int    `json:"partitions"`
 	MaxPerWorker     int    `json:"max_per_worker"`
 	RebalanceDelayMs int64  `json:"rebalance_delay_ms"`
 	Workers          int    `json:"workers"`
@@ -92,13 +95,17 @@ type poolView struct {
 	LeastPerWorker   int    `json:"least_per_worker"`
 	MostPerWorker    int    `json:"most_per_worker"`
 	Grants           uint64 `json:"grants"`
+	Partitions       int    `json:"partitions"`
+	State            string `json:"state"`
+	OnProbation      int    `json:"on_probation"`
 }
 
 func viewPool(p driftproof.PoolInfo) poolView {
-	return poolView{p.Name, p.Shards, p.Block, p.Partitions, p.MaxPerWorker, p.RebalanceDelay.Milliseconds(), p.Workers, p.Held, p.Recalling, p.LeastPerWorker, p.MostPerWorker, p.Grants}
+	return poolView{p.Name, p.Shards, p.Block, p.MaxPerWorker, p.RebalanceDelay.Milliseconds(), p.Workers, p.Held, p.Recalling, p.LeastPerWorker, p.MostPerWorker, p.Grants,
+		p.Partitions, string(p.State), p.OnProbation}
 }
 
-func (p poolView) cells() []any { return []any{p.Name, p.Shards, p.Held, p.Workers} }
+func (p poolView) cells() []any { return []any{p.Name, p.Shards, p.Held, p.Workers, p.State} }
 
 type poolListCmd struct{ format }
 
@@ -108,7 +115,7 @@ func (c poolListCmd) Run(a *app) error {
 		if err != nil {
 			return err
 		}
-		return list(a.out, c.format, "POOL SHARDS HELD WORKERS", pools, viewPool)
+		return list(a.out, c.format, "POOL SHARDS HELD WORKERS STATE", pools, viewPool)
 	})
 }
 
@@ -131,6 +138,7 @@ func (c poolDescribeCmd) Run(a *app) error {
 			{"max per worker", orDash(p.MaxPerWorker)}, {"rebalance delay", p.RebalanceDelay},
 			{"workers", p.Workers}, {"held", p.Held}, {"recalling", p.Recalling},
 			{"per worker", fmt.Sprintf("%d to %d", p.LeastPerWorker, p.MostPerWorker)}, {"grants so far", p.Grants},
+			{"state", p.State}, {"on probation", p.OnProbation},
 		})
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/local"
 )
@@ -139,6 +140,7 @@ func TestOddClocksShowAndEveryNamedMetricExists(t *testing.T) {
 	n := c.Servers[0]
 	odd := map[string]float64{c.worker("fast", 1.09): 1.09, c.worker("slow", 0.91): 0.91}
 	c.worker("true", 1)
+	check(t, c.client().Admin().PutGroup(deadline(t), driftproof.Group{Name: "billing", Shares: 1}))
 	var samples map[string]float64
 	eventually(t, func() (err error) {
 		samples = c.scrape(n)

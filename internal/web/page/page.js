@@ -9,7 +9,9 @@
  * @typedef {{cluster: string, health: string, reasons: string[], term: string, leader: string, members: MemberStatus[],
  *   gateways: string[], sessions: string, shards: string, events: string, totals: string, sets: StorageSet[]}} Status
  * @typedef {{hotShards: {shard: string, share: number}[], oddClocks: {worker: string, rate: number}[],
- *   waitBoundsMs: number[], waitCounts: string[]}} Activity
+ *   waitBoundsMs: number[], waitCounts: string[], pools: Pool[]}} Activity
+ * @typedef {{spec: {name: string, shards: number, group?: {prefix: string} | null}, state: string, held: number, workers: number,
+ *   onProbation: number, lagMs: string}} Pool
  * @typedef {{held: boolean, worker: string, token: string, first: string, next: string, cursor: string, waiters: number}} Shard
  */
 
@@ -122,8 +124,20 @@ function percentile(bounds, counts, share) {
   return i < bounds.length ? `≤ ${bounds[i]} ms` : `> ${bounds.at(-1)} ms`;
 }
 
+/** @param {Pool} p */
+const poolRow = (p) => [
+  p.spec.name,
+  p.spec.group ? `group of ${p.spec.group.prefix || "all streams"}` : "pool",
+  p.state === "POOL_STATE_PAUSED" ? "paused" : "active",
+  count(p.spec.shards),
+  count(p.spec.shards - p.held),
+  count(p.workers) + (p.onProbation ? ` (${count(p.onProbation)} on probation)` : ""),
+  p.spec.group ? `${(Number(p.lagMs) / 1000).toFixed(1)} s` : "–",
+];
+
 /** @param {Activity} activity */
 function showActivity(activity) {
+  fill("pools", activity.pools.map(poolRow));
   fill("hot", activity.hotShards.map((s) => [s.shard, `${(100 * s.share).toFixed(1)}%`]));
   fill("clocks", activity.oddClocks.map((c) => [c.worker, `${(100 * Math.abs(c.rate - 1)).toFixed(1)}% ${c.rate > 1 ? "fast" : "slow"}`]));
   const waits = activity.waitCounts.map(Number);

@@ -1,0 +1,45 @@
+# Consumer groups
+
+## Problem
+
+The feed could be split into shares, but each user had to deal them to processes, notice a dead one, and keep positions where a
+paused process could not move them back. All three are what a pool does for shards.
+
+## A group is a pool
+
+Its shards are the shares, and a share's cursor is its position. Dealing, failover, fencing, pausing, snapshots and the three clients'
+lease rules are then the ones that exist. The service adds three things: it knows the prefix and the number of shares, so
+that no two consumers can disagree about them; it refuses events on a share, which a group with no prefix would consume; and it
+reads the positions to report lag.
+
+A key has one prefix. A consumer must write under the group's name and read under the streams', and one key for both could
+also write the streams. So the group lends the right to read, and its creator must have had it.
+
+## A position that fits in a cursor
+
+A position had a place for each storage set: 70 bytes with one set, 142 with three, and 2,338 with 64. A cursor holds 128.
+
+| Option | Why not |
+| --- | --- |
+| Store the position as an event of the share | A group with no prefix would consume its own positions for ever, and they would need trimming |
+| Longer cursors for shares | A shard's record, its snapshot and an append's head all rely on the bound |
+| Varints | Shorter, but still growing with the sets |
+| **Go through the sets in rounds** | Chosen. 106 bytes with any number of sets |
+
+A round takes each set in turn from one log index to a later one, so the sets before the present one are at the round's end and the
+rest at its start. Before, the feed took the set that was furthest behind. The price is that a feed that is far behind finishes one set
+before it starts the next, so its lag stays high until the round ends. Ending each round where the first set's run ends would
+interleave them, but would pass over another set's large run once for each small one. That was reasoned, not run.
+
+## When a position is saved
+
+After the loop's body, and the consumer waits for the commit. Not waiting would save a commit for each page, of up to 1 MiB, but a
+consumer that is cut off would then go on with pages that the next holder also gets. With the wait, at most one page comes twice.
+Empty pages are saved too. That keeps lag true on an idle feed, at one log entry for each share every 3 s.
+
+A restored cluster refuses the old one's positions, and a group would fail for ever on them. A restore therefore clears them.
+
+## Exactly once
+
+The group's position cannot commit with a row of another database. The example keeps the position in PostgreSQL and passes it to
+`Pages`. The group still saves its own, which then serves only for lag.
