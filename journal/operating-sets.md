@@ -26,6 +26,12 @@ The test with sets of five killed a whole set and drained it, and its shard stay
 and the client waited for the door. Now a door submits a drained set's bundles with whatever receipts they have. Apply turns them back, and the client sends them to the new set.
 Having the door answer by itself would have saved one log entry, but added a second way for a bundle to end.
 
+## A stopped set held up a client's other shards
+
+After one slow answer, the Go client sends nothing more while an append is unanswered. An append that waited at the door for a dead set thus held up that client's appends to every set.
+Answering Busy would not do, since a client takes that as meant for the whole connection, and shrinks what it sends to one append. So the leader tells the doors which sets have
+stopped, and they turn those appends back with a status of their own. The released client treats a status that it does not know as a refusal of that lease alone, which is what is wanted.
+
 ## A stopped set means "down"
 
 It was "degraded", with exit code 0. But the released documents say that a cluster takes appends unless it is down, and monitors rely on that. A drained set without a majority stops no append, and is "degraded".

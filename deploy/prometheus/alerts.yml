@@ -98,7 +98,9 @@ groups:
           runbook: docs/runbook.md#driftproofslowappends
 
       - alert: DriftproofSlowDisk
-        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(driftproof_log_sync_seconds_bucket[5m]))) > 0.05
+        expr: >-
+          histogram_quantile(0.99, sum by (job, instance, le) (rate(driftproof_log_sync_seconds_bucket[5m]))) > 0.05
+          or histogram_quantile(0.99, sum by (job, instance, le) (rate(driftproof_bundle_sync_seconds_bucket[5m]))) > 0.05
         for: 10m
         labels: {severity: ticket}
         annotations:

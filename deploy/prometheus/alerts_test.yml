@@ -437,3 +437,20 @@ tests:
             exp_annotations:
               summary: "The consumer group billing is more than five minutes behind."
               runbook: docs/runbook.md#driftproofconsumersbehind
+
+  - name: SlowDisk, on a storage node
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_bundle_sync_seconds_bucket{job="driftproof",instance="a",le="0.005"}', values: '0+1000x29 29000+900x60'}
+      - {series: 'driftproof_bundle_sync_seconds_bucket{job="driftproof",instance="a",le="0.05"}', values: '0+1000x29 29000+900x60'}
+      - {series: 'driftproof_bundle_sync_seconds_bucket{job="driftproof",instance="a",le="5"}', values: '0+1000x29 29000+1000x60'}
+      - {series: 'driftproof_bundle_sync_seconds_bucket{job="driftproof",instance="a",le="+Inf"}', values: '0+1000x29 29000+1000x60'}
+    alert_rule_test:
+      - {alertname: DriftproofSlowDisk, eval_time: 29m}
+      - alertname: DriftproofSlowDisk
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The slowest 1% of log syncs on a take over 50 ms."
+              runbook: docs/runbook.md#driftproofslowdisk

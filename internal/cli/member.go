@@ -15,7 +15,7 @@ type memberCmd struct {
 	List     memberListCmd     `cmd:"" help:"List the servers."`
 	Add      memberAddCmd      `cmd:"" help:"Add a server. It votes once it has caught up."`
 	Remove   memberRemoveCmd   `cmd:"" help:"Remove a server."`
-	Replace  memberReplaceCmd  `cmd:"" help:"Add a server, wait until it votes, then remove another."`
+	Replace  memberReplaceCmd  `cmd:"" help:"Add a server, wait until it votes and has the events, then remove another."`
 	Transfer memberTransferCmd `cmd:"" help:"Make a server the leader."`
 	Vouch    memberVouchCmd    `cmd:"" help:"Tell an unsure server to trust its disk. This can lose confirmed events."`
 }
@@ -141,7 +141,7 @@ func (c memberReplaceCmd) Run(a *app) error {
 	if err := a.withClient(func(client *driftproof.Client) error {
 		for clock.Sleep(a.ctx, a.clock, 4*statusEvery) == nil {
 			// An error may be a failover, or a door that has yet to hear of the new server.
-			if m, err := findMember(a.ctx, client, c.New.id); err == nil && !m.Learner && (m.Role == "follower" || m.Role == "leader") {
+			if status, err := client.Admin().Status(a.ctx); err == nil && isWholeServer(status, c.New.id) {
 				return nil
 			}
 		}
@@ -154,6 +154,14 @@ func (c memberReplaceCmd) Run(a *app) error {
 	}
 	a.out.printf("Server %d %s.\n", c.Old, removed)
 	return nil
+}
+
+// isWholeServer reports whether a server votes and has copied the events. It does the second only after the first.
+func isWholeServer(status driftproof.Status, id uint64) bool {
+	votes := slices.ContainsFunc(status.Members, func(m driftproof.MemberStatus) bool {
+		return m.ID == id && !m.Learner && m.Problem == "" && (m.Role == "follower" || m.Role == "leader")
+	})
+	return votes && len(status.Sets) > 0 && hasWholeCopy(status.Sets[0], id)
 }
 
 type memberVouchCmd struct {

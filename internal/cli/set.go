@@ -94,10 +94,13 @@ func (c setReplaceCmd) Run(a *app) error {
 		return err
 	}
 	return a.awaitSet(id, fmt.Sprintf("Storage node %d has the events of set %d, and node %d can be stopped.", c.New.ID, id, c.Old), func(set driftproof.StorageSet) bool {
-		return !slices.ContainsFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool { return n.ID == c.Old }) &&
-			slices.ContainsFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool {
-				return n.ID == c.New.ID && n.Problem == "" && n.DiskFreeBytes > 0 // a new leader knows neither at first
-			})
+		return !slices.ContainsFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool { return n.ID == c.Old }) && hasWholeCopy(set, c.New.ID)
+	})
+}
+
+func hasWholeCopy(set driftproof.StorageSet, id uint64) bool {
+	return slices.ContainsFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool {
+		return n.ID == id && n.Problem == "" && n.DiskFreeBytes > 0 // until the leader has asked the node, it knows neither
 	})
 }
 

@@ -127,7 +127,7 @@ func (s *AppendStream) add(lane *appendLane, part []tagged) {
 	for i := range part {
 		size += part[i].cost()
 	}
-	if refused := lane.add(s.senders[lane], part, size); refused != 0 {
+	if refused := lane.offer(s.senders[lane], part, size); refused != 0 {
 		s.answer(len(part), func(i int) (uint32, wire.Status) { return part[i].tag, refused })
 	}
 }

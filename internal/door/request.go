@@ -86,7 +86,7 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, 
 	b.code(&t, nil, wire.BindingOf(key))
 	from := &sender{status: make(chan wire.Status, 1)}
 	for pause := firstRepeatPause; ; pause *= 2 {
-		if refused := d.sets.laneOf(b.Shard).add(from, []tagged{t}, t.cost()+commandOverhead); refused != 0 {
+		if refused := d.sets.laneOf(b.Shard).offer(from, []tagged{t}, t.cost()+commandOverhead); refused != 0 {
 			return refused, nil
 		}
 		status, err := receive(ctx, d, from.status)

@@ -33,6 +33,8 @@ type layout struct {
 	sets.Placement
 	lanes []*appendLane // by set
 	nodes map[uint64]*nodeLink
+	// stopped are the sets that the leader finds unable to take appends.
+	stopped []uint32
 }
 
 type nodeLink struct {
@@ -58,7 +60,8 @@ func (s *storageSets) onTopology(t *pb.Topology) {
 		return
 	}
 	old := s.layout.Load()
-	next := &layout{Placement: sets.PlacementOf(t.GetLayout()), lanes: slices.Clone(old.lanes), nodes: map[uint64]*nodeLink{}}
+	next := &layout{Placement: sets.PlacementOf(t.GetLayout()), lanes: slices.Clone(old.lanes), nodes: map[uint64]*nodeLink{},
+		stopped: t.GetStoppedSets()}
 	for id, set := range t.GetLayout().GetSets() {
 		if id == len(next.lanes) {
 			next.lanes = append(next.lanes, s.newLane(wire.SetID(id)))
@@ -75,7 +78,7 @@ func (s *storageSets) onTopology(t *pb.Topology) {
 	s.layout.Store(next)
 	for id, set := range t.GetLayout().GetSets() {
 		next.lanes[id].setView(set, slices.Contains(t.GetFullSets(), uint32(id)))
-		next.lanes[id].setDrained(len(next.Owners) > 0 && !slices.Contains(next.Owners, wire.SetID(id)))
+		next.lanes[id].setClosed(slices.Contains(next.stopped, uint32(id)) || len(next.Owners) > 0 && !slices.Contains(next.Owners, wire.SetID(id)))
 	}
 	for id, n := range old.nodes {
 		if next.nodes[id] != n {
@@ -84,10 +87,24 @@ func (s *storageSets) onTopology(t *pb.Topology) {
 	}
 }
 
-func (s *storing) setDrained(drained bool) {
+func (s *storing) setClosed(closed bool) {
 	s.pipelineMu.Lock()
 	defer s.pipelineMu.Unlock()
-	s.pipeline.SetDrained(drained)
+	s.pipeline.SetClosed(closed)
+}
+
+// offer is add, except that a stopped set's appends are turned back at once. Were they kept waiting, or turned
+// back as by a busy door, their clients would hold back the appends for other sets too.
+func (l *appendLane) offer(from *sender, appends []tagged, size int) wire.Status {
+	if !slices.Contains(l.sets.layout.Load().stopped, uint32(l.set)) {
+		return l.add(from, appends, size)
+	}
+	if l.diskFull.Load() {
+		l.sets.full.Add(uint64(len(appends)))
+	} else {
+		l.sets.busy.Add(uint64(len(appends)))
+	}
+	return wire.SetStopped
 }
 
 func (s *storageSets) link(m *pb.SetMember) *nodeLink {
@@ -178,7 +195,7 @@ func (ss *senders) add(l *layout, out *wire.Outbox, appends []tagged, size int) 
 }
 
 func (s *setSender) offer(l *appendLane, appends []tagged, size int) {
-	if refused := l.add(&s.sender, appends, size); refused != 0 {
+	if refused := l.offer(&s.sender, appends, size); refused != 0 {
 		s.out.Extend(wire.TypeAcks, func(b []byte) []byte {
 			for i := range appends {
 				ack := appends[i].ack()

@@ -57,7 +57,7 @@ func (w *window) fetchLeases(acks []byte) {
 // Ack takes the answer to one copy of an append.
 func (c *Core) Ack(ack wire.Ack) {
 	w := &c.window
-	if ack.Status != wire.Busy { // which a door that is cut off says by itself
+	if ack.Status != wire.Busy && ack.Status != wire.SetStopped { // which a door that is cut off says by itself
 		w.movedAt, c.watch.progressAt = c.now, c.now
 		c.watch.leaderless = c.watch.leaderless && ack.Status == wire.DiskFull
 	}
@@ -72,7 +72,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	if b.sentAt > c.watch.probedAt { // or else it was overdue, and the probe has measured the door
 		c.noteStrain(c.now.Sub(b.sentAt))
 	}
-	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull { // those two skip the door's queue
+	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
 		w.flights.answered(b.sentAt, c.now)
 		w.passedUpTo = max(w.passedUpTo, b.sentAt)
 	}
@@ -95,6 +95,8 @@ func (c *Core) Ack(ack wire.Ack) {
 		l.giveUp(ErrCursorRequired)
 	case wire.DiskFull:
 		c.pushedBack(b, diskFullPause)
+	case wire.SetStopped:
+		c.refused(b, diskFullPause)
 	case wire.Busy:
 		c.pushedBack(b, firstPause)
 	default:

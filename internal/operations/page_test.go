@@ -188,3 +188,14 @@ func TestPageWithAKeyMarkupAndServersDown(t *testing.T) {
 	check(t, c.Start(deadline(t)))
 	b.sees("#health", "^healthy$")
 }
+
+func TestPageShowsStorageSets(t *testing.T) {
+	c := startSets(t, local.Config{StorageSets: 1})
+	b := browse(t, "http://"+c.Servers[0].Door)
+	b.sees("#health", "^healthy$")
+	b.sees("#storage", "^$")
+	c.addSet(c.Sets[0])
+	c.Sets[0][1].Kill()
+	b.sees("#sets", `1\tactive\t50%\t102\t[\d.:]+\tmember\t–\t–\tdoes not answer`)
+	b.sees("#reasons", "storage node 102 of set 1")
+}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/driftproof/driftproof"
@@ -296,6 +297,25 @@ func TestChangesOfSetsThatWouldHarmAreRefused(t *testing.T) {
 	refused("no set has a storage node 77", "set", "replace", "77", spec(c.spare()))
 	refused("the servers hold set 0", "set", "replace", "1", spec(c.Storage[3]))
 	refused("not removed", "set", "remove", "0")
+
+	controlFile := filepath.Join(t.TempDir(), "faults")
+	control, err := fault.CreateControl(controlFile, fault.Options{})
+	check(t, err)
+	defer control.Close()
+	for _, n := range []*local.Node{c.Servers[2], c.Storage[3]} {
+		check(t, n.Stop())
+		n.Env = append(n.Env, fault.Env+"="+controlFile)
+		check(t, n.Start(deadline(t)))
+	}
+	c.set("drain", "1")
+	control.SetFull(true)
+	refused("storage node 104 has no room", "set", "replace", "101", spec(c.Storage[3]))
+	admin := c.client().Admin()
+	eventually(t, func() error {
+		all, err := admin.Sets(deadline(t))
+		return errors.Join(err, contains(fmt.Sprint(all), "less than its reserve"))
+	})
+	refused("server 3 has no room", "set", "remove", "1")
 }
 
 func TestAStorageNodeHasAServersProtections(t *testing.T) {
@@ -319,7 +339,8 @@ func TestAStorageNodeHasAServersProtections(t *testing.T) {
 	status(n, "GET /debug/pprof/", http.StatusForbidden, "Authorization", "Bearer "+c.newKey(driftproof.RoleRead, ""))
 	status(n, "POST /driftproof.v1.Driftproof/Status", http.StatusNotFound)
 	eventually(t, func() error {
-		if samples := c.scrape(n); samples["driftproof_sealed_events"] == 0 || samples["driftproof_disk_free_bytes"] == 0 || samples["driftproof_problem"] != 0 {
+		if samples := c.scrape(n); samples["driftproof_sealed_events"] == 0 || samples["driftproof_bundle_sync_seconds_sum"] == 0 ||
+			samples["driftproof_disk_free_bytes"] == 0 || samples["driftproof_problem"] != 0 {
 			return fmt.Errorf("the node reports %v", samples)
 		}
 		return nil
@@ -384,4 +405,48 @@ func TestVerifyNamesAStorageNodeWithADamagedRun(t *testing.T) {
 	fails(t, c.command("verify"), "storage node 102 of set 1", "checksum")
 	readAll(t, client, "a")
 	eventually(t, func() error { return c.command("verify").Run() })
+}
+
+func TestAStoppedSetHoldsUpNoOtherShardOfTheSameClient(t *testing.T) {
+	c := startSets(t, local.Config{StorageSets: 1})
+	client := c.client()
+	shards := spreadShards(t, client, 2)
+	c.addSet(c.Sets[0])
+	free, err := client.Acquire(deadline(t), shards[0])
+	check(t, err)
+	stuck, err := client.Acquire(deadline(t), shards[1])
+	check(t, err)
+	send := func(l *driftproof.Lease) {
+		check(t, l.Send(deadline(t), fmt.Append(nil, l.Next()), payload(l.Shard(), l.Next())))
+	}
+	flush := func(l *driftproof.Lease) {
+		_, err := l.Flush(deadline(t))
+		check(t, err)
+	}
+	signal := func(sig os.Signal) {
+		for _, n := range c.Sets[0] {
+			check(t, n.Signal(sig))
+		}
+	}
+	// After a slow answer, a client sends nothing more while it awaits one.
+	for range 2 {
+		signal(syscall.SIGSTOP)
+		send(stuck)
+		c.says(driftproof.Down, "set 1: it has no majority")
+		signal(syscall.SIGCONT)
+		flush(stuck)
+		c.healthy()
+	}
+	signal(syscall.SIGSTOP)
+	send(stuck)
+	c.says(driftproof.Down, "set 1: it has no majority")
+	for range 100 {
+		send(free)
+		flush(free)
+	}
+	signal(syscall.SIGCONT)
+	flush(stuck)
+	if info := readAll(t, client, shards[1]); info.Next != 4 {
+		t.Errorf("three events were sent, and the shard is %+v", info)
+	}
 }

@@ -2310,6 +2310,8 @@ type Topology struct {
 	// Only a leader sends these: the sets, and those of them in which too few nodes have disk space for appends.
 	Layout   *Layout  `protobuf:"bytes,20,opt,name=layout,proto3" json:"layout,omitempty"`
 	FullSets []uint32 `protobuf:"varint,21,rep,packed,name=full_sets,json=fullSets,proto3" json:"full_sets,omitempty"`
+	// Those that take no appends, for that reason or because too few of their nodes answer.
+	StoppedSets []uint32 `protobuf:"varint,22,rep,packed,name=stopped_sets,json=stoppedSets,proto3" json:"stopped_sets,omitempty"`
 	// Random, and new each time that the sender starts. Doors derive passes from it.
 	PassSecret    []byte `protobuf:"bytes,70,opt,name=pass_secret,json=passSecret,proto3" json:"pass_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2419,6 +2421,13 @@ func (x *Topology) GetLayout() *Layout {
 func (x *Topology) GetFullSets() []uint32 {
 	if x != nil {
 		return x.FullSets
+	}
+	return nil
+}
+
+func (x *Topology) GetStoppedSets() []uint32 {
+	if x != nil {
+		return x.StoppedSets
 	}
 	return nil
 }
@@ -2707,7 +2716,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\x86\x03\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xa9\x03\n" +
 	"\bTopology\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -2719,7 +2728,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\alagging\x18\b \x01(\bR\alagging\x12#\n" +
 	"\rmembers_index\x18\f \x01(\x04R\fmembersIndex\x123\n" +
 	"\x06layout\x18\x14 \x01(\v2\x1b.driftproof.internal.LayoutR\x06layout\x12\x1b\n" +
-	"\tfull_sets\x18\x15 \x03(\rR\bfullSets\x12\x1f\n" +
+	"\tfull_sets\x18\x15 \x03(\rR\bfullSets\x12!\n" +
+	"\fstopped_sets\x18\x16 \x03(\rR\vstoppedSets\x12\x1f\n" +
 	"\vpass_secret\x18F \x01(\fR\n" +
 	"passSecret\"g\n" +
 	"\n" +

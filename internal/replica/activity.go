@@ -46,7 +46,9 @@ func (a asked) activity() (*pb.Response, error) {
 	for _, id := range recent {
 		counts[id]++
 	}
-	resp := &pb.ActivityResponse{Pools: a.poolsInUse(func(m *state.Machine, name string) bool { return m.Authorize(a.key, pb.Role_ROLE_READ, name+"/") == nil })}
+	resp := &pb.ActivityResponse{Pools: a.poolsInUse(func(m *state.Machine, name string) bool {
+		return m.Authorize(a.key, pb.Role_ROLE_READ, name+"/") == nil
+	})}
 	for _, id := range slices.SortedFunc(maps.Keys(counts), func(x, y wire.ShardID) int { return cmp.Or(counts[y]-counts[x], cmp.Compare(x, y)) }) {
 		if len(resp.GetHotShards()) == shownShards {
 			break

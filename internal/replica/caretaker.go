@@ -70,7 +70,7 @@ func (c *Caretaker) Metrics() metrics.Collector {
 	return func(m metrics.Sink) {
 		report, _ := c.node.Report(context.Background())
 		m.Flag("problem", problemHelp, c.Ready() != nil)
-		sumUp(report).report(m)
+		sumUp(report).report(m, &c.node.Writes)
 		reportDisk(m, unclaimed(report), c.fillRate.Load())
 	}
 }

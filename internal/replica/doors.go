@@ -118,7 +118,7 @@ func (r *Replica) announce() {
 		t.Layout = r.layout.Load()
 	}
 	if health := r.health.Load(); health != nil {
-		t.FullSets = health.full
+		t.FullSets, t.StoppedSets = health.full, health.stopped
 	}
 	for _, l := range r.doors.links {
 		l.out.SendMessage(wire.TypeTopology, t)

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -12,6 +14,7 @@ import (
 type setsHealth struct {
 	sets    []*pb.StorageSet
 	full    []uint32 // the sets with no majority that has disk space
+	stopped []uint32 // those, and the others that cannot take their shards' appends
 	reasons []string // about sets, and about nodes that are not servers
 }
 
@@ -24,7 +27,8 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 			node, report := set.Nodes[j], reports[m.GetId()]
 			node.Problem, node.DiskFreeBytes = v.Trouble(m, report), unclaimed(report.NodeReport)
 			node.SealedBytes, node.SealedEvents = report.Of(v.ID).GetRunBytes(), report.Of(v.ID).GetRunEvents()
-			if report.NodeReport != nil {
+			// A new leader does not give up on a node before it has asked.
+			if _, asked := reports[m.GetId()]; report.NodeReport != nil || !asked {
 				answering = append(answering, m)
 			}
 			if report.NodeReport != nil && node.DiskFreeBytes < diskReserve {
@@ -48,9 +52,18 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 		default:
 			continue
 		}
+		if sets.Stopped(set) {
+			h.stopped = append(h.stopped, set.GetId())
+		}
 		h.reasons = append(h.reasons, fmt.Sprintf("set %d: %s", v.ID, set.Problem))
 	}
 	return h
+}
+
+// isNewsAfter reports whether doors must be told. old may be nil.
+func (h *setsHealth) isNewsAfter(old *setsHealth) bool {
+	old = cmp.Or(old, new(setsHealth))
+	return !slices.Equal(old.full, h.full) || !slices.Equal(old.stopped, h.stopped)
 }
 
 // describeSets gives the leader's findings, or on another server the sets as its state has them.
@@ -96,7 +109,8 @@ func sumUp(report *pb.NodeReport) storedHistory {
 	return sum
 }
 
-func (s storedHistory) report(m metrics.Sink) {
+func (s storedHistory) report(m metrics.Sink, writes *metrics.Durations) {
+	m.Durations("bundle_sync_seconds", "Time to write and sync one batch of the bundle log.", writes)
 	m.Gauge("sealed_bytes", "Size of the sealed history.", float64(s.bytes))
 	m.Gauge("sealed_events", "Events in the sealed history.", float64(s.events))
 	m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(s.archivedBytes))

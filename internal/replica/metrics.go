@@ -91,7 +91,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("voter", "1 if the server is a member and not a learner.", slices.ContainsFunc(voters, func(v *pb.Member) bool { return v.Id == r.cfg.ID }))
 		m.Durations("log_sync_seconds", "Time to write and sync one batch of the log.", &r.node.Writes)
 		m.Counter("backups_total", "Backups that this process has sent in full.", r.backups.Load())
-		stored.report(m)
+		stored.report(m, &r.storage.Writes)
 		reportDisk(m, r.free.Load(), r.fillRate.Load())
 		if health := r.health.Load(); health != nil {
 			health.report(m)

@@ -25,10 +25,8 @@ func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response
 		if err != nil {
 			return err
 		}
-		for _, node := range fresh {
-			if err := a.checkNewNode(ctx, node, command.GetSet()); err != nil {
-				return err
-			}
+		if err := a.checkChange(ctx, views, command, fresh); err != nil {
+			return err
 		}
 		if err := a.submit(ctx, s, &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_ChangeSet{ChangeSet: command}}); err != nil {
 			if ctx.Err() != nil {
@@ -43,8 +41,38 @@ func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response
 	})
 }
 
+// checkChange refuses to have a set copied to nodes that it would fill, which would stop their appends.
+func (r *Replica) checkChange(ctx context.Context, views []sets.View, command *pb.SetRequest, fresh []*pb.SetMember) error {
+	var size uint64
+	var removing bool
+	if set := int(command.GetSet()); set < len(views) && !views[set].OnServers {
+		for _, m := range views[set].GetMembers() {
+			if report := r.storageNode(m).report.Load(); report != nil {
+				own := report.Of(views[set].ID)
+				size = max(size, own.GetRunBytes()-own.GetArchivedBytes()+own.GetUnsortedBytes())
+			}
+		}
+		removing = command.GetAction() == pb.SetRequest_ACTION_REMOVE && views[set].Drained
+	}
+	for _, node := range fresh {
+		if err := r.checkNewNode(ctx, node, command.GetSet(), size); err != nil {
+			return err
+		}
+	}
+	for _, m := range sets.Target(views[0]) {
+		if report := r.storageNode(m).report.Load(); removing && report != nil && report.NodeReport != nil && unclaimed(report.NodeReport) < diskReserve+size {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because server %d %s: add space, or trim the set's streams", m.GetId(), lacksRoom(size))
+		}
+	}
+	return nil
+}
+
+func lacksRoom(size uint64) string {
+	return fmt.Sprintf("has no room for the set's %d MiB of events beside its reserve of %d MiB", size>>20, diskReserve>>20)
+}
+
 // checkNewNode refuses a node that could not serve. A set of such nodes would stop its share of all appends.
-func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, set uint32) error {
+func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, set uint32, size uint64) error {
 	if slices.ContainsFunc(r.Members(), func(m *pb.Member) bool { return m.GetId() == node.GetId() }) || node.GetId() == 0 {
 		return pb.Errorf(pb.Code_CODE_INVALID, "a storage node needs an id above 0 that no server has, and %d is not that", node.GetId())
 	}
@@ -61,8 +89,8 @@ func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, set uint
 		trouble = fmt.Sprintf("does not answer at %s (%v): start it with `driftproof storage` first", node.GetPeerAddr(), err)
 	case slices.ContainsFunc(report.GetSets(), func(s *pb.SetReport) bool { return s.GetSet() != set }):
 		trouble = "still has the files of another set: start it on an empty folder"
-	case unclaimed(report) < diskReserve:
-		trouble = lacksReserve
+	case unclaimed(report) < diskReserve+size:
+		trouble = lacksRoom(size)
 	default:
 		return nil
 	}

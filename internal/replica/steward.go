@@ -75,7 +75,7 @@ func (r *Replica) tendSets(s *standing) {
 	}
 	r.nodes.fed.Store(&fed)
 	health := judgeSets(views, votersOf(s), reports)
-	if old := r.health.Swap(health); old == nil && len(health.full) > 0 || old != nil && !slices.Equal(old.full, health.full) {
+	if health.isNewsAfter(r.health.Swap(health)) {
 		r.announce()
 	}
 	if steps := sets.DecideErasure(sets.Decide(views, votersOf(s), reports), erasure, views, s.Members, reports); steps != nil {

@@ -24,7 +24,7 @@ type Pipeline[B any] struct {
 	quorum  Quorum
 	nodes   []wire.Receipt // all of the quorum
 	waiting []parcel[B]    // oldest first
-	drained bool
+	closed  bool
 }
 
 type parcel[B any] struct {
@@ -104,17 +104,17 @@ func (p *Pipeline[B]) SetView(window uint64, q Quorum) {
 	p.submit()
 }
 
-// SetDrained says whether the set has no slots. Its bundles are then submitted with whatever receipts they have, since
-// the leader turns their appends back in any case. Clients thus send them to the new set, even if this one is dead.
-func (p *Pipeline[B]) SetDrained(drained bool) {
-	p.drained = drained
+// SetClosed says whether the set takes no appends, because it is drained or has stopped. Its bundles are then submitted
+// with whatever receipts they have. The leader turns them back, and clients stop waiting for nodes that may be dead.
+func (p *Pipeline[B]) SetClosed(closed bool) {
+	p.closed = closed
 	p.submit()
 }
 
 func (p *Pipeline[B]) submit() {
 	done := 0
 	for _, w := range p.waiting {
-		if !w.rides && !p.drained && !p.quorum.Met(w.receipts) {
+		if !w.rides && !p.closed && !p.quorum.Met(w.receipts) {
 			break
 		}
 		p.outlet.Submit(w.name, w.receipts, w.bundle)

@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/blob"
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/rpc"
 	"github.com/driftproof/driftproof/internal/storage/archive"
@@ -59,6 +60,9 @@ type Options struct {
 
 // Node is a storage node in this process. It is safe for concurrent use.
 type Node struct {
+	// Writes has the time to write and sync each batch of a bundle log.
+	Writes metrics.Durations
+
 	cfg  Config
 	ctx  context.Context
 	stop context.CancelFunc

@@ -78,8 +78,13 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	if s.catalog, err = catalog.Open(s.fs); err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
+	var began clock.Instant
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.fs, SegmentBytes: n.cfg.SegmentBytes, Written: s.bundlesWritten,
-		Synced: func(err error) { _ = s.problems.report(logging, err) }, SyncFailed: n.drawIncarnation})
+		Writing: func() { began = n.cfg.Clock.Now() },
+		Synced: func(err error) {
+			n.Writes.Observe(n.cfg.Clock.Now().Sub(began), 1)
+			_ = s.problems.report(logging, err)
+		}, SyncFailed: n.drawIncarnation})
 	if err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}

@@ -150,11 +150,14 @@ const (
 	DiskFull
 	// Misplaced means that the events are for a shard that the lease does not cover.
 	Misplaced
+	// SetStopped is push-back for the shards of one storage set, and not for the connection. Send again unchanged, later.
+	SetStopped
 )
 
 func (s Status) String() string {
 	names := [...]string{Stored: "stored", Repeated: "repeated", OutOfOrder: "out of order", Fenced: "fenced",
-		Conflict: "conflict", CursorRequired: "cursor required", Busy: "busy", DiskFull: "disk full", Misplaced: "misplaced"}
+		Conflict: "conflict", CursorRequired: "cursor required", Busy: "busy", DiskFull: "disk full", Misplaced: "misplaced",
+		SetStopped: "the shard's storage set has stopped"}
 	if s == 0 || int(s) >= len(names) {
 		return fmt.Sprintf("status %d", uint8(s))
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	Synced  func(error)
 	// SyncFailed is called after a failed sync, before anything else is confirmed.
 	SyncFailed func()
+	// Writing, if set, is called just before each batch is written. Synced follows it on the same goroutine.
+	Writing func()
 }
 
 // Log is safe for concurrent use.
@@ -180,6 +182,9 @@ func (l *Log) writeAll() {
 		l.queueMu.Unlock()
 		if len(b.records) == 0 {
 			return
+		}
+		if l.cfg.Writing != nil {
+			l.cfg.Writing()
 		}
 		err := l.write(b)
 		for _, r := range b.records {
