@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,7 +32,6 @@ func TestABackupOfSeveralSetsUnderLoadIsRestored(t *testing.T) {
 	tails := busy.tails()
 	file := c.backup()
 	busy.stop()
-	check(t, c.Close())
 
 	restored := restore(t, file, freePort(t), nil)
 	restored.holds(tails)
@@ -80,7 +81,6 @@ func TestABackupOutlivesTheStorageNodeThatItComesFrom(t *testing.T) {
 	if check(t, err); resp.Trailer.Get(backup.ErrorTrailer) != "" {
 		t.Fatal(resp.Trailer)
 	}
-	check(t, c.Close())
 
 	file := filepath.Join(t.TempDir(), "backup")
 	check(t, os.WriteFile(file, taken.Bytes(), 0o600))
@@ -125,7 +125,6 @@ func TestARemoteSetArchivesAndExpires(t *testing.T) {
 	succeeds(t, c.command("verify"))
 	restored := restore(t, c.backup(), freePort(t), nil)
 	restored.holds(tails)
-	check(t, restored.Close())
 
 	check(t, client.Admin().PutRetention(deadline(t), driftproof.Retention{IsPrefix: true, MaxAge: time.Second}))
 	eventually(t, func() error {
@@ -174,4 +173,29 @@ func TestASizeLimitCountsAStreamInEverySetThatItWasIn(t *testing.T) {
 			c.backup() // the rest is worked out from runs
 		}
 	}
+}
+
+func TestABackupStartsAgainFromAnotherServer(t *testing.T) {
+	c := startSets(t, local.Config{})
+	put(t, c.client(), "a", 500)
+	// This leads to the first server, and breaks off each backup after a KiB.
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	var broken atomic.Int32
+	flaky := &http.Server{ReadHeaderTimeout: patience, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		resp, err := http.Post("http://"+c.Servers[0].Door+backup.Path, "", nil)
+		if err == nil {
+			defer resp.Body.Close()
+			if _, err := io.CopyN(w, resp.Body, 1<<10); err == nil {
+				broken.Add(1)
+			}
+		}
+	})}
+	go flaky.Serve(l) //nolint:errcheck // it only ever says that it was closed
+	defer flaky.Close()
+	file := c.backup("--no-discovery", "--addr", l.Addr().String()+","+c.Servers[1].Door)
+	if broken.Load() != 1 {
+		t.Errorf("%d backups were broken off", broken.Load())
+	}
+	restore(t, file, freePort(t), nil).holds(map[string]driftproof.Seq{"a": 500})
 }
