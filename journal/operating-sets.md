@@ -18,6 +18,8 @@ The request takes the same turn as a change of servers, so the two cannot give o
 Set commands first confirmed a late copy, as a retention rule does, on the grounds that a later command replaces it. That is false here: a replacement does not
 undo a drain, so a drain that it overtook would have been confirmed and never done. A late copy is now refused, and its caller sends it again.
 
+It also refuses a replacement or a removal whose copy would fill the receiving disks, since full servers stop every append.
+
 `set resume` was added because a drain could not be undone: after `set drain 0`, the last storage set could never have been removed.
 
 ## Draining a dead set did not free its shards
@@ -29,6 +31,7 @@ Having the door answer by itself would have saved one log entry, but added a sec
 ## A stopped set held up a client's other shards
 
 After one slow answer, the Go client sends nothing more while an append is unanswered. An append that waited at the door for a dead set thus held up that client's appends to every set.
+This was found by reading the client, and a test then showed it: an append to a well set had no answer in 90 s.
 Answering Busy would not do, since a client takes that as meant for the whole connection, and shrinks what it sends to one append. So the leader tells the doors which sets have
 stopped, and they turn those appends back with a status of their own. The released client treats a status that it does not know as a refusal of that lease alone, which is what is wanted.
 

@@ -199,3 +199,38 @@ func TestABackupStartsAgainFromAnotherServer(t *testing.T) {
 	}
 	restore(t, file, freePort(t), nil).holds(map[string]driftproof.Seq{"a": 500})
 }
+
+// This follows the runbook's entry for a stopped set.
+func TestASetThatLostMostOfItsDisksGivesWhatIsLeftAndSkipsNothing(t *testing.T) {
+	c := startSets(t, local.Config{StorageSets: 1})
+	c.addSet(c.Sets[0])
+	c.set("drain", "0")
+	client := c.client()
+	put(t, client, "a", 100)
+	c.backup() // so that some events are in runs
+	put(t, client, "a", 100)
+	wipe := func(nodes ...*local.Node) {
+		t.Helper()
+		succeeds(t, c.command("verify")) // every node has every event
+		for _, n := range nodes {
+			n.Kill()
+			check(t, os.RemoveAll(n.Dir))
+		}
+		check(t, c.Start(deadline(t)))
+	}
+	wipe(c.Sets[0][:2]...)
+	put(t, client, "a", 100)
+	c.healthy()
+	if info := readAll(t, client, "a"); info.Next != 301 {
+		t.Errorf("300 events were stored, and the shard is %+v", info)
+	}
+
+	wipe(c.Sets[0]...)
+	c.says(driftproof.Degraded, "storage node 101 of set 1")
+	c.set("resume", "0")
+	c.set("drain", "1")
+	put(t, client, "a", 1)
+	if out, err := command(append(c.env(), "DRIFTPROOF_TIMEOUT=2s"), "read", "a").Output(); err == nil || len(out) > 0 {
+		t.Errorf("with its first 300 events lost, the stream gave %v and %.100q", err, out)
+	}
+}
