@@ -43,6 +43,12 @@ An erasure goes by the log index of its request.
   Here the state carries its index, which must be no lower than all that the node has been fed, or than its incarnation's. Only runs from before the erasure and
   bundles that can never count go, and the node takes no update meanwhile. This narrower rule has a test, but is not in the model.
 
+## Checked by searching
+
+The tests on real processes search every file for a secret, raw and decompressed. The whole-node simulation begins erasures during its faults. It then erases
+once more while a node loses its power, and searches every disk as a power cut would leave it. In 2 of its first 275 random runs that brought back an old
+snapshot, whose removal nothing had synced. A third report was the search's own fault: zstd had joined pieces of two labels into a third.
+
 ## A bug on the way
 
 `TestArchivingGoesOnThroughRestartsAndAWipe` failed once in some 40 runs: trimmed events never left the archive. Surveys of runs are cached by name. If a run was

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/disk"
@@ -13,7 +14,7 @@ import (
 const rewriteBytes = 1 << 20
 
 // Rewrite moves the log to new files and removes all the old ones, so that no byte is left of an entry that had been
-// compacted or replaced. Other calls may go on meanwhile. After a failure or a crash the log is whole, in old files and new.
+// compacted or replaced, or of an earlier snapshot. Other calls may go on meanwhile. After a failure or a crash the log is whole, in old files and new.
 func (l *Log) Rewrite(ctx context.Context) error {
 	old, err := l.stopRecycling()
 	if err == nil {
@@ -25,7 +26,7 @@ func (l *Log) Rewrite(ctx context.Context) error {
 		err = errors.Join(err, ctx.Err())
 	}
 	if err == nil {
-		err = l.disown(old)
+		err = errors.Join(l.disown(old), l.removeOldSnapshots())
 	}
 	if err != nil {
 		return err
@@ -39,6 +40,15 @@ func (l *Log) Rewrite(ctx context.Context) error {
 		var id uint32
 		_, err := fmt.Sscanf(name, "%x.", &id)
 		return err == nil && id <= old && logDir+"/"+name == segmentName(id)
+	})
+}
+
+// removeOldSnapshots makes sure of what Install leaves to chance, since the next Open would do it too.
+func (l *Log) removeOldSnapshots() error {
+	l.installing.Lock()
+	defer l.installing.Unlock()
+	return disk.RemoveAll(l.fs, SnapshotDir, func(name string) bool {
+		return path.Ext(name) == ".snap" && path.Join(SnapshotDir, name) != l.Snapshot().name()
 	})
 }
 

@@ -24,6 +24,7 @@ func TestRewritingLeavesNothingOfCompactedEntriesThroughACrashAtAnyStep(t *testi
 		mem := newDisk(uint64(step))
 		l := open(t, mem, tiny)
 		all := fill(t, l, 130)
+		check(t, saveSnapshot(l, 1, 1))
 		check(t, saveSnapshot(l, dropped, all[dropped-1].Term))
 		l.Compact(dropped)
 		check(t, l.Save(l.State(), nil))
@@ -33,6 +34,13 @@ func TestRewritingLeavesNothingOfCompactedEntriesThroughACrashAtAnyStep(t *testi
 		}
 		mem.StopAfter(step)
 		done = l.Rewrite(t.Context()) == nil
+		for range 20 {
+			crashed := mem.Clone()
+			crashed.Crash()
+			if snapshots, _ := crashed.List(SnapshotDir); done && len(snapshots) != 1 {
+				t.Fatalf("a crash brings back the snapshots %v", snapshots)
+			}
+		}
 		mem.Crash()
 		l = open(t, mem, tiny)
 		wantLog(t, l, all[dropped:])
