@@ -39,6 +39,16 @@ Empty pages are saved too. That keeps lag true on an idle feed, at one log entry
 
 A restored cluster refuses the old one's positions, and a group would fail for ever on them. A restore therefore clears them.
 
+## A deadlock that the simulation found
+
+With a group in the workload of the whole-node simulation, 11 of 463 runs ended with reads that never answered on some node. A reader that
+lacked a bundle gave up its turn while it fetched it from a peer, inside the cache's once-only load. A second reader took the turn and
+waited for that load, and the first could never get a turn back. Shares want the same bundles at the same time, so a group made it likely.
+The first guess, that the new rounds of the feed went in circles, was wrong: a dump of the goroutines showed the two.
+
+Readers now share only a load from the local disk, and each fetches for itself. Waiting without a turn was the other option, but
+followers often wait for the newest bundle, and only 64 may wait that way.
+
 ## Exactly once
 
 The group's position cannot commit with a row of another database. The example keeps the position in PostgreSQL and passes it to

@@ -122,7 +122,7 @@ func (p *pager) inLogOrder(w *held, through uint64) error {
 			return nil
 		}
 		if p.work++; window.HasBundle(v) {
-			b, err := p.node.cache.Hold(v, load)
+			b, err := p.node.cache.Hold(v, p.loadLocal, load)
 			if err != nil {
 				return err
 			}

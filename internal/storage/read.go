@@ -83,7 +83,7 @@ func (r *streamRead) fromWindows(l *layout) error {
 }
 
 func (r *streamRead) fromBundle(v *pb.Verdict) error {
-	b, err := r.node.cache.Hold(v, r.loader(r.ctx))
+	b, err := r.node.cache.Hold(v, r.loadLocal, r.loader(r.ctx))
 	if err != nil {
 		return err
 	}
@@ -225,7 +225,7 @@ func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, end wir
 	if rebuilt, _ := s.log.Has(rebuiltName(v), bundlelog.AnySum); rebuilt {
 		return nil, false, nil
 	}
-	b, err := s.node.cache.Hold(v, s.loader(ctx))
+	b, err := s.node.cache.Hold(v, s.loadLocal, s.loader(ctx))
 	if err != nil {
 		if l.inRuns(w) && ctx.Err() == nil {
 			return nil, false, nil

@@ -136,22 +136,49 @@ func NewCache() *Cache {
 }
 
 // Hold returns a verdict's bundle. The caller releases it.
-func (c *Cache) Hold(v *pb.Verdict, load Loader) (*Cached, error) {
+//
+// Readers wait for each other only while one runs local, which must need nothing that they hold, such as a turn.
+// If that fails, each runs slow for itself.
+func (c *Cache) Hold(v *pb.Verdict, local, slow Loader) (*Cached, error) {
+	b := c.share(v, local)
+	if b.err != nil {
+		b.Release()
+		b = c.newCached()
+		b.fill(v, slow)
+	}
+	if err := b.err; err != nil {
+		b.Release()
+		return nil, err
+	}
+	return b, nil
+}
+
+func (c *Cache) newCached() *Cached {
+	b := recycled.Get().(*Cached)
+	*b = Cached{Unpacked: b.Unpacked, shards: b.shards[:0], appends: b.appends[:0], cache: c, holds: 1}
+	return b
+}
+
+func (b *Cached) fill(v *pb.Verdict, load Loader) {
+	if b.err = b.Unpack(v, load); b.err == nil {
+		for a, offset := range b.Appends {
+			b.shards, b.appends = append(b.shards, a.Shard), append(b.appends, countedOf(a, offset))
+		}
+	}
+}
+
+// share holds the cache's own copy of a bundle, which may have failed to load.
+func (c *Cache) share(v *pb.Verdict, load Loader) *Cached {
 	c.mu.Lock()
 	b, ok := c.lru.Get(v)
 	if !ok {
-		b = recycled.Get().(*Cached)
-		*b = Cached{Unpacked: b.Unpacked, shards: b.shards[:0], appends: b.appends[:0], cache: c, holds: 1}
+		b = c.newCached()
 		c.lru.Add(v, b)
 	}
 	b.holds++
 	c.mu.Unlock()
 	b.once.Do(func() {
-		if b.err = b.Unpack(v, load); b.err == nil {
-			for a, offset := range b.Appends {
-				b.shards, b.appends = append(b.shards, a.Shard), append(b.appends, countedOf(a, offset))
-			}
-		}
+		b.fill(v, load)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if current, _ := c.lru.Peek(v); current != b {
@@ -166,11 +193,7 @@ func (c *Cache) Hold(v *pb.Verdict, load Loader) (*Cached, error) {
 			c.lru.RemoveOldest()
 		}
 	})
-	if err := b.err; err != nil {
-		b.Release()
-		return nil, err
-	}
-	return b, nil
+	return b
 }
 
 // StreamEvents is Events for one stream.
