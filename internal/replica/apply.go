@@ -8,6 +8,10 @@ import (
 	"github.com/driftproof/driftproof/internal/state"
 )
 
+// Applying is the one step that all appends of a cluster take in turn. It writes answers itself, which is quicker than
+// waking a thread, only for the last few entries at hand. See journal/sets-on-separate-machines.md.
+const writeAnswersOfLast = 2
+
 // app is the replica as consensus calls it.
 type app struct{ *Replica }
 
@@ -19,11 +23,11 @@ func (a app) Apply(entries []consensus.Entry) {
 	}
 	a.applying.Store(true)
 	grew := false
-	for _, e := range entries {
+	for i, e := range entries {
 		if a.ctx.Err() != nil {
 			return
 		}
-		if err := a.apply(e); err != nil {
+		if err := a.apply(e, len(entries)-i > writeAnswersOfLast); err != nil {
 			a.fail(fmt.Errorf("applying log entry %d: %w", e.Index, err))
 		}
 		grew = grew || a.outcome.Verdicts || a.outcome.Sets
@@ -36,7 +40,7 @@ func (a app) Apply(entries []consensus.Entry) {
 	a.applied.fire()
 }
 
-func (r *Replica) apply(e consensus.Entry) error {
+func (r *Replica) apply(e consensus.Entry, behind bool) error {
 	out := &r.outcome
 	mine := e.Term == r.leader.lastTerm.Load()
 
@@ -71,7 +75,7 @@ func (r *Replica) apply(e consensus.Entry) error {
 		r.pulse.fire()
 	}
 	if mine {
-		r.answer(e, out)
+		r.answer(e, out, behind)
 	}
 	if out.Weight > 0 {
 		r.followers.wake(out)

@@ -73,14 +73,19 @@ func (d *doors) gatewaysLocked() []string {
 	return slices.Compact(addrs)
 }
 
-func (l *doorLink) sendStatuses(number uint64, statuses []wire.Status) {
-	l.out.Stage(wire.TypeResults, func(b []byte) []byte {
+func (l *doorLink) sendStatuses(number uint64, statuses []wire.Status, inBackground bool) {
+	body := func(b []byte) []byte {
 		b = wire.AppendID(b, number)
 		for _, s := range statuses {
 			b = append(b, byte(s))
 		}
 		return b
-	})
+	}
+	if inBackground {
+		l.out.Send(wire.TypeResults, body)
+		return
+	}
+	l.out.Stage(wire.TypeResults, body)
 	l.out.Flush()
 }
 

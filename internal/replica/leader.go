@@ -168,7 +168,7 @@ func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) erro
 }
 
 // answer sends out the outcome of an entry that this process proposed.
-func (r *Replica) answer(applied consensus.Entry, out *state.Outcome) {
+func (r *Replica) answer(applied consensus.Entry, out *state.Outcome, behind bool) {
 	e, err := wire.ParseEntry(applied.Data)
 	if err != nil {
 		// Raft's own entry, which begins each term. The last leader's final notices may never have left.
@@ -188,7 +188,7 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome) {
 	case e.Kind != wire.KindAppends && e.Kind != wire.KindHeads:
 		door.out.SendCall(wire.TypeResults, e.Number, &pb.Responses{Responses: out.Responses})
 	default:
-		door.sendStatuses(e.Number, out.Statuses)
+		door.sendStatuses(e.Number, out.Statuses, behind)
 	}
 	r.notify(out.Notices)
 }

@@ -15,9 +15,10 @@ const (
 	stepIn = 2 * time.Second
 	// A node that cannot get rid of a wrong run holds up the others for this long.
 	disputeFor = 5 * stepIn
-	// A node sorts one window at a time for each coresPerSort cores, and checks as many. Sorting takes a window's worth of memory.
+	// A node sorts one window at a time for each coresPerSort cores. Sorting takes a window's worth of memory.
 	coresPerSort, minSorting, maxSorting = 8, 1, 4
-	maxCopying                           = 4
+	// Checks have the bound of copies, since most of their time is the fetch.
+	maxCopying = 4
 	// A node that cannot copy the runs of sealed windows keeps only so many of them.
 	maxSealedWindows = 8
 )
@@ -182,7 +183,7 @@ func (p *planner) start(t Task) bool {
 
 // most returns how many tasks of a kind may run at once.
 func (p *planner) most(kind Kind) int {
-	if kind == Copy {
+	if kind == Copy || kind == Check {
 		return maxCopying
 	}
 	return min(max(p.Cores/coresPerSort, minSorting), maxSorting)
@@ -306,7 +307,7 @@ func (p *planner) fill(after, through uint64) {
 	})
 	reached := len(offers) > 0 && offers[0].Run.Through >= through
 	for _, o := range offers {
-		if len(p.Busy)+len(p.Start) >= maxCopying+2*p.most(Sort) {
+		if len(p.Busy)+len(p.Start) >= 2*maxCopying+p.most(Sort) {
 			break
 		}
 		inTheWay := slices.ContainsFunc(p.Runs.Overlap(o.Run.After, o.Run.Through), func(r catalog.Run) bool {
