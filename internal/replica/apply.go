@@ -9,8 +9,9 @@ import (
 )
 
 // Applying is the one step that all appends of a cluster take in turn. It writes answers itself, which is quicker than
-// waking a thread, only for the last few entries at hand. See journal/sets-on-separate-machines.md.
-const writeAnswersOfLast = 2
+// waking a thread, only for the last few entries at hand. It lets others check secrets only after each stretch of entries,
+// since it must then wait for them and be woken. See journal/sets-on-separate-machines.md.
+const writeAnswersOfLast, stretchEntries = 2, 16
 
 // app is the replica as consensus calls it.
 type app struct{ *Replica }
@@ -23,14 +24,13 @@ func (a app) Apply(entries []consensus.Entry) {
 	}
 	a.applying.Store(true)
 	grew := false
-	for i, e := range entries {
-		if a.ctx.Err() != nil {
-			return
-		}
-		if err := a.apply(e, len(entries)-i > writeAnswersOfLast); err != nil {
-			a.fail(fmt.Errorf("applying log entry %d: %w", e.Index, err))
-		}
-		grew = grew || a.outcome.Verdicts || a.outcome.Sets
+	for len(entries) > 0 {
+		n := min(len(entries), stretchEntries)
+		grew = a.applyStretch(entries[:n], len(entries)) || grew
+		entries = entries[n:]
+	}
+	if a.ctx.Err() != nil {
+		return
 	}
 	if grew {
 		a.feedLedgers(false)
@@ -38,6 +38,19 @@ func (a app) Apply(entries []consensus.Entry) {
 	}
 	a.applying.Store(false)
 	a.applied.fire()
+}
+
+// applyStretch applies the first of the entries that wait, and reports whether a ledger grew.
+func (r *Replica) applyStretch(entries []consensus.Entry, waiting int) (grew bool) {
+	r.vouching.Lock()
+	defer r.vouching.Unlock()
+	for i := 0; i < len(entries) && r.ctx.Err() == nil; i++ {
+		if err := r.apply(entries[i], waiting-i > writeAnswersOfLast); err != nil {
+			r.fail(fmt.Errorf("applying log entry %d: %w", entries[i].Index, err))
+		}
+		grew = grew || r.outcome.Verdicts || r.outcome.Sets
+	}
+	return grew
 }
 
 func (r *Replica) apply(e consensus.Entry, behind bool) error {

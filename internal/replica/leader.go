@@ -120,6 +120,8 @@ func (r *Replica) withoutSecrets(entry, body []byte) []byte {
 	if p.heads.Parse(body) != nil || p.bundle.Parse(p.heads.Bundle) != nil {
 		return entry
 	}
+	r.vouching.RLock()
+	defer r.vouching.RUnlock()
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if r.machine == nil || !r.machine.Vouches(p.bundle.Appends) {

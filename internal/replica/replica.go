@@ -70,6 +70,9 @@ type Replica struct {
 	incarnation     uint64
 	changingMembers chan struct{} // one slot, so that member requests are acted on in the order of their turns
 
+	// vouching comes before mu. It lets the checks of secrets in together, between stretches of entries.
+	vouching sync.RWMutex
+
 	// mu guards the state machine. Only the apply goroutine and snapshots take it to write, and
 	// readers hold it briefly, since every append waits for them.
 	mu      sync.RWMutex

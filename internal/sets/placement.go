@@ -22,7 +22,7 @@ type Extent struct {
 }
 
 // Slot returns the slot of a shard in the extent. A block's shards share one, even across extents.
-func (e Extent) Slot(id wire.ShardID) int {
+func (e *Extent) Slot(id wire.ShardID) int {
 	return int((e.Pool + (e.Index+uint32(id-e.First))/e.ShardsABlock) % Slots)
 }
 

@@ -96,13 +96,14 @@ func (m *Machine) applyBundle(version uint8, set wire.SetID) {
 		id := appends[i].Shard
 		m.touched += uint64(m.writers[m.shard(id).holder].secret) + *m.appended.peek(uint32(id))
 	}
+	owners, near := m.slotOwners(), sets.Extent{}
 	for i := range appends {
 		a := &appends[i]
 		switch sh := m.shard(a.Shard); {
 		case statuses[i] != wire.Stored || !m.live(sh) || !vouched && m.writers[sh.holder].sends(version) != a.Secret:
 			statuses[i] = wire.Fenced
 			m.totals.Fenced++
-		case m.setOf(a.Shard) != set:
+		case owners != nil && wire.SetID(owners[m.slotNear(&near, a.Shard)]) != set:
 			statuses[i] = wire.Busy // the door has yet to hear that the slot has moved
 		case a.IsSave() && version > wire.FirstEntryVersion:
 			statuses[i] = m.save(a, sh, i)

@@ -3,6 +3,9 @@ package state
 import (
 	stdheap "container/heap"
 	"math/bits"
+	"unsafe"
+
+	"github.com/driftproof/driftproof/internal/hugepage"
 )
 
 // chunkSize is how many elements a table allocates at a time.
@@ -13,6 +16,24 @@ const chunkSize = 1024
 type table[T any] struct {
 	chunks []*[chunkSize]T
 	zero   T
+	// spare is the rest of the latest slab, and taken counts the chunks in use.
+	spare [][chunkSize]T
+	taken int
+}
+
+// A table this large takes its chunks from slabs of huge pages, each as large as the table so far, up to a bound.
+const leastSlab, mostSlab = 4 << 20, 32 << 20
+
+func (t *table[T]) newChunk() (chunk *[chunkSize]T) {
+	size := int(unsafe.Sizeof(*chunk))
+	if t.taken++; t.taken*size < leastSlab {
+		return new([chunkSize]T)
+	}
+	if len(t.spare) == 0 {
+		t.spare = hugepage.Make[[chunkSize]T](min(t.taken, mostSlab/size))
+	}
+	chunk, t.spare = &t.spare[0], t.spare[1:]
+	return chunk
 }
 
 // peek returns an element that must not be written to.
@@ -31,7 +52,7 @@ func (t *table[T]) at(i uint32) *T {
 	if element := t.peek(i); element != &t.zero {
 		return element
 	}
-	chunk, c := new([chunkSize]T), int(i/chunkSize)
+	chunk, c := t.newChunk(), int(i/chunkSize)
 	for len(t.chunks) <= c {
 		t.chunks = append(t.chunks, nil)
 	}

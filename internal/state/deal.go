@@ -71,7 +71,9 @@ func (p *pool) canDeal(now time.Duration) bool {
 	return p.active() && now >= p.gather.ends && p.freeBlocks() > 0 && p.takers.Len() > 0
 }
 
-func (p *pool) mustRecall(now time.Duration) bool { return p.active() && now >= p.calm.ends && p.surplus() > 0 }
+func (p *pool) mustRecall(now time.Duration) bool {
+	return p.active() && now >= p.calm.ends && p.surplus() > 0
+}
 
 // recallsNow says whether a recall is needed, and the pace allows it. Entries of version 1 have no pace.
 func (m *Machine) recallsNow(p *pool) bool {

@@ -51,7 +51,7 @@ type pool struct {
 	number  int // in the order of creation
 	extents []extent
 	members int
-	byName  int // shards that are held by name
+	byName  int         // shards that are held by name
 	inPhase [phases]int // the count of vacant shards is not kept
 	blocks  table[blockCount]
 	busy    bitmap // blocks with a shard that is not vacant
@@ -265,7 +265,7 @@ func (m *Machine) confirmPool(key uint64, spec *pb.PoolSpec) (*pb.Response, erro
 		return nil, err
 	}
 	if spec.GetShards() == 0 || spec.GetShards() > p.size || cmp.Or(blockOf(spec), p.block) != p.block || m.checkPartitions(p, spec) != nil ||
-		m.checkGroup(key, p, spec) != nil || 		cmp.Or(spec.GetMaxPerWorker(), p.block) < p.block {
+		m.checkGroup(key, p, spec) != nil || cmp.Or(spec.GetMaxPerWorker(), p.block) < p.block {
 		return nil, superseded()
 	}
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil

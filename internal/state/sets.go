@@ -225,11 +225,18 @@ func (e *extent) placed() sets.Extent {
 	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.named().number), ShardsABlock: e.pool.block}
 }
 
-func (m *Machine) slotOf(id wire.ShardID) int {
-	if e := m.extentOf(id); e != nil {
-		return e.placed().Slot(id)
+func (m *Machine) slotOf(id wire.ShardID) int { return m.slotNear(new(sets.Extent), id) }
+
+// slotNear keeps the extent that it found in near, which spares the search for the next shard of the same one.
+func (m *Machine) slotNear(near *sets.Extent, id wire.ShardID) int {
+	if uint32(id-near.First) >= near.Count {
+		e := m.extentOf(id)
+		if e == nil {
+			return sets.NamedSlot(id)
+		}
+		*near = e.placed()
 	}
-	return sets.NamedSlot(id)
+	return near.Slot(id)
 }
 
 func (m *Machine) setOf(id wire.ShardID) wire.SetID {

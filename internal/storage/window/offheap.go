@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftproof/driftproof/internal/hugepage"
 )
 
 // reserve maps room for n values outside the Go heap. T must hold no pointers. Pages cost memory
@@ -16,7 +18,7 @@ func reserve[T any](n int) []T {
 	if err != nil {
 		panic(fmt.Sprintf("window: out of memory: reserving room for %d values: %v", n, err))
 	}
-	askForHugePages(b) // sorting reads a window in no order
+	hugepage.Ask(b) // sorting reads a window in no order
 	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), n)
 }
 

@@ -1,0 +1,4 @@
+package hugepage
+
+// advise does nothing, since macOS takes no such advice.
+func advise(_, _ uintptr, _ bool) {}

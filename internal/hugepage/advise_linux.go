@@ -1,0 +1,12 @@
+package hugepage
+
+import "golang.org/x/sys/unix"
+
+// advise changes no byte, so neither a failure nor memory that has found another use does harm.
+func advise(at, bytes uintptr, huge bool) {
+	advice := uintptr(unix.MADV_NOHUGEPAGE)
+	if huge {
+		advice = unix.MADV_HUGEPAGE
+	}
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, bytes, advice)
+}

@@ -1,4 +1,0 @@
-package window
-
-// askForHugePages does nothing, since macOS takes no such advice.
-func askForHugePages([]byte) {}
