@@ -127,3 +127,20 @@ func TestAFeedsPageCountsItsNames(t *testing.T) {
 		t.Errorf("the feed had %d streams", seen)
 	}
 }
+
+func TestMakingAPoolWakesThoseWhoAwaitItsShards(t *testing.T) {
+	r := startAlone(t)
+	var born atomic.Bool
+	go func() {
+		_ = r.Replica.until(r.ctx, func(m *state.Machine) []topic {
+			if _, exists := m.Lookup("p/3"); exists {
+				born.Store(true)
+				return nil
+			}
+			return []topic{{shard: "p/3"}}
+		})
+	}()
+	r.until("the follower waits", func() bool { return r.topics() == 1 })
+	r.call(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "p", Shards: 4, Partitions: 1}}})
+	r.until("the follower has found the shard", born.Load)
+}

@@ -20,6 +20,7 @@ type watchers struct {
 	mu      sync.Mutex
 	byTopic map[topic]map[chan struct{}]struct{}
 	name    []byte
+	shards  int // after the last entry
 }
 
 func (ws *watchers) add(woken chan struct{}, topics []topic) {
@@ -48,7 +49,9 @@ func (ws *watchers) remove(woken chan struct{}, topics []topic) {
 
 // onEntry is called under the lock of the machine that has just applied the entry.
 func (ws *watchers) onEntry(m *state.Machine, out *state.Outcome) {
-	if out.Barred {
+	// A pool with partitions never grants its own shards, so whoever awaits one must hear when it is made.
+	poolGrew := out.Sets && m.Shards() > ws.shards
+	if ws.shards = m.Shards(); out.Barred || poolGrew {
 		ws.wakeAll()
 	}
 	if len(out.Moved)+len(out.Closed)+len(out.Notices) == 0 {
