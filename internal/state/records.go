@@ -112,7 +112,11 @@ func (m *Machine) appendShard(b []byte, id wire.ShardID) []byte {
 	if sh.trimmed > 0 {
 		b = varint.Append(b, m.recordedTrim(id))
 	}
-	b = appendSave(varint.Append(b, uint64(sh.phase), uint64(sh.strikes), uint64(sh.earlier)), m.saves.peek(uint32(id)))
+	save := m.saves.peek(uint32(id))
+	b = varint.Append(b, uint64(sh.phase)+uint64(phases)*uint64(one(save.next != 0)), uint64(sh.strikes), uint64(sh.earlier))
+	if save.next != 0 {
+		b = varint.Append(b, uint64(save.next), save.number, save.sum)
+	}
 	return appendBytes(b, m.cursors.get(sh))
 }
 
@@ -141,10 +145,13 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	} else if sh.trimmed > 0 {
 		m.loadTrim(id, 0)
 	}
-	sh.phase, sh.strikes = phase(d.below(int(phases))), uint8(d.upTo(byNameStrikes))
+	marked := phase(d.below(int(phases) * (1 + one(d.version >= 2)))) // it is raised by phases if a save follows
+	sh.phase, sh.strikes = marked%phases, uint8(d.upTo(byNameStrikes))
 	if d.version >= 2 {
 		sh.earlier = earlierTokens(d.upTo(math.MaxUint8))
-		m.readSave(d, id, last)
+	}
+	if marked >= phases {
+		*m.saves.at(uint32(id)) = lastSave{next: wire.Seq(d.upTo(last + 1)), number: d.upTo(wire.MaxSave), sum: d.any()}
 	}
 	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
 	d.require((sh.phase == vacant) == (sh.holder == 0) && (!sh.byName() || sh.phase != vacant && m.extentOf(id) != nil), "a shard's phase does not match its holder")

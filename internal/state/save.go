@@ -78,16 +78,3 @@ func (m *Machine) numberParts(p *pool, s *wire.Save, token wire.Token, place int
 	}
 	m.totals.Appends++
 }
-
-func appendSave(b []byte, s *lastSave) []byte {
-	if s.next == 0 {
-		return append(b, 0)
-	}
-	return varint.Append(b, uint64(s.next), s.number, s.sum)
-}
-
-func (m *Machine) readSave(d *decoder, id wire.ShardID, last uint64) {
-	if next := d.upTo(last + 1); next != 0 {
-		*m.saves.at(uint32(id)) = lastSave{next: wire.Seq(next), number: d.upTo(wire.MaxSave), sum: d.any()}
-	}
-}
