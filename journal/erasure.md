@@ -48,6 +48,8 @@ An erasure goes by the log index of its request.
 The tests on real processes search every file for a secret, raw and decompressed. The whole-node simulation begins erasures during its faults. It then erases
 once more while a node loses its power, and searches every disk as a power cut would leave it. In 2 of its first 275 random runs that brought back an old
 snapshot, whose removal nothing had synced. A third report was the search's own fault: zstd had joined pieces of two labels into a third.
+One of the next 524 runs stalled. The work on runs rests four times as long as it took, up to ten minutes, and a clock that jumped made it seem long.
+A large rewrite would have done the same. An erasure now ends that rest.
 
 ## A bug on the way
 

@@ -163,7 +163,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.tasks.Go(r.steward)
 	r.tasks.Go(r.eraseLogs)
-	r.sweep(r.ctx, r.expire)
+	r.sweep(r.ctx, nil, r.expire)
 	r.startUpkeep(r.ctx, r.nodes.own)
 	r.watchSpace()
 	r.tasks.Go(func() {

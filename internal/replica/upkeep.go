@@ -26,7 +26,7 @@ const (
 // startUpkeep starts the work on a node's history that needs the state machine or the log. The node reports
 // each job's failures, and the next round tries again.
 func (r *Replica) startUpkeep(ctx context.Context, n *storageNode) {
-	r.sweep(ctx, func() {
+	r.sweep(ctx, func() bool { return r.awaitsErasure(ctx, n) }, func() {
 		r.eachSet(n, func(_ *standing, set wire.SetID, lead bool) {
 			trims := storage.Trims{First: r.firstToKeep, Erase: r.erasure().GetIndex(), Lead: lead}
 			if r.keepTrimmed.Load() == 0 {
@@ -81,12 +81,16 @@ func (r *Replica) firstToKeep(id wire.ShardID) wire.Seq {
 	return 0
 }
 
-func (r *Replica) sweep(ctx context.Context, sweep func()) {
+// sweep does some work over and over, and rests in between. A long rest ends once urgent, unless that is nil, says so.
+func (r *Replica) sweep(ctx context.Context, urgent func() bool, sweep func()) {
 	r.tasks.Go(func() {
-		for pause := upkeepPause; clock.Sleep(ctx, r.cfg.Clock, pause) == nil; {
+		for rest := time.Duration(0); clock.Sleep(ctx, r.cfg.Clock, upkeepPause) == nil; {
+			if rest -= upkeepPause; rest > 0 && (urgent == nil || !urgent()) {
+				continue
+			}
 			began := r.cfg.Clock.Now()
 			sweep()
-			pause = min(max(upkeepPause, upkeepRest*r.cfg.Clock.Now().Sub(began)), maxUpkeepPause)
+			rest = min(upkeepRest*r.cfg.Clock.Now().Sub(began), maxUpkeepPause)
 		}
 	})
 }
