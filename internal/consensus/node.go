@@ -43,6 +43,7 @@ type Node struct {
 	err      error
 	ticker   clock.Timer
 	armedAt  clock.Instant
+	sleep    sleep
 	remotes  map[uint64]*remote
 	reads    []*readRound  // by round
 	advanced chan struct{} // if not nil, closed the next time that the Core has run
@@ -128,11 +129,13 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 	}
 	now := n.config.Clock.Now()
 	if now < n.armedAt { // the clock stepped back, and the timer would wait for it to return
-		n.armedAt = now
+		n.armedAt, n.sleep.skipped = now, 0
 		signal(n.ticks)
 	}
+	n.catchUp(now)
 	input(now)
 	out := n.core.Advance(now)
+	n.shortenSleep(now)
 	for i := range out.Messages {
 		n.remote(out.Messages[i].To).send(&out.Messages[i])
 	}
@@ -162,10 +165,9 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 
 func (n *Node) tick(struct{}) {
 	n.run(func(now clock.Instant) {
-		n.armedAt = now
-		n.ticker.Reset(TickEvery)
 		n.core.Tick(now)
 		n.tendRemotes()
+		n.arm(now)
 	})
 }
 
