@@ -12,6 +12,8 @@ import (
 const (
 	// TickEvery is the least time between ticks.
 	TickEvery = 50 * time.Millisecond
+	// With no session to run out, ticks are as rare as leaves a late one under wire.TickCap.
+	idleTickEvery = 180 * time.Millisecond
 	// appendWindow bounds the bytes of appends between proposal and apply. A renewal waits behind no more.
 	appendWindow = 16 << 20
 	// One step of dealing follows another at once when that is applied. If commits are slow, a few go
@@ -38,6 +40,8 @@ type Lanes struct {
 	// ticked is when the last tick entered the log, or else when Next was first called in this term.
 	ticked  clock.Instant
 	started bool
+	// Idle says that there are no sessions. Lead clears it.
+	Idle bool
 }
 
 // Lead drops everything and starts afresh in a term, or in none if it is 0. Doors send again what was dropped.
@@ -90,7 +94,7 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 	if !l.started || now < l.ticked {
 		l.started, l.ticked = true, now
 	}
-	if moved := now.Sub(l.ticked); !l.tick && moved >= TickEvery {
+	if moved := now.Sub(l.ticked); !l.tick && moved >= TickEvery && (!l.Idle || moved >= idleTickEvery) {
 		out = append(out, wire.TickEntry(moved))
 		l.tick, l.ticked = true, now
 	}

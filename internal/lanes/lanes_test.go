@@ -110,3 +110,16 @@ func TestOtherEntriesCannotTakeTheRoomOfRenewals(t *testing.T) {
 		t.Error("a renewal was refused")
 	}
 }
+
+func TestTicksAreRareWithoutSessionsAndLoseNoTime(t *testing.T) {
+	var l Lanes
+	l.Lead(1)
+	l.Idle = true
+	l.Next(0, false)
+	if got := l.Next(clock.Instant(idleTickEvery-1), false); len(got) != 0 {
+		t.Fatalf("an idle leader proposed %v", kinds(got))
+	}
+	if got := l.Next(clock.Instant(idleTickEvery), false); len(got) != 1 || !slices.Equal(got[0], wire.TickEntry(idleTickEvery)) {
+		t.Fatalf("the tick is %v", got)
+	}
+}

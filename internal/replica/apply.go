@@ -71,6 +71,7 @@ func (r *Replica) apply(e consensus.Entry, behind bool) error {
 	r.sample.take(out)
 	r.watchers.onEntry(r.machine, out)
 	r.leader.dealing.Store(r.machine.HasWork())
+	r.leader.idle.Store(!r.machine.HasSessions())
 	r.lastTrim.Store(r.machine.LastTrim())
 	if out.Verify {
 		r.beginVerification()

@@ -24,8 +24,8 @@ type leader struct {
 	// proposals, so the link numbers in their headers are its own too.
 	lastTerm atomic.Uint64
 	// appliedTerm is the latest such term of which it has applied an entry, and so all that came before.
-	appliedTerm atomic.Uint64
-	dealing     atomic.Bool
+	appliedTerm   atomic.Uint64
+	dealing, idle atomic.Bool
 
 	mu        sync.Mutex
 	lanes     lanes.Lanes
@@ -77,6 +77,7 @@ func (a app) Propose(term uint64, now clock.Instant) [][]byte {
 	if l.lanes.Term() != term {
 		return nil
 	}
+	l.lanes.Idle = l.idle.Load()
 	return l.lanes.Next(now, l.dealing.Load())
 }
 

@@ -68,6 +68,7 @@ func (r *replica) Propose(term uint64, now clock.Instant) [][]byte {
 	if r.lanes.Term() != term {
 		return nil
 	}
+	r.lanes.Idle = r.machine != nil && !r.machine.HasSessions()
 	return r.lanes.Next(now, r.machine != nil && r.machine.HasWork())
 }
 

@@ -47,6 +47,9 @@ func (c *serviceClock) tick(d time.Duration, silent bool) {
 
 func (c *serviceClock) inGrace() bool { return c.linger > 0 && c.grace > 0 }
 
+// HasSessions reports whether any session is open.
+func (m *Machine) HasSessions() bool { return len(m.bySecret) > 0 }
+
 func (m *Machine) fleetIsSilent() bool {
 	fleet := len(m.bySecret)
 	return fleet >= graceFleet && m.overdue*100 >= fleet*gracePercent
