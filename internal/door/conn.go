@@ -56,6 +56,7 @@ type conn struct {
 
 	// These are the reader's.
 	phase  phase
+	next   *frame   // one that was too slow to handle in a round
 	parsed []tagged // scratch space
 }
 
@@ -146,11 +147,7 @@ func (c *conn) handshake() error {
 	return nil
 }
 
-func (c *conn) handleFrame() error {
-	t, body, err := c.frames.Next()
-	if err != nil {
-		return err
-	}
+func (c *conn) handleFrame(t wire.Type, body []byte) error {
 	switch t {
 	case wire.TypeAppends:
 		return c.onAppends(body)

@@ -5,13 +5,15 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A connection has a goroutine for its handshake, and for as long as it speaks HTTP. Otherwise the door's
-// poller reads it, so handling a frame must never block. One that is no plain socket keeps its goroutine.
+// poller reads it, and lends it one only for frames that may take a while. One that is no plain socket keeps its goroutine.
 
 // roundPeriod is how often a door reads while thousands of connections send a packet now and then.
 // Bundles are this far apart anyway, so it adds little to an append's wait.
@@ -49,19 +51,56 @@ func (c *conn) serve() {
 		}
 		c.senders.inRounds = false
 	}
-	c.read()
+	c.read(false)
 }
 
-// read handles what arrives, until the connection ends or the poller's socket has no more.
-func (c *conn) read() {
+// frame is valid until the next is read.
+type frame struct {
+	kind wire.Type
+	body []byte
+	err  error
+}
+
+// quickBytes of appends are handled in some tens of microseconds.
+const quickBytes = 64 << 10
+
+var renewField = (&pb.Request{}).ProtoReflect().Descriptor().Fields().ByName("renew").Number()
+
+// isQuick is true of what a fleet sends all the time. Any other request, and a connection's end, may
+// wait for a lock that a flood of readers keeps busy.
+func (f frame) isQuick() bool {
+	if f.kind == wire.TypeRequest {
+		_, request, _ := wire.SplitID(f.body)
+		field, _, size := protowire.ConsumeField(request)
+		return field == renewField && size == len(request) && size <= maxRenewalBytes
+	}
+	return f.kind == wire.TypeProbe || f.kind == wire.TypeAppends && len(f.body) <= quickBytes
+}
+
+// read implements socket.Reader. Without the poller, it returns when the connection has ended.
+func (c *conn) read(inRound bool) (leave bool) {
 	for c.phase == serving {
-		switch err := c.handleFrame(); {
-		case err == nil:
+		var f frame
+		if c.next != nil {
+			f, c.next = *c.next, nil
+		} else if f.kind, f.body, f.err = c.frames.Next(); errors.Is(f.err, socket.ErrDrained) {
+			return false
+		}
+		if inRound && !f.isQuick() {
+			c.next = new(f)
+			return true
+		}
+		if f.err == nil {
+			f.err = c.handleFrame(f.kind, f.body)
+		}
+		switch {
+		case f.err == nil:
 			c.dropAt.Store(0)
-		case errors.Is(err, socket.ErrDrained):
-			return
+		case inRound:
+			c.next = &frame{err: f.err}
+			return true
 		default:
-			c.refuse(err)
+			c.refuse(f.err)
 		}
 	}
 	if c.phase == refused {
@@ -70,6 +109,7 @@ func (c *conn) read() {
 			c.end()
 		}
 	}
+	return false
 }
 
 // refuse tells the client why the door stops serving it, unless the connection just broke.

@@ -5,6 +5,9 @@ import (
 	"context"
 	"runtime/pprof"
 	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestAnIdleClientHasNoGoroutine(t *testing.T) {
@@ -27,4 +30,27 @@ func TestAnIdleClientHasNoGoroutine(t *testing.T) {
 	}
 	_ = c.Close()
 	r.until("the door forgets the client", func() bool { return len(r.conns()) == 0 })
+}
+
+func TestAppendsAndRenewalsPassAReadThatWaits(t *testing.T) {
+	r := newRig(t)
+	reader, leaver, worker := r.greet(), r.greet(), r.greet()
+	for range 3 { // by when the poller has them
+		_, _, _ = reader.sync(), leaver.sync(), worker.sync()
+	}
+	r.door.queries.mu.Lock()
+	defer r.door.queries.mu.Unlock()
+	reader.ask(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{}}})
+	_ = leaver.Close()
+	for seq := range wire.Seq(3) {
+		worker.append(1+seq, 100)
+		r.servers[0].store(<-r.servers[0].bundles)
+		worker.expect(wire.TypeAcks)
+	}
+	worker.ask(renewalOf(5, 1))
+	r.servers[0].confirm(r.servers[0].nextRenewals())
+	worker.reply()
+	if !(frame{kind: wire.TypeRequest, body: wire.AppendMessage(wire.AppendID(nil, 1), renewalOf(5, 1))}).isQuick() {
+		t.Error("a renewal would cost a goroutine")
+	}
 }

@@ -101,3 +101,17 @@ func TestSlowAnswersAndLateTimersAreNotTakenForSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneAppendMovesOnlyTheWatch(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.ack(wire.Stored, h.send(l, 1)...)
+	idle, renewal := h.core.Wakes()
+	copies := h.send(l, 1)
+	watch, rest := h.core.Wakes()
+	first, _ := h.core.Wake()
+	h.want("the watch alone is set", !idle.Set && watch == Due{first, true} && renewal.Set && rest == renewal)
+	h.ack(wire.Stored, copies...)
+	watch, rest = h.core.Wakes()
+	h.want("and stopped", !watch.Set && rest == renewal)
+}

@@ -30,7 +30,7 @@ const (
 type polled struct {
 	state      atomic.Uint32
 	fd         int
-	onReadable func()
+	onReadable Reader
 	heardAt    clock.Instant // for the loop alone
 
 	// These belong to whoever has claimed it.
@@ -44,7 +44,7 @@ type polled struct {
 }
 
 // moveTo takes the socket from the runtime's poller, which only closing the original does.
-func (s *socket) moveTo(p *Poller, onReadable func()) bool {
+func (s *socket) moveTo(p *Poller, onReadable Reader) bool {
 	s.out.mu.Lock()
 	defer s.out.mu.Unlock()
 	s.closing.Lock()
@@ -89,12 +89,15 @@ func (s *polled) wakeWriter() {
 	}
 }
 
-// turn lets the owner read about budget bytes. If there is more it returns true, and the socket stays claimed.
-func (s *polled) turn(budget int) (more bool) {
-	for s.budget = budget; ; {
+// turn lets the owner read for a while. If there is more to do it returns true, and the socket stays claimed.
+func (s *polled) turn(inRound bool) (more bool) {
+	if s.budget = aloneBytes; inRound {
+		s.budget = roundBytes
+	}
+	for {
 		s.state.And(^uint32(arrived))
 		s.drained = false
-		if s.onReadable(); s.budget <= 0 {
+		if s.onReadable(inRound) || s.budget <= 0 {
 			return true
 		}
 		for state := s.state.Load(); state&arrived == 0; state = s.state.Load() {
@@ -107,7 +110,7 @@ func (s *polled) turn(budget int) (more bool) {
 
 func (s *polled) readAlone() {
 	for more := true; more; {
-		more = s.turn(aloneBytes)
+		more = s.turn(false)
 		s.poller.config.AfterRound()
 	}
 }

@@ -12,6 +12,10 @@ func (drained) Error() string   { return "nothing more has arrived" }
 func (drained) Timeout() bool   { return false }
 func (drained) Temporary() bool { return true }
 
+// A Reader reads a connection until Read fails. In a round others wait for it, so if it meets
+// anything slow there it returns true, and is called again in a goroutine of its own.
+type Reader func(inRound bool) (leave bool)
+
 // PollerConfig sets up a Poller.
 type PollerConfig struct {
 	// Period is the time from one round to the next while there is a crowd.

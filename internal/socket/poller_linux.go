@@ -71,8 +71,8 @@ func (p *Poller) open() (err error) {
 // Take has the Poller read conn from now on, if that came from Wrap. If it returns false, conn is as it was.
 //
 // onReadable is called soon, then whenever something has arrived, and after Close, one call at a time.
-// It must read until Read fails, and must not block. Deadlines no longer work.
-func (p *Poller) Take(conn net.Conn, onReadable func()) bool {
+// Deadlines no longer work.
+func (p *Poller) Take(conn net.Conn, onReadable Reader) bool {
 	s, ok := conn.(*socket)
 	return ok && p.start() == nil && s.moveTo(p, onReadable)
 }
@@ -200,7 +200,7 @@ func (p *Poller) read(ready []*polled) {
 
 func takeTurns(ready []*polled) {
 	for _, s := range ready {
-		if s.turn(roundBytes) {
+		if s.turn(true) {
 			go s.readAlone()
 		}
 	}

@@ -24,14 +24,15 @@ func newPoller(t *testing.T, afterRound func()) *Poller {
 func copyPolled(t *testing.T, p *Poller, conn net.Conn, stream io.Reader, to io.Writer) <-chan error {
 	t.Helper()
 	end, ended := make(chan error, 1), false
-	if !p.Take(conn, func() {
+	if !p.Take(conn, func(bool) bool {
 		if ended {
-			return
+			return false
 		}
 		if _, err := io.Copy(to, struct{ io.Reader }{stream}); !errors.Is(err, ErrDrained) {
 			ended = true
 			end <- err
 		}
+		return false
 	}) {
 		t.Fatal("the poller did not take a socket")
 	}

@@ -21,7 +21,7 @@ type Poller struct{}
 func NewPoller(PollerConfig) *Poller { return nil }
 
 // Take returns false.
-func (*Poller) Take(net.Conn, func()) bool { return false }
+func (*Poller) Take(net.Conn, Reader) bool { return false }
 
 // Close does nothing.
 func (*Poller) Close() {}
