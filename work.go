@@ -92,7 +92,7 @@ type worker struct {
 	gaveUp   bool
 
 	mu       sync.Mutex
-	stopping bool                     // no handler starts any more
+	stopping bool               // no handler starts any more
 	backOff  map[string]backOff // for the shards whose last handler here returned early
 }
 

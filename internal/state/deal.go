@@ -206,13 +206,13 @@ func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
 		m.vacate(h, id)
 		return
 	}
-	if h.onProbation && h.penalty > 0 {
+	if h.penalized() {
 		m.editShard(id).strikes = 0 // they were the member's fault
 	}
 	p, index := m.poolOf(id)
 	block := index / p.block
 	others := int(p.blocks.peek(block).held) - one(m.shard(id).phase == held)
-	if others > 0 && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !(h.onProbation && h.penalty > 0) {
+	if others > 0 && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !h.penalized() {
 		m.grant(h, id)
 		p.grants++
 		return

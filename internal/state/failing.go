@@ -22,6 +22,9 @@ const (
 // failing says whether most of the member's handlers have lately failed.
 func (h *holding) failing() bool { return h.session.renewed < h.failingUntil }
 
+// penalized says whether the member is on probation for that.
+func (h *holding) penalized() bool { return h.onProbation && h.penalty > 0 }
+
 // fruitless says whether a shard has lately come back unasked, and its latest grant has stored nothing.
 func (m *Machine) fruitless(id wire.ShardID) bool {
 	sh := m.shard(id)
