@@ -12,12 +12,13 @@ import (
 )
 
 type setCmd struct {
-	List    setListCmd    `cmd:"" help:"List the storage sets and their nodes."`
-	Add     setAddCmd     `cmd:"" help:"Add a set of 3 or 5 storage nodes. It takes an even share of new appends."`
-	Replace setReplaceCmd `cmd:"" help:"Put a new storage node in the place of another, and wait until it has the events."`
-	Drain   setDrainCmd   `cmd:"" help:"Send a set's new appends to the other sets. It keeps its events."`
-	Resume  setResumeCmd  `cmd:"" help:"Give a drained set a share of new appends again."`
-	Remove  setRemoveCmd  `cmd:"" help:"Have the servers copy a drained set's events, and wait until its nodes can go."`
+	List       setListCmd    `cmd:"" help:"List the storage sets and their nodes."`
+	Add        setAddCmd     `cmd:"" help:"Add a set of 3 or 5 storage nodes. It takes an even share of new appends."`
+	Replace    setReplaceCmd `cmd:"" help:"Put a new storage node in the place of another, and wait until it has the events."`
+	Drain      setDrainCmd   `cmd:"" help:"Send a set's new appends to the other sets. It keeps its events."`
+	Resume     setResumeCmd  `cmd:"" help:"Give a drained set a share of new appends again."`
+	Remove     setRemoveCmd  `cmd:"" help:"Have the servers copy a drained set's events, and wait until its nodes can go."`
+	AcceptLoss acceptLossCmd `cmd:"" help:"Give up events that are gone from every disk of their set, so that the set goes on."`
 }
 
 func (setCmd) Help() string {

@@ -87,12 +87,15 @@ func (w *world) play() {
 			w.sleep(time.Second)
 		}
 	})
-	endMonitor()
 	w.locked(func() {
 		for _, h := range w.clients {
 			h.process.kill(true)
 		}
 	})
+	if s.LosesEvents {
+		w.loseEvents(d, c, feed)
+	}
+	endMonitor()
 	if s.Restoring {
 		w.restore(d)
 	} else if w.oldLogs != nil {

@@ -50,7 +50,9 @@ type setup struct {
 	// FewestServers is how far reshaping shrinks the cluster.
 	FewestServers int
 	// LosesLog ends the run with the loss of the end of every server's log.
-	LosesLog                        bool
+	LosesLog bool
+	// LosesEvents ends it with the loss of some events from every disk.
+	LosesEvents                     bool
 	TLS, HTTP, Vouches, ChangesSets bool
 }
 
@@ -89,6 +91,7 @@ func newSetup(d dice) setup {
 		}
 	}
 	s.TLS, s.HTTP, s.Vouches = s.Keys && d.chance(0.3), d.chance(0.5), d.chance(0.3)
+	s.LosesEvents = !s.LosesLog && !s.Restoring && !s.Sheltered && d.chance(0.3)
 	return s
 }
 

@@ -21,6 +21,10 @@ func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response
 		if err != nil {
 			return err
 		}
+		if action := req.GetAction(); action == pb.ChangeSetsRequest_ACTION_FIND_LOSS || action == pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS {
+			changed.Set, err = a.acceptLoss(s, action == pb.ChangeSetsRequest_ACTION_FIND_LOSS)
+			return err
+		}
 		command, fresh, err := sets.Plan(views, req)
 		if err != nil {
 			return err

@@ -22,6 +22,7 @@ type Host interface {
 	Feed(*pb.LedgerUpdate) bool
 	Report(context.Context) (*pb.NodeReport, error)
 	Set(wire.SetID) History
+	Salvager
 }
 
 // At is how far a node must have come before it answers: a set's latest verdict as the asker's state has it,

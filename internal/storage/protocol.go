@@ -14,6 +14,8 @@ const (
 	typeReport  = rpc.TypeUser + iota // gives a pb.NodeReport
 	typeList                          // takes a pb.ListRuns, and gives a pb.RunList
 	typeFind                          // takes a set and a run's name, and looks for its object in the archive
+	typeSurvey                        // takes a set and an index, and sends typeBytes with a Holding in each
+	typeStandIn                       // takes a set and a Holding
 	typeRead                          // gives some events, or none if the set has no next one
 	typeEnded                         // gives shard, token, first, end
 	typeCursor                        // gives 1 and the cursor, or nothing

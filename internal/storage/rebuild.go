@@ -53,19 +53,14 @@ func (j job) rebuildBundles(r catalog.Run, h *catalog.Handle) error {
 		for _, e := range events {
 			// An entry that took the place of a lost one has other times.
 			if b := lacking[e.Index]; b != nil && e.UnixMilli == b.GetUnixMs() && e.ServiceMilli == b.GetServiceMs() {
-				for _, skipped := slices.BinarySearch(b.GetSkipped(), uint32(b.Len())); skipped; _, skipped = slices.BinarySearch(b.GetSkipped(), uint32(b.Len())) {
-					b.Add(new(wire.Append), nil)
-				}
-				b.Add(&wire.Append{Shard: spans.Span().Shard, Token: e.Token, Seq: e.Seq, Count: 1}, wire.AppendEvent(nil, e.Data))
+				addRebuilt(&b.BundleBuilder, b.Verdict, spans.Span().Shard, e)
 			}
 		}
 	}
 	err := spans.Err()
 	for _, b := range lacking {
-		if stored := make(chan error, 1); b.Len() > 0 && err == nil {
-			body := b.AppendStored(nil)
-			j.log.Append(rebuiltName(b.Verdict), wire.BundleSum(body), body, func(err error) { stored <- err })
-			err = <-stored
+		if b.Len() > 0 && err == nil {
+			err = j.storeRebuilt(b.Verdict, &b.BundleBuilder)
 		}
 	}
 	return err

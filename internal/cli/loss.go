@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"github.com/driftproof/driftproof"
+)
+
+type acceptLossCmd struct {
+	AcceptRisk bool `help:"Go ahead. Without this, it only lists what would be given up."`
+}
+
+func (acceptLossCmd) Help() string {
+	return `Use it only if most of a set's disks are lost for good, and the status says that a bundle or a run is missing. Every node must be running, if need be on an empty folder.
+
+A stream has no gaps, so each is trimmed through its last lost event. That deletes its earlier events too. It reads the index of all history, and has no timeout.
+
+Example:
+
+    driftproof set accept-loss --accept-risk`
+}
+
+func (c acceptLossCmd) Run(a *app) error {
+	act, outcome := driftproof.Admin.FindLoss, "Nothing was changed. To trim them, add --accept-risk."
+	if c.AcceptRisk {
+		act, outcome = driftproof.Admin.AcceptLoss, "They have been trimmed."
+	}
+	return a.withClient(func(client *driftproof.Client) error {
+		loss, err := act(client.Admin(), a.ctx)
+		if err != nil {
+			return err
+		} else if loss.Streams == 0 {
+			a.out.printf("No stream lacks an event that it should hold.\n")
+			return nil
+		}
+		rows := [][]any{{"SHARD", "WHOLE_FROM"}}
+		for _, m := range loss.Lost {
+			rows = append(rows, []any{m.Shard, m.Before})
+		}
+		a.out.table(rows)
+		a.out.printf("Streams that have lost events: %d. %s\n", loss.Streams, outcome)
+		return nil
+	})
+}

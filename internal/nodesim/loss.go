@@ -1,0 +1,83 @@
+package nodesim
+
+import (
+	"context"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+)
+
+// loseEvents takes some events from every disk of a set, which is beyond the fault model. Reads may fail, and must never be wrong.
+// Once the operator has accepted the loss, the cluster must be whole, and a feed must be told of every gap.
+func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
+	ctx := context.Background()
+	w.within("appends that no feed has taken", func() { w.appendToAll(d, c) })
+	w.locked(func() {
+		nodes := storm{w, d}.someSet()
+		lost := pick(d, w.chooseLoss(d, nodes[0], catalog.Dir), w.chooseLoss(d, nodes[0], bundlelog.Dir), func(string) bool { return true })
+		for _, n := range nodes {
+			n.kill(false)
+			for _, name := range n.data.Files() {
+				if dir := path.Base(path.Dir(name)); (dir == catalog.Dir || dir == bundlelog.Dir) && lost(name) {
+					w.notef("%v loses %s: %v", n, name, n.data.Remove(name))
+				}
+			}
+		}
+	})
+	w.sleep(5 * time.Second)
+	for _, shard := range allShards {
+		short, cancel := clock.WithTimeout(ctx, w.observer, time.Second)
+		w.read(short, "a reader after the loss", c, shard, driftproof.ReadOptions{}, nil)
+		cancel()
+	}
+	w.within("the loss to be accepted", func() {
+		o := operator{w: w, p: w.observer, c: c, dice: d}
+		var loss driftproof.Loss
+		o.insist("find the loss", func(ctx context.Context) (err error) {
+			loss, err = c.Admin().FindLoss(ctx)
+			return err
+		}, driftproof.ErrRefused)
+		status, err := c.Admin().Status(ctx)
+		if w.must(err, "asking for the status"); loss.Streams > 0 && status.Health == driftproof.Healthy {
+			w.failf("the status is healthy, and these events are lost: %v", loss.Lost)
+		}
+		w.notef("lost: %v; the status says %v", loss.Lost, status.Reasons)
+		for _, m := range loss.Lost {
+			w.ledger.with(m.Shard, func(s *stream) { s.asked = max(s.asked, m.Before) })
+		}
+		o.insist("accept the loss", func(ctx context.Context) error {
+			_, err := c.Admin().AcceptLoss(ctx)
+			return err
+		}, driftproof.ErrRefused)
+	})
+	w.within("the cluster to be healthy after the loss", w.awaitHealth)
+	w.within("appends after the loss", func() { w.appendToAll(d, c) })
+	w.within("reads after the loss", func() {
+		for _, shard := range allShards {
+			w.read(ctx, "a reader after the loss", c, shard, driftproof.ReadOptions{}, nil)
+		}
+		feed.finish(c)
+		for w.cluster.verify(ctx, c) != nil {
+			w.sleep(time.Second)
+		}
+	})
+}
+
+// chooseLoss picks a node's bundle logs, or the runs that overlap one of its runs.
+func (w *world) chooseLoss(d dice, n *node, dir string) (lost func(name string) bool) {
+	inDir := func(name string) bool { return path.Base(path.Dir(name)) == dir }
+	files := slices.DeleteFunc(n.data.Files(), func(name string) bool { return !inDir(name) })
+	if dir != catalog.Dir || len(files) == 0 {
+		return inDir
+	}
+	chosen, _ := catalog.ParseFile(path.Base(pick(d, files...)))
+	return func(name string) bool {
+		r, _ := catalog.ParseFile(path.Base(name))
+		return r.After < chosen.Through && chosen.After < r.Through
+	}
+}

@@ -1,0 +1,237 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// History that is gone from every disk of its set leaves holes in streams, and a stream has none. So accepting the loss
+// trims each stream through its last lost event. Only then do the nodes store stand-ins, with which they go on.
+// See journal/accepting-a-loss.md.
+
+const (
+	// Nodes are asked one after another, while runs take the place of bundles. So a piece is lost only if two surveys
+	// miss it, with enough time between them for a node to sort what it has.
+	surveyPause = 3 * time.Second
+	// An answer names at most so many streams.
+	maxLostNamed = 1000
+)
+
+// lostPiece is a run or a bundle that no node has. Its Spans are what feeds must be told there.
+type lostPiece struct {
+	set wire.SetID
+	storage.Holding
+}
+
+// heldStretch is consecutive events of a stream that some node has. The first is in the piece `in`.
+type heldStretch struct {
+	first, end wire.Seq
+	in         run.Extent
+	set        wire.SetID
+}
+
+// survey is what all nodes hold, as against one state.
+type survey struct {
+	sources []source
+	ends    []wire.Seq // by stream
+	held    [][]heldStretch
+	lost    []lostPiece
+}
+
+// acceptLoss returns the streams that have lost events. With dryRun it changes nothing.
+func (r *Replica) acceptLoss(s *standing, dryRun bool) (*pb.StorageSet, error) {
+	ctx := s.ctx // a survey reads every index, and may outlast its request
+	found, err := r.surveyTwice(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	answer, trims := new(pb.StorageSet), new(pb.TrimMany)
+	for id := range wire.ShardID(len(found.ends)) {
+		before := r.markGap(ctx, found, id)
+		if before <= r.firstKept(id) {
+			continue
+		}
+		name := string(r.appendName(nil, id))
+		if answer.LostStreams++; answer.LostStreams <= maxLostNamed {
+			answer.Lost = append(answer.Lost, &pb.MissedEvents{Shard: name, Before: uint64(before)})
+		}
+		if trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(before)); !dryRun {
+			r.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream is trimmed", "shard", name, "before", before)
+		}
+	}
+	if dryRun {
+		return answer, nil
+	}
+	for i := 0; i < len(trims.ShardIds); i += trimBatch {
+		end := min(i+trimBatch, len(trims.ShardIds))
+		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end]}
+		if err := r.submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
+			return nil, err
+		}
+	}
+	for _, piece := range found.lost {
+		if err := r.onEachNode(found.sources[piece.set], func(n storage.Salvager) error { return n.StandIn(ctx, piece.set, piece.Holding) }); err != nil {
+			return nil, err
+		}
+	}
+	return answer, nil
+}
+
+func (r *Replica) holders(id wire.ShardID) []wire.SetID {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.Holders(id)
+}
+
+func (r *Replica) onEachNode(src source, do func(storage.Salvager) error) error {
+	for _, m := range sets.Nodes(src.state) {
+		if err := do(r.storageNode(m)); err != nil {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "every node must take part, even if on an empty folder, and node %d of set %d did not: %v", m.GetId(), src.set, err)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) surveyTwice(ctx context.Context, s *standing) (*survey, error) {
+	first, err := r.survey(ctx, s)
+	if err != nil || len(first.lost) == 0 {
+		return new(survey), err
+	}
+	if clock.Sleep(ctx, r.cfg.Clock, surveyPause) != nil {
+		return nil, r.unavailable("is no longer the leader")
+	}
+	second, err := r.survey(ctx, s)
+	if err == nil && !slices.EqualFunc(first.lost, second.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
+		return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the nodes are still finding events: try again")
+	}
+	return second, err
+}
+
+func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
+	v := new(survey)
+	var verdicts [][]*pb.Verdict
+	var archived [][]string
+	if _, err := r.viewAs(s, func(m *state.Machine) error {
+		v.sources, v.ends, v.held = allSources(m), make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards())
+		for id := range v.ends {
+			_, v.ends[id] = m.Bounds(wire.ShardID(id))
+		}
+		for _, src := range v.sources {
+			verdicts, archived = append(verdicts, m.Verdicts(src.set, 0)), append(archived, archivedRuns(m, src.set))
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	for set, src := range v.sources {
+		runs, bundles := map[run.Extent]bool{}, map[uint64]bool{}
+		if err := r.onEachNode(src, func(n storage.Salvager) error {
+			return n.Survey(ctx, src.set, src.at.Index, func(h storage.Holding) {
+				if h.Bundle {
+					bundles[h.Through] = true
+				} else {
+					runs[h.Extent] = true
+				}
+				v.add(src.set, h)
+			})
+		}); err != nil {
+			return nil, err
+		}
+		v.findLost(src, slices.Collect(maps.Keys(runs)), bundles, verdicts[set])
+		for _, name := range archived[set] {
+			info, _ := run.ParseName(name)
+			if slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.set && p.After < info.Through && info.After < p.Through }) {
+				return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", name, set)
+			}
+		}
+	}
+	return v, nil
+}
+
+// add joins a piece's stretches with those that they touch.
+func (v *survey) add(set wire.SetID, h storage.Holding) {
+	for _, span := range h.Spans {
+		if int(span.Shard) >= len(v.ends) || span.First >= v.ends[span.Shard] {
+			continue // it is newer than the state
+		}
+		joined := heldStretch{span.First, span.End, h.Extent, set}
+		apart := slices.DeleteFunc(v.held[span.Shard], func(o heldStretch) bool {
+			if o.end < span.First || span.End < o.first {
+				return false
+			} else if o.first < joined.first {
+				joined.first, joined.in, joined.set = o.first, o.in, o.set
+			}
+			joined.end = max(joined.end, o.end)
+			return true
+		})
+		v.held[span.Shard] = append(apart, joined)
+	}
+}
+
+// findLost adds the holes between a set's sealed runs, and then the verdicts whose bundles nothing holds.
+func (v *survey) findLost(src source, runs []run.Extent, bundles map[uint64]bool, verdicts []*pb.Verdict) {
+	sealed := src.state.GetSealed()
+	runs = append(runs, run.Extent{After: sealed, Through: sealed, AfterDigest: src.state.GetSealedDigest(), Digest: src.state.GetSealedDigest()})
+	slices.SortFunc(runs, func(a, b run.Extent) int { return cmp.Compare(a.After, b.After) })
+	reached := run.Extent{Through: state.Origin}
+	for _, r := range runs {
+		if r.After > reached.Through && r.After <= sealed {
+			hole := run.Extent{After: reached.Through, AfterDigest: reached.Digest, Through: r.After, Digest: r.AfterDigest}
+			v.lost = append(v.lost, lostPiece{src.set, storage.Holding{Extent: hole}})
+		}
+		if r.Through > reached.Through {
+			reached = r
+		}
+	}
+	for _, verdict := range verdicts {
+		index := verdict.GetIndex()
+		inRun := slices.ContainsFunc(runs, func(r run.Extent) bool { return r.After < index && index <= r.Through })
+		if len(verdict.GetName()) > 0 && !bundles[index] && !inRun {
+			v.lost = append(v.lost, lostPiece{src.set, storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
+		}
+	}
+}
+
+// markGap returns the number from which a stream is whole, or 0 if no lost piece can have held any of it. In each set that may
+// have held it, it marks the last lost piece before that event, so that a feed learns of the gap before it goes on.
+func (r *Replica) markGap(ctx context.Context, v *survey, id wire.ShardID) (before wire.Seq) {
+	whole, index := heldStretch{first: v.ends[id]}, uint64(math.MaxUint64)
+	if i := slices.IndexFunc(v.held[id], func(s heldStretch) bool { return s.end >= v.ends[id] }); i >= 0 {
+		whole, index = v.held[id][i], v.held[id][i].in.Through
+	}
+	if whole.first <= 1 {
+		return 0
+	}
+	holders := r.holders(id)
+	// If the slot has moved, another set's lost pieces may lie beside the run that has the event.
+	if len(holders) > 1 && whole.in.Through > whole.in.After+1 {
+		src := v.sources[whole.set]
+		_ = r.ask(ctx, src, false, func(h storage.History) error { // or else a feed is told later in that run's time
+			return h.Read(ctx, storage.At{Index: index, Digest: whole.in.Digest}, id, whole.first, whole.first+1, index, func(e storage.Event) bool {
+				index = e.Index
+				return false
+			})
+		})
+	}
+	for _, set := range holders {
+		for i, p := range slices.Backward(v.lost) {
+			if p.set == set && p.After+1 < index {
+				v.lost[i].Spans, before = append(p.Spans, run.Span{Shard: id, First: whole.first - 1, End: whole.first}), whole.first
+				break
+			}
+		}
+	}
+	return before
+}

@@ -1,0 +1,219 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Salvager is what a node does when an operator accepts that some history is gone from every disk of its set.
+type Salvager interface {
+	// Survey yields what the node's own disk holds of a set, once it has been fed through an index. It may repeat itself.
+	Survey(ctx context.Context, set wire.SetID, through uint64, yield func(Holding)) error
+	// StandIn stores something in the place of a lost piece. It holds no event, and only tells feeds of the Spans' ends.
+	StandIn(ctx context.Context, set wire.SetID, lost Holding) error
+}
+
+// Holding is a run, or a verdict's bundle, with some of its streams' stretches.
+type Holding struct {
+	// A bundle's Extent is its log entry, with no digests.
+	run.Extent
+	Bundle bool
+	// Spans have only their Shard, First and End.
+	Spans []run.Span
+}
+
+// spansAtOnce keeps a Holding well within a frame.
+const spansAtOnce = 16 << 10
+
+// Survey implements Salvager.
+func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield func(Holding)) error {
+	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
+		return s.attempt(ctx, func(l *layout) error {
+			s.mu.Lock()
+			runs, ready := s.catalog.Runs(), s.chain.Current && s.chain.Known >= through
+			_, refuted := s.chain.Judge(runs)
+			s.mu.Unlock()
+			if !ready {
+				return unavailable(errors.New("it has not been given the whole ledger"))
+			}
+			for _, r := range runs {
+				if slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) {
+					continue
+				}
+				if err := s.surveyRun(ctx, r, yield); err != nil {
+					return err
+				}
+			}
+			return s.surveyBundles(ctx, l, yield)
+		})
+	})
+}
+
+func (s *set) surveyRun(ctx context.Context, r catalog.Run, yield func(Holding)) error {
+	spans, err := s.seek(ctx, r, scan, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer spans.Close()
+	h := Holding{Extent: r.Extent}
+	for spans.Next() && ctx.Err() == nil {
+		if h.Spans = append(h.Spans, spans.Span()); len(h.Spans) == spansAtOnce {
+			yield(h)
+			h.Spans = nil
+		}
+	}
+	if err := errors.Join(spans.Err(), ctx.Err()); err != nil {
+		return err
+	}
+	yield(h)
+	return nil
+}
+
+func (s *set) surveyBundles(ctx context.Context, l *layout, yield func(Holding)) error {
+	var u window.Unpacked
+	for _, w := range l.windows {
+		for _, v := range w.Verdicts(l.chain.Sealed, w.Header().Through) {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			} else if !window.HasBundle(v) || u.Unpack(v, s.loadLocal) != nil {
+				continue
+			}
+			h := Holding{Extent: run.Extent{After: v.GetIndex() - 1, Through: v.GetIndex()}, Bundle: true}
+			for a := range u.Appends {
+				h.Spans = append(h.Spans, run.Span{Shard: a.Shard, First: a.Seq, End: a.Seq + wire.Seq(a.Count)})
+			}
+			yield(h)
+		}
+	}
+	return nil
+}
+
+// StandIn implements Salvager.
+func (n *Node) StandIn(ctx context.Context, id wire.SetID, lost Holding) error {
+	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
+		if lost.Bundle {
+			return s.standInForBundle(lost)
+		}
+		// At the top level it is merged with nothing, and later runs are counted off from its end.
+		lost.Level = topLevel
+		now := s.serviceTime()
+		draft, err := s.write(ctx, run.Contents{Header: run.Header{Extent: lost.Extent, StartMilli: now, EndMilli: now},
+			Spans: &marks{Holding: lost}, Ended: func(func(wire.Range, error) bool) {}}, func() {})
+		if err != nil {
+			return err
+		}
+		return s.install(draft)
+	})
+}
+
+// standInForBundle gives each stream one empty event. That has been trimmed, so no reader gets it, and a feed reports it as missed.
+func (s *set) standInForBundle(lost Holding) error {
+	v, _ := s.layout.Load().verdict(lost.Through)
+	if v == nil {
+		return nil // it has been sealed, with a peer's stand-in
+	}
+	var b wire.BundleBuilder
+	for _, span := range lost.Spans {
+		addRebuilt(&b, v, span.Shard, Event{Seq: span.End - 1, Token: 1})
+	}
+	return s.storeRebuilt(v, &b)
+}
+
+// marks is a run.Cursor over a Holding's spans, as trimmed ones.
+type marks struct {
+	Holding
+	taken int
+}
+
+func (m *marks) Next() bool {
+	m.taken++
+	return m.taken <= len(m.Spans)
+}
+
+func (m *marks) Span() run.Span {
+	span := m.Spans[m.taken-1]
+	span.LastIndex, span.Trimmed = m.Through, true
+	return span
+}
+
+func (*marks) Events() ([]Event, error) { return nil, nil }
+func (*marks) Err() error               { return nil }
+func (*marks) Close()                   {}
+
+func appendHolding(b []byte, h Holding) []byte {
+	var bundle uint64
+	if h.Bundle {
+		bundle = 1
+	}
+	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, bundle)
+	for _, span := range h.Spans {
+		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End))
+	}
+	return b
+}
+
+func parseHolding(b []byte) (h Holding, _ error) {
+	r := varint.Reader{Rest: b}
+	h.After, h.Through, h.AfterDigest, h.Digest, h.Bundle = r.Next(), r.Next(), r.Next(), r.Next(), r.Next() == 1
+	for len(r.Rest) > 0 && !r.Bad {
+		h.Spans = append(h.Spans, run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next())})
+	}
+	if r.Bad {
+		return h, fmt.Errorf("%w: a list of held events is cut short", wire.ErrGarbled)
+	}
+	return h, nil
+}
+
+// Survey implements Salvager.
+func (r *Remote) Survey(ctx context.Context, id wire.SetID, through uint64, yield func(Holding)) error {
+	return r.do(ctx, rpc.Call{Type: typeSurvey, Request: varint.Append(nil, uint64(id), through), Frame: func(_ *rpc.Conn, _ wire.Type, body []byte) error {
+		h, err := parseHolding(body)
+		if err == nil {
+			yield(h)
+		}
+		return err
+	}})
+}
+
+// StandIn implements Salvager.
+func (r *Remote) StandIn(ctx context.Context, id wire.SetID, lost Holding) error {
+	return r.do(ctx, rpc.Call{Type: typeStandIn, Request: appendHolding(varint.Append(nil, uint64(id)), lost)})
+}
+
+func (n *Node) serveSalvage(ctx context.Context, c *rpc.Conn, t wire.Type, request []byte) error {
+	r := varint.Reader{Rest: request}
+	id := wire.SetID(r.Next())
+	if t == typeStandIn {
+		lost, err := parseHolding(r.Rest)
+		if err != nil {
+			return err
+		}
+		return n.StandIn(ctx, id, lost)
+	}
+	// A caller that misses a frame has lost the connection, and so gets no result.
+	return n.Survey(ctx, id, r.Next(), func(h Holding) { _ = c.Send(typeBytes, appendHolding(nil, h)) })
+}
+
+// addRebuilt adds an event to a bundle that stands in for a verdict's, at a place that the verdict does not skip.
+func addRebuilt(b *wire.BundleBuilder, v *pb.Verdict, shard wire.ShardID, e Event) {
+	for _, skipped := slices.BinarySearch(v.GetSkipped(), uint32(b.Len())); skipped; _, skipped = slices.BinarySearch(v.GetSkipped(), uint32(b.Len())) {
+		b.Add(new(wire.Append), nil)
+	}
+	b.Add(&wire.Append{Shard: shard, Token: e.Token, Seq: e.Seq, Count: 1}, wire.AppendEvent(nil, e.Data))
+}
+
+func (s *set) storeRebuilt(v *pb.Verdict, b *wire.BundleBuilder) error {
+	body, stored := b.AppendStored(nil), make(chan error, 1)
+	s.log.Append(rebuiltName(v), wire.BundleSum(body), body, func(err error) { stored <- err })
+	return <-stored
+}
