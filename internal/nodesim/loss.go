@@ -61,8 +61,11 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		for _, shard := range allShards {
 			w.read(ctx, "a reader after the loss", c, shard, driftproof.ReadOptions{}, nil)
 		}
-		feed.finish(c)
-		for w.cluster.verify(ctx, c) != nil {
+	})
+	w.within("the feed to pass the loss", func() { feed.finish(c) })
+	w.within("the nodes to agree after the loss", func() {
+		for err := w.cluster.verify(ctx, c); err != nil; err = w.cluster.verify(ctx, c) {
+			w.notef("verify: %v", err)
 			w.sleep(time.Second)
 		}
 	})
