@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -16,6 +17,10 @@ type door struct {
 	term     uint64
 	leader   *server
 	inFlight []*bundle
+
+	pipeline *sets.Pipeline[*parcel] // nil until it has heard of set 0
+	quorum   sets.Quorum
+	layoutAt uint64
 }
 
 // bundle is an entry on its way to the log.

@@ -27,8 +27,8 @@ var faults = []fault{
 	{"slow apply", func(w *world) { w.victim().slowUntil = w.now + w.outage() }},
 	{"failed sync", func(w *world) { w.victim().disk.FailNextSync() }},
 	{"full disk", (*world).fillDisk},
-	{"wipe", func(w *world) { w.swapDisk(func(s *server) { s.disk = w.newDisk() }) }},
-	{"rollback", func(w *world) { w.swapDisk(func(s *server) { s.disk = pick(w, s.backups...).Clone() }) }},
+	{"wipe", func(w *world) { w.swapDisk((*server).wipe) }},
+	{"rollback", func(w *world) { w.swapDisk((*server).rollBack) }},
 	{"damage", func(w *world) { w.swapDisk((*server).damage) }},
 	{"latent damage", (*world).damageRunning},
 

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wal"
 )
 
@@ -37,7 +39,7 @@ func (h *harm) started(w *world) {
 func (w *world) mayHarm(s *server) bool {
 	others := 0
 	for _, o := range w.servers {
-		if h := o.harm; h != nil && h.through != 0 && o.up && o.view.Sure && o.applied > h.through && len(o.jobs.Damage()) == 0 {
+		if h := o.harm; h != nil && h.through != 0 && o.up && o.view.Sure && o.applied > h.through && len(o.jobs.Damage()) == 0 && o.isWholeThrough(w.ledger.last()) {
 			o.harm = nil
 		}
 		if o != s && o.harm != nil {
@@ -51,11 +53,25 @@ func (w *world) mayHarm(s *server) bool {
 	return true
 }
 
+// isWholeThrough reports whether the server's storage node counts, and has all events through an index.
+func (s *server) isWholeThrough(index uint64) bool {
+	l := s.w.ledger
+	return l.reference.Incarnation(s.id) == s.node.incarnation && s.events.runs.Reach(foundingIndex) >= l.set.GetSealed() &&
+		!slices.ContainsFunc(l.verdicts, func(v *pb.Verdict) bool { return v.GetIndex() <= index && !s.events.has(v) })
+}
+
+func (s *server) wipe() { s.disk, s.events = s.w.newDisk(), newEvents() }
+
+func (s *server) rollBack() {
+	i := s.w.rand.IntN(len(s.backups))
+	s.disk, s.events = s.backups[i].Clone(), s.oldEvents[i].clone()
+}
+
 // backUp copies the disk as it is, perhaps in the middle of a write.
 func (s *server) backUp() {
 	backup := s.disk.Clone()
 	backup.Crash()
-	s.backups = append(s.backups, backup)
+	s.backups, s.oldEvents = append(s.backups, backup), append(s.oldEvents, s.events.clone())
 }
 
 // damage changes or removes a part of one file.

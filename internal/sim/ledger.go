@@ -11,12 +11,16 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// ledger stands outside every process, sees what they do, and checks the promises. It also stands
-// in for the history store.
+// ledger stands outside every process, sees what they do, and checks the promises. It also keeps
+// the events' bytes, of which storage nodes have only the names.
 type ledger struct {
 	w       *world
-	bundles []*bundle // by number
+	bundles []*bundle // by number; nil for a leader's own
 	batches []*batch  // by tag
+
+	stored   map[wire.BundleName][]byte
+	verdicts []*pb.Verdict // all of set 0's, sealed or not
+	set      *pb.SetState
 
 	log     []committed     // by index
 	leaders map[uint64]life // by term
@@ -96,7 +100,7 @@ func (s *stream) lastGrant() *grant {
 func newLedger(w *world) *ledger {
 	return &ledger{
 		w: w, log: make([]committed, foundingIndex+1), reference: state.New(&pb.Genesis{}), streams: map[string]*stream{},
-		leaders: map[uint64]life{}, ended: map[wire.Range]wire.Seq{},
+		leaders: map[uint64]life{}, stored: map[wire.BundleName][]byte{}, ended: map[wire.Range]wire.Seq{},
 	}
 }
 
@@ -156,11 +160,17 @@ func (l *ledger) commit(id entryID, data []byte) {
 		l.ended[wire.Range{Shard: r.Shard, Token: r.Token}] = r.End
 	}
 
+	l.followSet(id.index)
+
 	switch e, _ := wire.ParseEntry(data); {
-	case e.Kind == wire.KindAppends:
-		events, err := out.Bundle.Events(nil)
+	case e.Kind == wire.KindAppends || e.Kind == wire.KindHeads:
+		b := &out.Bundle
+		if e.Kind == wire.KindHeads {
+			b = l.storedBundle(e)
+		}
+		events, err := b.Events(nil)
 		w.check(err, "reading a bundle")
-		for i, a := range out.Bundle.Appends {
+		for i, a := range b.Appends {
 			switch out.Statuses[i] {
 			case wire.Stored:
 				l.store(a, events[:a.Size])

@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/lanes"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -51,6 +52,9 @@ func (r *replica) Changed(v consensus.View) {
 		r.ledIn = v.Term
 		s.w.note("leads", s)
 		r.announce(v.Term)
+		if s.w.setup.windowBytes > 0 {
+			s.after(0, func() { r.steward(v.Term, map[uint64]sets.Report{}) })
+		}
 	}
 }
 
@@ -59,7 +63,17 @@ func (r *replica) announce(term uint64) {
 		for _, d := range s.w.doors() {
 			s.w.send(&s.process, d.process, func() { d.follow(s, term) })
 		}
+		r.announceLayout()
 		s.after(announceEvery, func() { r.announce(term) })
+	}
+}
+
+func (r *replica) announceLayout() {
+	if s := r.server; r.machine != nil {
+		index, set := r.applied, r.machine.Layout().GetSets()[0]
+		for _, k := range s.w.workers {
+			s.w.send(&s.process, &k.process, func() { k.door.hearLayout(index, set) })
+		}
 	}
 }
 
@@ -96,6 +110,7 @@ func (r *replica) Restore(index uint64, from io.Reader) error {
 	}
 	r.machine, err = state.Load(bytes.NewReader(snapshot))
 	r.applied = index
+	r.server.node.feed()
 	return err
 }
 
@@ -109,7 +124,7 @@ func (r *replica) Apply(entries []consensus.Entry) {
 		r.applied, out.Quiet = e.Index, e.Term != r.ledIn
 		s.w.check(r.machine.Apply(e.Index, e.Data, out), "applying an entry")
 		s.w.ledger.applied(s, entryID{e.Index, e.Term}, e.Data, out.Statuses)
-		if !out.Quiet {
+		if s.node.feed(); !out.Quiet {
 			r.answer(e)
 		}
 		if s.w.setup.snapshotsAt(e.Index) {
@@ -126,7 +141,10 @@ func (r *replica) answer(applied consensus.Entry) {
 		return
 	}
 	r.lanes.Applied(applied.Term, e.Kind, len(applied.Data))
-	if e.Kind != wire.KindTick && e.Kind != wire.KindDeal {
+	if out.Sets {
+		r.announceLayout()
+	}
+	if e.Kind != wire.KindTick && e.Kind != wire.KindDeal && w.ledger.bundles[e.Number] != nil {
 		b, answer := w.ledger.bundles[e.Number], results{slices.Clone(out.Statuses), out.Responses}
 		for i, status := range answer.statuses {
 			if status == wire.Repeated { // the ledger has compared the bytes

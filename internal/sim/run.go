@@ -32,6 +32,11 @@ type setup struct {
 	// they also stray to servers that are behind, which is safe but can cost a renewal's time.
 	exactRoutes bool
 
+	// stored is the share of the bundles that go to the storage nodes, and do not ride with their heads. With
+	// no windowBytes, set 0 is never given members.
+	stored      float64
+	windowBytes uint64
+
 	workEvery time.Duration
 	// politeness is the chance that a worker heeds a recall at each step, and fickleness that it lets go unasked.
 	politeness, fickleness float64
@@ -95,6 +100,8 @@ func (w *world) randomSetup() setup {
 		sync:          pick(w, 200*time.Microsecond, 3*time.Millisecond, 30*time.Millisecond),
 		wildClocks:    w.chance(0.4),
 		audit:         0.002,
+		stored:        pick(w, 0, 0.5, 1, 1),
+		windowBytes:   pick[uint64](w, 8<<10, 64<<10),
 		workEvery:     pick(w, 50*time.Millisecond, 150*time.Millisecond),
 		politeness:    pick(w, 0, 0.5, 1),
 		fickleness:    pick(w, 0.1, 1),
@@ -202,6 +209,21 @@ func (w *world) demandProgress() {
 	})
 	last := w.ledger.last()
 	w.await(func() string { return w.laggard(last + 1) })
+	w.await(w.unsealed)
+}
+
+// unsealed says what set 0 has yet to do.
+func (w *world) unsealed() string {
+	v, leader := w.ledger.reference.Sets()[0], w.leader()
+	if leader == nil || len(v.GetNext()) > 0 || len(v.GetMembers()) != len(leader.view.Members) || len(v.Cuts) > 0 {
+		return "set 0 does not follow the voters, or does not seal"
+	}
+	for _, m := range v.GetMembers() {
+		if s := w.servers[m.GetId()-1]; !s.isWholeThrough(w.ledger.last()) {
+			return s.name + " lacks events"
+		}
+	}
+	return ""
 }
 
 // laggard names a member that is not a sure, undamaged voter that has applied an entry.

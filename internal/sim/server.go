@@ -28,7 +28,9 @@ type server struct {
 	seeds []*pb.Member
 
 	disk, memory *disk.Mem // the data folder and the witness's
+	events       *events   // the part of the data folder that the storage node has
 	backups      []*disk.Mem
+	oldEvents    []*events // as of each backup
 	harm         *harm
 	robbed       []robbery
 	// hungUntil delays the disk's jobs, and slowUntil the application's.
@@ -38,6 +40,7 @@ type server struct {
 
 	core *consensus.Core
 	jobs *consensus.Disk
+	node *storageNode
 	replica
 }
 
@@ -48,7 +51,7 @@ func (w *world) newDisk() *disk.Mem { return disk.NewMem(rand.New(rand.NewPCG(w.
 // addServer makes a machine with an empty disk.
 func (w *world) addServer(seeds []*pb.Member) *server {
 	id := uint64(len(w.servers) + 1)
-	s := &server{process: w.newProcess(fmt.Sprint("server ", id)), id: id, seeds: seeds, disk: w.newDisk(), memory: w.newDisk()}
+	s := &server{process: w.newProcess(fmt.Sprint("server ", id)), id: id, seeds: seeds, disk: w.newDisk(), memory: w.newDisk(), events: newEvents()}
 	w.servers = append(w.servers, s)
 	return s
 }
@@ -83,6 +86,7 @@ func (s *server) start() {
 	w := s.w
 	s.setUp(true)
 	s.replica = replica{server: s}
+	s.startStorage()
 	var err error
 	s.core, s.jobs, err = consensus.Open(consensus.CoreConfig{
 		ID: s.id, Seeds: s.seeds, FS: s.disk, Witness: witnessFS{s.memory, s.disk}, Nonce: w.rand.Uint64() | 1,

@@ -34,6 +34,9 @@ func options() Options {
 	return Options{Trace: os.Stdout, Messages: *tracing > 1}
 }
 
+// heapLimit allows for the garbage of every core's run.
+func heapLimit() uint64 { return 4<<30 + uint64(runtime.GOMAXPROCS(0))*256<<20 }
+
 // runWatched runs a seed. A loop inside one call of the code under test would never return to the
 // simulation, so this ends the program instead, with the seed and all stacks.
 func runWatched(seed uint64) Result {
@@ -45,7 +48,7 @@ func runWatched(seed uint64) Result {
 			return r
 		case <-time.After(time.Second):
 			var memory runtime.MemStats
-			if runtime.ReadMemStats(&memory); memory.HeapAlloc > 4<<30 || seconds > 300 && *tracing == 0 {
+			if runtime.ReadMemStats(&memory); memory.HeapAlloc > heapLimit() || seconds > 300 && *tracing == 0 {
 				debug.SetTraceback("all")
 				panic(fmt.Sprintf("seed %d does not end, and %d MiB are in use", seed, memory.HeapAlloc>>20))
 			}
@@ -88,6 +91,7 @@ func TestSeeds(t *testing.T) {
 		"append stored", "append repeated", "append fenced", "append out of order", "settled as stored", "settled as not stored",
 		"suspended", "resumed", "recalled", "lost", "read", "audit",
 		"catches up from a snapshot", "starts damaged", "dies in a write", "exits", "is replaced",
+		"stored bundle", "fetches a bundle", "sorts", "checks a run", "copies a run", "sealed", "drops bundles",
 	} {
 		if counts[what] == 0 && *seedCount >= 400 {
 			t.Errorf("no seed reached: %s", what)

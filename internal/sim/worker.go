@@ -83,7 +83,7 @@ func (k *worker) step(f func()) {
 	k.w.ledger.holding(k)
 	if acks := k.acks; len(acks) > 0 {
 		k.acks = nil
-		k.door.submit(func(number uint64) []byte { return k.outgoing.Finish(nil, number) }, func(r results) {
+		k.door.sendAppends(&k.outgoing, func(r results) {
 			k.step(func() {
 				for i, ack := range acks {
 					ack.Status = r.statuses[i]

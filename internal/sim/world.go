@@ -1,8 +1,8 @@
 // Package sim runs a whole cluster and its workers in one goroutine, from one seed.
 //
 // The code under test is the production code: the consensus core, the log on an in-memory disk, the
-// state machine, the lanes and the client's core. The simulation supplies what they leave out:
-// time, the network, and thin stand-ins for the front door and the history store. A ledger outside
+// state machine, the lanes, the client's core, and the cores of a door's pipeline, the leader's steward and a storage node.
+// The simulation supplies what they leave out: time, the network, and what carries out their decisions. A ledger outside
 // all processes checks the promises at every step. After the faults, everything is healed and must
 // make progress.
 package sim
