@@ -15,6 +15,9 @@ import (
 // A feeder of an earlier term is ignored until the later one has been silent for this long. A vouch can lower terms.
 const deposedFor = 5 * time.Second
 
+// A node remembers the digests of at least so many verdicts, which is half a minute of a busy set.
+const passedVerdicts = 1 << 16
+
 // ledger is a node's copy of a set's ledger. It needs the set's lock.
 type ledger struct {
 	state *pb.SetState // nil until the set is fed
@@ -29,6 +32,8 @@ type ledger struct {
 	logged uint64
 	// sealable is the planner's latest word.
 	sealable run.Cut
+	// passed has the latest verdicts' marks, and outlasts their windows.
+	passed []At
 }
 
 // held is a window that the node holds.
@@ -105,7 +110,7 @@ func (s *set) contradicts(u *pb.LedgerUpdate) bool {
 // restart forgets every verdict. Runs must hold all that is sealed.
 func (s *set) restart(state *pb.SetState) {
 	sealed, digest := state.GetSealed(), state.GetSealedDigest()
-	s.ledger = ledger{digest: digest, logged: sealed, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
+	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
 		windows: []*held{{Window: window.Window{After: sealed, AfterDigest: digest}}}}
 	if digest == 0 {
 		s.chain.Undigested = sealed
@@ -116,6 +121,9 @@ func (s *set) restart(state *pb.SetState) {
 func (s *set) add(v *pb.Verdict, now clock.Instant) {
 	open := s.windows[len(s.windows)-1]
 	open.Add(v)
+	if s.passed = append(s.passed, At{v.GetIndex(), v.GetDigest()}); len(s.passed) == 2*passedVerdicts {
+		s.passed = slices.Delete(s.passed, 0, passedVerdicts)
+	}
 	if s.digest == 0 {
 		s.chain.Undigested = v.GetIndex() - 1
 	}

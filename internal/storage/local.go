@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -93,7 +95,12 @@ func (h local) sharesHistory(at At) error {
 	if r, ok := l.runs.Next(at.Index - 1); ok && r.Through == at.Index && r.Digest == at.Digest {
 		return nil
 	}
-	return unavailable(fmt.Errorf("the asking server is at log entry %d, far behind this node", at.Index))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, found := slices.BinarySearchFunc(s.passed, at, func(a, b At) int { return cmp.Compare(a.Index, b.Index) }); found && s.passed[i] == at {
+		return nil
+	}
+	return unavailable(fmt.Errorf("the asking server is at log entry %d, far behind this node or in another history", at.Index))
 }
 
 func (h local) reach(ctx context.Context, at At) (*set, error) {
