@@ -109,7 +109,7 @@ func (o operator) replaceNode(s *set) {
 
 func (o operator) removeSet(s *set) {
 	c := o.w.cluster
-	o.insist(fmt.Sprint("remove set ", s.id), func(ctx context.Context) error { return o.c.Admin().RemoveSet(ctx, s.id) })
+	o.insist(fmt.Sprint("remove set ", s.id), func(ctx context.Context) error { return o.c.Admin().RemoveSet(ctx, s.id) }, driftproof.ErrRefused)
 	o.awaitSet(s, func(now driftproof.StorageSet) bool { return now.State == driftproof.SetRemoved })
 	for _, n := range c.nodesOf(s) {
 		n.retire()

@@ -50,7 +50,7 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield 
 				if slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) {
 					continue
 				}
-				if err := s.surveyRun(ctx, r, yield); err != nil {
+				if err := s.surveyRun(ctx, r, r.Through > l.chain.Sealed, yield); err != nil {
 					return err
 				}
 			}
@@ -59,12 +59,18 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield 
 	})
 }
 
-func (s *set) surveyRun(ctx context.Context, r catalog.Run, yield func(Holding)) error {
+// surveyRun also makes an unsealed run's missing bundles again, since the peers cannot check it without them.
+func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, yield func(Holding)) error {
 	spans, err := s.seek(ctx, r, scan, 0, 0)
 	if err != nil {
 		return err
 	}
 	defer spans.Close()
+	if unsealed {
+		if err := (job{set: s, ctx: ctx, progressed: func() {}}).rebuildBundles(r, spans.handle); err != nil {
+			return err
+		}
+	}
 	h := Holding{Extent: r.Extent}
 	for spans.Next() && ctx.Err() == nil {
 		if h.Spans = append(h.Spans, spans.Span()); len(h.Spans) == spansAtOnce {
