@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/transport"
@@ -100,7 +100,11 @@ func TestARevokedKeyGetsNoEventsThatItWasWaitingFor(t *testing.T) {
 			answers <- err
 		}()
 	}
-	time.Sleep(100 * time.Millisecond) // if they come later, the test only shows less
+	r.until("both wait", func() bool {
+		r.followers.mu.Lock()
+		defer r.followers.mu.Unlock()
+		return len(r.followers.streams) > 0 && r.feeds.Load() > 0
+	})
 	r.call(&pb.Request{Body: &pb.Request_RevokeKey{RevokeKey: &pb.RevokeKeyRequest{Id: k.GetId()}}})
 	r.append(l, 1, "x")
 	for range 2 {
@@ -141,7 +145,7 @@ func TestManyReadsAtOnceDoNotOverflowASlowDoor(t *testing.T) {
 			requests = wire.AppendFrame(requests, wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, id), req))
 		}
 		must(conn.Write(requests))
-		time.Sleep(time.Second) // the door is slow
+		r.until("the replies wait for the door", pagesWaitForADoor)
 		frames := wire.NewReader(conn)
 		for i := range pages {
 			if _, _, err := frames.Next(); err != nil {
@@ -149,4 +153,12 @@ func TestManyReadsAtOnceDoNotOverflowASlowDoor(t *testing.T) {
 			}
 		}
 	}
+}
+
+// pagesWaitForADoor reports whether some pages wait for a door to take the earlier ones, and none is being made.
+func pagesWaitForADoor() bool {
+	stacks := make([]byte, 16<<20)
+	all := string(stacks[:runtime.Stack(stacks, true)])
+	pages := strings.Count(all, "asked.sendPage(")
+	return pages > 0 && pages == strings.Count(all, "(*Outbox).WaitBelow(")
 }
