@@ -3,6 +3,7 @@ package nodesim
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -52,6 +53,7 @@ func (w *world) play() {
 	w.calm()
 	w.spawn("the cluster to be healthy", w.awaitHealth)
 	w.settle()
+	w.checkStaysWhole()
 	w.notef("the load ends")
 	for _, k := range w.workers {
 		k.stopped = w.await(k.name + " to stop")
@@ -147,6 +149,22 @@ func (w *world) awaitHealth() {
 	operator{w: w}.awaitStatus(func(s driftproof.Status) bool {
 		return s.Health == driftproof.Healthy && len(s.Members) == len(w.cluster.servers()) && w.cluster.harmed == nil
 	})
+}
+
+// checkStaysWhole requires that load alone does not make the status say that a node lacks events.
+func (w *world) checkStaysWhole() {
+	if slices.Contains(w.setup.Faults, "failed sync") { // one may be yet to come
+		return
+	}
+	w.within("the cluster to be healthy after the last command", w.awaitHealth)
+	for range 4 {
+		w.sleep(300 * time.Millisecond)
+		w.locked(func() {
+			if reasons := strings.Join(w.cluster.status.Reasons, "; "); strings.Contains(reasons, "is copying") {
+				w.failf("with no fault, the status says: %s", reasons)
+			}
+		})
+	}
 }
 
 func (c *cluster) everHarmed() (harmed bool) {

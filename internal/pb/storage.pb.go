@@ -617,6 +617,8 @@ type SetReport struct {
 	Known uint64 `protobuf:"varint,2,opt,name=known,proto3" json:"known,omitempty"`
 	// Its disk holds every event through this index, synced.
 	Complete uint64 `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The same, if the bundles of sealed windows count, whose runs it is about to copy. A restart would forget their verdicts.
+	Held uint64 `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`
 	// It has synced runs from `sealed` through this cut, which it sorted or checked itself.
 	Sealable       uint64 `protobuf:"varint,4,opt,name=sealable,proto3" json:"sealable,omitempty"`
 	SealableDigest uint64 `protobuf:"fixed64,5,opt,name=sealable_digest,json=sealableDigest,proto3" json:"sealable_digest,omitempty"`
@@ -684,6 +686,13 @@ func (x *SetReport) GetKnown() uint64 {
 func (x *SetReport) GetComplete() uint64 {
 	if x != nil {
 		return x.Complete
+	}
+	return 0
+}
+
+func (x *SetReport) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
 	}
 	return 0
 }
@@ -1266,11 +1275,12 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"free_bytes\x18\x04 \x01(\x04R\tfreeBytes\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1d\n" +
 	"\n" +
-	"log_erased\x18\x14 \x01(\x04R\tlogErased\"\xd3\x03\n" +
+	"log_erased\x18\x14 \x01(\x04R\tlogErased\"\xe7\x03\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\x04R\x05known\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
+	"\x04held\x18\x0e \x01(\x04R\x04held\x12\x1a\n" +
 	"\bsealable\x18\x04 \x01(\x04R\bsealable\x12'\n" +
 	"\x0fsealable_digest\x18\x05 \x01(\x06R\x0esealableDigest\x12\x12\n" +
 	"\x04runs\x18\x06 \x01(\x04R\x04runs\x12\x1b\n" +

@@ -59,7 +59,7 @@ func (r *Replica) eachSet(n *storageNode, work func(_ *standing, _ wire.SetID, l
 		if s.Leading && !lists(v, r.cfg.ID) {
 			i := slices.IndexFunc(v.GetMembers(), func(m *pb.SetMember) bool {
 				report := r.storageNode(m).report.Load()
-				return report != nil && report.Of(v.ID).GetComplete() >= v.Due
+				return report != nil && report.Of(v.ID).GetHeld() >= v.Due
 			})
 			lead = i >= 0 && v.GetMembers()[i].GetId() == n.id
 		}

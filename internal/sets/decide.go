@@ -104,7 +104,7 @@ func (v View) Trouble(m *pb.SetMember, r Report) string {
 		return own.GetProblem()
 	case r.GetIncarnation() != m.GetIncarnation():
 		return "has just started, and does not count toward stored appends yet"
-	case own.GetComplete() < v.Due:
+	case max(own.GetComplete(), own.GetHeld()) < v.Due:
 		return fmt.Sprintf("is copying the events of set %d that it lacks", v.ID)
 	}
 	return ""

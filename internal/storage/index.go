@@ -283,17 +283,21 @@ func (s *set) unsynced() (through uint64, lacking []*pb.Verdict) {
 	return through, lacking
 }
 
-// completeThrough returns the index through which the disk holds every event.
-func (s *set) completeThrough() uint64 {
+// completeThrough returns the index through which the disk holds every event. A node that did not check a run copies it
+// once it is sealed. Until then that window's events are held, in bundles, but the node is not complete.
+func (s *set) completeThrough() (complete, held uint64) {
 	l := s.layout.Load()
 	if l.state == nil {
-		return 0
+		return 0, 0
 	}
-	if reach := l.runs.Reach(catalog.Origin); reach < l.chain.Sealed {
-		return reach
+	reach := l.runs.Reach(catalog.Origin)
+	if held = reach; reach >= l.windows[0].After {
+		held, _ = s.unsynced()
 	}
-	through, _ := s.unsynced()
-	return through
+	if reach < l.chain.Sealed {
+		return reach, held
+	}
+	return held, held
 }
 
 // refill fetches the indexed bundles that the log has lost or could not take.

@@ -15,10 +15,10 @@ func (n *Node) Lack() string {
 		s.mu.Lock()
 		known, sealed := s.chain.Known, s.chain.Sealed
 		s.mu.Unlock()
-		switch {
+		switch _, held := s.completeThrough(); {
 		case !n.current(known):
 			return fmt.Sprintf("has not heard from the leader that it is a member of set %d", s.id)
-		case s.completeThrough() < sealed:
+		case held < sealed:
 			return fmt.Sprintf("is copying the events of set %d that it lacks", s.id)
 		}
 	}
