@@ -26,6 +26,11 @@ The fixture's cuts come from backups, since a cut by size takes 64 MiB. So the u
 | Leases lost | 0 |
 | Afterward | All 6.9 million events read back and fed in order. The old `status`, `verify` and `trim` work, and the servers agree |
 
+The tests of 59b2783's command line and Python example were also run against today's program. Two failed, on exact text: `pool describe --json` has
+a new field, and one refusal says "node" for "server". Every old flag and variable is still there, and `buf breaking` finds nothing.
+Of its tests of backups and metrics, eight failed and one hung. They expect the old backup and run formats, the old rules of a restore, the old list of
+metrics and count of runs, or a damaged run that nothing repairs.
+
 ## What is not covered
 
 Runs of version 1 do not say where their parts met. If a server is vouched for during the upgrade, with a log that ends inside a merged run, that run is set
