@@ -32,12 +32,13 @@ type consumed struct {
 	mu       sync.Mutex
 	last     map[string]driftproof.Seq
 	byShare  map[int]int
+	shareOf  map[string]int
 	total    int
 	repeated int
 }
 
 func newConsumed(t *testing.T) *consumed {
-	return &consumed{t: t, last: map[string]driftproof.Seq{}, byShare: map[int]int{}}
+	return &consumed{t: t, last: map[string]driftproof.Seq{}, byShare: map[int]int{}, shareOf: map[string]int{}}
 }
 
 func (c *consumed) handle(s *driftproof.Share) error {
@@ -55,6 +56,7 @@ func (c *consumed) handle(s *driftproof.Share) error {
 			default:
 				c.last[e.Shard], c.total = e.Seq, c.total+1
 				c.byShare[s.Index()]++
+				c.shareOf[e.Shard] = s.Index()
 			}
 		}
 		c.mu.Unlock()
@@ -196,4 +198,24 @@ func TestAGroupLendsItsStreamsAndKeepsItsShape(t *testing.T) {
 	check(t, c.Admin().PausePool(ctx, "g"))
 	_, err := must(c.Acquire(ctx, "g/0"))(t).Append([]byte("x"), event(1))
 	wantError(t, err, driftproof.ErrNotStored)
+}
+
+// A pool that is there before the group is split into runs of adjacent shards, and a later pool does not change that.
+func TestAGroupSplitsALargePoolIntoRuns(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c, seen := cluster.Client(longLease), newConsumed(t)
+	const shards, shares, run = 8192, 4, 32
+	scan := scanner(ctx, t, c, shards)
+	check(t, c.Admin().PutGroup(ctx, driftproof.Group{Name: "g", Shares: shares}))
+	seen.join(ctx, c)
+	scan()
+	seen.await(shards)
+	check(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: "later", Shards: 4 * shards}))
+	scan()
+	seen.await(2 * shards)
+	for i := range shards {
+		if got, want := seen.shareOf[fmt.Sprint("scans/", i)], seen.shareOf[fmt.Sprint("scans/", i-i%run)]; got != want || seen.byShare[got] != 2*shards/shares {
+			t.Fatalf("shard %d is in share %d and its run in %d, and the shares got %v", i, got, want, seen.byShare)
+		}
+	}
 }

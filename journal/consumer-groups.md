@@ -24,12 +24,31 @@ A position had a place for each storage set: 70 bytes with one set, 142 with thr
 | Store the position as an event of the share | A group with no prefix would consume its own positions for ever, and they would need trimming |
 | Longer cursors for shares | A shard's record, its snapshot and an append's head all rely on the bound |
 | Varints | Shorter, but still growing with the sets |
-| **Go through the sets in rounds** | Chosen. 106 bytes with any number of sets |
+| **Go through the sets in rounds** | Chosen. 114 bytes with any number of sets |
 
 A round takes each set in turn from one log index to a later one, so the sets before the present one are at the round's end and the
 rest at its start. Before, the feed took the set that was furthest behind. The price is that a feed that is far behind finishes one set
 before it starts the next, so its lag stays high until the round ends. Ending each round where the first set's run ends would
 interleave them, but would pass over another set's large run once for each small one. That was reasoned, not run.
+
+## The cost of even shares
+
+Neighbouring streams go to different shares, and a block of a run holds many streams, so each share that catches up unpacks nearly
+every block. Runs of adjacent ids avoid that, but the split must be the same for all shares for ever, and ids alone do not say whether
+they belong to a pool of 8 or of 2 million. A group can know: it takes the largest pool under its prefix at its creation, and splits that one into
+64 runs or more for each share. It is worked out from extents, which never change, so nothing more is stored. A position carries its split.
+
+CPU time to deliver 6 million events of 2 million streams (`BenchmarkHistory`, one run, with a load of 60 on 32 cores):
+
+| Split | For each event |
+| --- | --- |
+| One share | 261 ns |
+| Eight shares of single ids | 1,713 ns |
+| **Eight shares of runs** | 466 ns |
+
+Every share still walks the whole index. Plain feeds in shares, and pools that come after the group, keep the split by single ids.
+The first version also used short runs, and gave three shares of 1,024 shards 340, 340 and 344. Runs now have 16 ids or more, or are not used.
+A cache of unpacked blocks was not tried: it helps only shares that are at the same place on the same server.
 
 ## When a position is saved
 

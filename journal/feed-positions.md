@@ -19,6 +19,8 @@ can go on: it merges the runs and windows that the stretch now lies in, and filt
 If the run was merged meanwhile, the wider run is scanned twice at worst: once for the rest of the stretch, and
 once for what follows it. A consumer that keeps up has no stretch open, and reads the tail in log order.
 
+With several storage sets, see [how a position stays short](consumer-groups.md#a-position-that-fits-in-a-cursor).
+
 ## Trimmed events
 
 A feed that is behind must not skip silently, and reclaiming removes the evidence.

@@ -1023,13 +1023,15 @@ type HistoryCall struct {
 	Token    uint64                 `protobuf:"varint,8,opt,name=token,proto3" json:"token,omitempty"`
 	Lead     bool                   `protobuf:"varint,9,opt,name=lead,proto3" json:"lead,omitempty"`
 	// Of a page of the feed.
-	Place    *FeedPlace `protobuf:"bytes,10,opt,name=place,proto3" json:"place,omitempty"`
-	Share    uint32     `protobuf:"varint,11,opt,name=share,proto3" json:"share,omitempty"`
-	Shares   uint32     `protobuf:"varint,12,opt,name=shares,proto3" json:"shares,omitempty"`
-	InBlocks bool       `protobuf:"varint,13,opt,name=in_blocks,json=inBlocks,proto3" json:"in_blocks,omitempty"`
-	Ranged   bool       `protobuf:"varint,14,opt,name=ranged,proto3" json:"ranged,omitempty"`
-	Ranges   []uint32   `protobuf:"varint,15,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	Bytes    uint32     `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Place     *FeedPlace `protobuf:"bytes,10,opt,name=place,proto3" json:"place,omitempty"`
+	Share     uint32     `protobuf:"varint,11,opt,name=share,proto3" json:"share,omitempty"`
+	Shares    uint32     `protobuf:"varint,12,opt,name=shares,proto3" json:"shares,omitempty"`
+	InBlocks  bool       `protobuf:"varint,13,opt,name=in_blocks,json=inBlocks,proto3" json:"in_blocks,omitempty"`
+	WideFirst uint32     `protobuf:"varint,50,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
+	WideCount uint32     `protobuf:"varint,51,opt,name=wide_count,json=wideCount,proto3" json:"wide_count,omitempty"`
+	Ranged    bool       `protobuf:"varint,14,opt,name=ranged,proto3" json:"ranged,omitempty"`
+	Ranges    []uint32   `protobuf:"varint,15,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Bytes     uint32     `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Of retention, in nanoseconds.
 	Now           int64    `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
 	MinAge        int64    `protobuf:"varint,18,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
@@ -1159,6 +1161,20 @@ func (x *HistoryCall) GetInBlocks() bool {
 		return x.InBlocks
 	}
 	return false
+}
+
+func (x *HistoryCall) GetWideFirst() uint32 {
+	if x != nil {
+		return x.WideFirst
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetWideCount() uint32 {
+	if x != nil {
+		return x.WideCount
+	}
+	return 0
 }
 
 func (x *HistoryCall) GetRanged() bool {
@@ -1311,7 +1327,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\x90\x04\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xce\x04\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1326,7 +1342,11 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	" \x01(\v2\x1e.driftproof.internal.FeedPlaceR\x05place\x12\x14\n" +
 	"\x05share\x18\v \x01(\rR\x05share\x12\x16\n" +
 	"\x06shares\x18\f \x01(\rR\x06shares\x12\x1b\n" +
-	"\tin_blocks\x18\r \x01(\bR\binBlocks\x12\x16\n" +
+	"\tin_blocks\x18\r \x01(\bR\binBlocks\x12\x1d\n" +
+	"\n" +
+	"wide_first\x182 \x01(\rR\twideFirst\x12\x1d\n" +
+	"\n" +
+	"wide_count\x183 \x01(\rR\twideCount\x12\x16\n" +
 	"\x06ranged\x18\x0e \x01(\bR\x06ranged\x12\x16\n" +
 	"\x06ranges\x18\x0f \x03(\rR\x06ranges\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\rR\x05bytes\x12\x10\n" +

@@ -55,6 +55,7 @@ func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (
 // begin picks the state that the page goes up to, and waits for the server's own node to reach it.
 func (f *feedPage) begin(req *pb.FeedRequest, group *state.Group) (err error) {
 	fresh := len(req.GetPosition()) == 0
+	split := newPosition(f.cfg.Cluster, req).Share // of a group
 	if f.at = newPosition(f.cfg.Cluster, req); !fresh {
 		if f.at, err = parsePosition(f.cfg.Cluster, req); err != nil {
 			return err
@@ -62,14 +63,23 @@ func (f *feedPage) begin(req *pb.FeedRequest, group *state.Group) (err error) {
 	}
 	f.index, err = f.view(func(m *state.Machine) error {
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), allSources(m), m.Moves(), m.Ranges(req.GetPrefix())
+		if group != nil {
+			first, count := m.WidestRange(req.GetGroup())
+			split.WideFirst, split.WideCount = uint32(first), count
+		}
 		for set := range m.SetCount() {
 			f.added = append(f.added, m.Added(wire.SetID(set)))
 		}
 		return nil
 	})
+	if fresh {
+		f.at.Share = split
+	}
 	switch {
 	case err != nil:
 		return err
+	case group != nil && f.at.Share != split:
+		return pb.Errorf(pb.Code_CODE_INVALID, "the position is of a feed that splits its streams otherwise than the group %q, and would skip events: give one of the group's own", req.GetGroup())
 	case !fresh:
 	case group != nil && group.FromNow:
 		f.at.Began, f.at.At = group.Index, place{After: group.Index, Milli: group.Created.Milliseconds()}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -22,6 +23,17 @@ type Group struct {
 	// Index and Created are the log index and the service time of the group's creation.
 	Index   uint64
 	Created time.Duration
+}
+
+// WidestRange returns the longest stretch of ids that one pool had under a group's prefix when the group was created. It never changes.
+func (m *Machine) WidestRange(name string) (first wire.ShardID, count uint32) {
+	p := m.poolsBy[name]
+	for _, e := range m.extents {
+		if e.id < p.id(0) && e.adopted < p.group.Index && e.count > count && e.pool.outer == nil && e.pool.group == nil && strings.HasPrefix(e.pool.name+"/", p.group.Prefix) {
+			first, count = e.id, e.count
+		}
+	}
+	return first, count
 }
 
 // checkGroup is the part of checkSpec about consumer groups. Whoever may join a group reads its streams, so its creator must reach them.

@@ -91,6 +91,8 @@ type PageSink interface {
 type Share struct {
 	Number, Of uint32
 	InBlocks   bool
+	// WideCount ids from WideFirst on are split into runs of adjacent ids, which are cheaper to read apart.
+	WideFirst, WideCount uint32
 }
 
 // Limit is what one stream may keep. Zero means no limit.

@@ -129,4 +129,20 @@ func BenchmarkHistory(b *testing.B) {
 	slices.Sort(waits)
 	b.ReportMetric(float64(waits[1000].Microseconds()), "last10-p50-µs")
 	b.ReportMetric(float64(waits[1980].Microseconds()), "last10-p99-µs")
+
+	for name, share := range map[string]Share{"1-share": {Of: 1}, "8-shares": {Of: 8}, "8-wide-shares": {Of: 8, WideCount: uint32(len(counts))}} {
+		began, at, sink := cpuTime(), n.latest(), new(countingSink)
+		for ; share.Number < share.Of; share.Number++ {
+			for place := new(pb.FeedPlace); place.GetAfter() < at.Index; {
+				place, err = n.node.Set(0).Page(b.Context(), at, PageQuery{From: place, Goal: at.Index, Share: share}, sink)
+				must(b, err)
+			}
+		}
+		b.ReportMetric(float64(cpuTime()-began)/float64(*sink), name+"-ns/event")
+	}
 }
+
+type countingSink int
+
+func (c *countingSink) Event(wire.ShardID, Event) { *c++ }
+func (*countingSink) Gone(wire.ShardID, wire.Seq) {}

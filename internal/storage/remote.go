@@ -193,6 +193,7 @@ func (h remote) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID
 
 func (h remote) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
 	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
+		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount,
 		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes)}
 	for _, id := range q.Ranges {
 		args.Ranges = append(args.Ranges, uint32(id))

@@ -132,7 +132,7 @@ func (c *historyCall) short(ctx context.Context, t wire.Type) error {
 		}
 		return err
 	}
-	q := PageQuery{From: a.GetPlace(), Goal: a.GetIndex(), Share: Share{a.GetShare(), a.GetShares(), a.GetInBlocks()},
+	q := PageQuery{From: a.GetPlace(), Goal: a.GetIndex(), Share: Share{a.GetShare(), a.GetShares(), a.GetInBlocks(), a.GetWideFirst(), a.GetWideCount()},
 		Full: func() bool { return c.bytes >= cmp.Or(int(a.GetBytes()), pageBytes) }}
 	if a.GetRanged() {
 		q.Ranges = make([]wire.ShardID, len(a.GetRanges()))
