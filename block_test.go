@@ -15,7 +15,7 @@ import (
 )
 
 // takeBlocks works on the pool "p", and hands each block to the test, which has it until it drains.
-func takeBlocks(ctx context.Context, t *testing.T, c *driftproof.Client) (_ <-chan *driftproof.Block, stop func()) {
+func takeBlocks(ctx context.Context, t testing.TB, c *driftproof.Client) (_ <-chan *driftproof.Block, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	blocks, done := make(chan *driftproof.Block, 64), make(chan struct{})
 	go func() {
@@ -227,4 +227,25 @@ func TestACursorIsSavedWithNoEvent(t *testing.T) {
 		t.Fatalf("the next grant has the cursor %q and the number %d", l.Cursor(), l.Next())
 	}
 	wantStream(ctx, t, c, "a", driftproof.ReadOptions{}, events(1, 1))
+}
+
+// BenchmarkBlock sends 200-byte items all over a block of 31,250 shards. An op is one item.
+func BenchmarkBlock(b *testing.B) {
+	for _, size := range []int{1, 100} {
+		b.Run(fmt.Sprint("items=", size), func(b *testing.B) {
+			c := driftprooftest.New(b, oneServer).Client()
+			check(b, c.Admin().PutPool(b.Context(), driftproof.Pool{Name: "p", Shards: 31_250, Partitions: 1}))
+			blocks, _ := takeBlocks(b.Context(), b, c)
+			block, items, payload := <-blocks, make([]driftproof.Item, size), make([]byte, 200)
+			b.ReportAllocs()
+			b.ResetTimer()
+			for n := 0; n < b.N; n += size {
+				for i := range items {
+					items[i] = driftproof.Item{Shard: (n + i) * 7919 % block.Len(), Data: payload}
+				}
+				check(b, block.Send(context.Background(), payload[:8], items...))
+			}
+			must(block.Flush(b.Context()))(b)
+		})
+	}
 }

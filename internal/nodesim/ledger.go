@@ -28,7 +28,9 @@ const pool, poolShards = "pool", 4
 
 var (
 	namedShards = []string{"named/a", "named/b", "named/c"}
-	allShards   = append([]string{"pool/0", "pool/1", "pool/2", "pool/3"}, namedShards...)
+	// leasedShards each have a lease of their own.
+	leasedShards = append([]string{"pool/0", "pool/1", "pool/2", "pool/3"}, namedShards...)
+	allShards    = slices.Concat(leasedShards, blockShards)
 )
 
 // ledger has all that clients sent and were told. What one answer can show to be wrong fails the run
@@ -48,6 +50,7 @@ type stream struct {
 	sent   map[place]*batch
 	stored map[seq]*batch // confirmed or read
 	grants []*check.Call
+	steps  []*step // of a block
 	// revoking is the highest token that an operator has asked to revoke.
 	revoking token
 }
@@ -85,7 +88,7 @@ func (b *batch) cursor() []byte { return []byte(b.call.Data) }
 
 func newLedger(w *world) *ledger {
 	l := &ledger{w: w, streams: map[string]*stream{}}
-	for _, name := range allShards {
+	for _, name := range slices.Concat(allShards, []string{blockName(0), blockName(1)}) {
 		l.streams[name] = &stream{bounds: bounds{end: 1, gone: 1, asked: 1}, sent: map[place]*batch{}, stored: map[seq]*batch{}}
 	}
 	return l

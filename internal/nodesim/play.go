@@ -26,6 +26,7 @@ func (w *world) play() {
 	w.within("the first pool", func() {
 		c = w.cluster.connect(ctx, w.observer, driftproof.Config{})
 		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: pool, Shards: poolShards, RebalanceDelay: 300 * time.Millisecond}), "making the pool")
+		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: blockPool, Shards: len(blockShards), Partitions: partitions, RebalanceDelay: 300 * time.Millisecond}), "making the blocks")
 		founder := operator{w: w, p: w.observer, c: c, dice: d}
 		for _, size := range s.Sets {
 			founder.addSet(size)
@@ -62,6 +63,7 @@ func (w *world) play() {
 	w.settle()
 
 	w.within("a last append to each shard", func() { w.appendToAll(d, c) })
+	w.within("a last append to each block", func() { w.appendToBlocks(d, c) })
 	w.ledger.judge()
 	w.spawn("the consumer to finish", func() { feed.finish(feedClient) })
 	w.spawn("the follower to finish", func() {
@@ -108,6 +110,7 @@ func (w *world) play() {
 func (w *world) startOperators() {
 	s := w.setup
 	w.operate("operator", operator.revoke, operator.transfer, operator.changePool, operator.scrape)
+	w.operate("inspector", operator.describeBlock)
 	if s.Vouches {
 		w.operate("voucher", operator.vouch)
 	}
@@ -179,12 +182,12 @@ func (w *world) appendToAll(d dice, c *driftproof.Client) {
 		w.ledger.granted(l, began)()
 		w.must(w.appendSome(d, l), "appending with no fault")
 	}
-	granted := make(chan *driftproof.Lease, len(allShards))
+	granted := make(chan *driftproof.Lease, len(leasedShards))
 	s, err := c.NewSession(ctx, driftproof.SessionConfig{Lease: time.Minute, Hooks: driftproof.Hooks{Granted: func(l *driftproof.Lease) { granted <- l }}})
 	w.must(err, "opening the last session")
 	w.must(s.Join(ctx, pool), "joining the pool")
 	w.must(s.Queue(namedShards...), "queueing")
-	for range allShards {
+	for range leasedShards {
 		take(<-granted)
 	}
 	w.must(s.Close(ctx), "closing the last session")

@@ -44,6 +44,7 @@ func (k *worker) launch() {
 		if c := w.cluster.connect(w.loaded, p, driftproof.Config{}); c != nil {
 			var jobs sync.WaitGroup
 			jobs.Go(func() { k.takeByName(p, c) })
+			jobs.Go(func() { k.workOnBlocks(p, c) })
 			if k.hooked {
 				k.workWithHooks(p, c)
 			} else {
