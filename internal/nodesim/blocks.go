@@ -138,7 +138,7 @@ func (o operator) describeBlock() {
 	}
 }
 
-// appendToBlocks takes every block, which shows what became of each batch, and judges the answers by that.
+// appendToBlocks takes every block and appends to each of its shards, which shows what became of each batch, and judges the answers by that.
 func (w *world) appendToBlocks(d dice, c *driftproof.Client) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
@@ -151,7 +151,9 @@ func (w *world) appendToBlocks(d dice, c *driftproof.Client) {
 	}()
 	w.must(c.WorkBlocks(ctx, blockPool, func(b *driftproof.Block) error {
 		at := w.blockGranted(b, began)
-		w.must(w.appendToBlock(d, b, &at), "appending to a block with no fault")
+		for was := at.Stored; at.Stored[0] == was[0] || at.Stored[1] == was[1]; {
+			w.must(w.appendToBlock(d, b, &at), "appending to a block with no fault")
+		}
 		select {
 		case appended <- b.Index():
 		case <-ctx.Done():
