@@ -123,6 +123,7 @@ func (h *heap[T]) file(item T, present bool) {
 	case present && *at == 0:
 		h.add(item)
 	case present:
+		h.items[*at-1] = item
 		stdheap.Fix(h, *at-1)
 	case *at != 0:
 		h.removeAt(*at - 1)

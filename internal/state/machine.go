@@ -48,8 +48,8 @@ type Machine struct {
 	writers   []writer   // by slot
 	bySecret  map[wire.Secret]*session
 	freeSlots heap[slot]
-	agenda    heap[*session] // sessions that have not ended, by when each next needs attention
-	ended     heap[*session] // sessions that still have to be swept, oldest first
+	agenda    heap[appointment] // sessions that have not ended, by when each next needs attention
+	ended     heap[*session]    // sessions that still have to be swept, oldest first
 	overdue   int
 	oddClocks int
 
@@ -155,7 +155,7 @@ func New(g *pb.Genesis) *Machine {
 		writers:   []writer{{}},
 		bySecret:  map[wire.Secret]*session{},
 		freeSlots: heap[slot]{less: func(a, b slot) bool { return a < b }},
-		agenda:    heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.agendaAt }},
+		agenda:    heap[appointment]{less: comesFirst, place: func(a appointment) *int { return &a.session.agendaAt }},
 		ended:     heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
 		keys:      keyring{byHash: map[string]uint64{}},
 	}

@@ -53,7 +53,21 @@ func newSession(at slot) *session {
 	return s
 }
 
-func wakesFirst(a, b *session) bool { return a.wake < b.wake || (a.wake == b.wake && a.slot < b.slot) }
+func (s *session) appointment() appointment { return appointment{s.wake, s.slot, s} }
+
+func wakesFirst(a, b *session) bool { return comesFirst(a.appointment(), b.appointment()) }
+
+// appointment is a session in the agenda. It has its own copy of the key, since every renewal passes
+// some thirty others, whose sessions are not in the processor's cache.
+type appointment struct {
+	wake    time.Duration
+	slot    slot
+	session *session
+}
+
+func comesFirst(a, b appointment) bool {
+	return a.wake < b.wake || (a.wake == b.wake && a.slot < b.slot)
+}
 
 func (s *session) overdueAt() time.Duration { return s.renewed + s.lease/2 }
 
@@ -86,7 +100,7 @@ func (m *Machine) indexSession(s *session) {
 	if s.timers.Len() > 0 {
 		s.wake = min(s.wake, s.timers.top().at)
 	}
-	m.agenda.file(s, !s.ended)
+	m.agenda.file(s.appointment(), !s.ended)
 	odd := !s.ended && s.rate.odd(m.drift)
 	m.oddClocks += one(odd) - one(s.odd)
 	s.odd = odd

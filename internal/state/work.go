@@ -52,7 +52,7 @@ func (m *Machine) agendaIsDue() bool { return m.agenda.Len() > 0 && m.agenda.top
 // which is safe. Like the other steps, it returns the budget that is left.
 func (m *Machine) runAgenda(budget int) int {
 	for now := m.clock.now; budget > 0 && m.agendaIsDue(); budget -= sessionCost {
-		s := m.agenda.top()
+		s := m.agenda.top().session
 		m.editSession(s)
 		if m.deadline(s) <= now {
 			m.totals.Expired++
