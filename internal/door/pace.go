@@ -15,7 +15,7 @@ import (
 const (
 	bundlesPerTrip = 3
 	leastSpacing   = 750 * time.Microsecond
-	// The rest between bundles grows with the load, to mostRest at heavyLoad appends a second.
+	// The rest between bundles grows with the square of the load, to mostRest at heavyLoad appends a second.
 	mostRest  = 3 * time.Millisecond
 	heavyLoad = 200_000
 	// A load is steady after so many answers in a row at which other appends were waiting. Callers who
@@ -48,7 +48,8 @@ func (p *pace) rest() time.Duration {
 	if p.steady < steadyAfter || p.gap == 0 {
 		return 0
 	}
-	return time.Duration(float64(mostRest) * min(p.appends/p.gap.Seconds()/heavyLoad, 1))
+	load := min(p.appends/p.gap.Seconds()/heavyLoad, 1)
+	return time.Duration(float64(mostRest) * load * load)
 }
 
 // send takes a bundle that leaves.

@@ -54,7 +54,7 @@ func TestBundlesAreSpacedEvenlyOverARoundTrip(t *testing.T) {
 
 func TestRoundsGrowWithASteadyLoad(t *testing.T) {
 	const heavy = int(heavyLoad * paceStep / time.Second)
-	for perStep, want := range map[int]time.Duration{heavy / 2: mostRest / 2, heavy: mostRest, 3 * heavy: mostRest} {
+	for perStep, want := range map[int]time.Duration{heavy * 4 / 5: mostRest * 16 / 25, heavy: mostRest, 3 * heavy: mostRest} {
 		if got := longestGap(time.Millisecond, func(int) int { return perStep }); got < want || got > want+2*paceStep {
 			t.Errorf("with %d appends in a step, bundles were %v apart, want %v", perStep, got, want)
 		}
