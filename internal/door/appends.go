@@ -45,9 +45,10 @@ type appendLane struct {
 	flyingBytes int
 	// packing are the bundles between filling and the set, oldest first. They leave in that order.
 	packing []*appendBundle
-	resting bool // a timer will call endRest
-	sending bool // a goroutine is passing packed bundles on
-	bytes   int  // unanswered
+	resting bool          // a timer will call endRest
+	sending bool          // a goroutine is passing packed bundles on
+	bytes   int           // unanswered
+	readAt  clock.Instant // the end of the last round of reading
 	pace    pace
 	senders int // with unanswered bytes
 	tiny    int // unanswered events that tinyEvents counts
@@ -148,7 +149,11 @@ func (l *appendLane) add(c *sender, appends []tagged, size int) wire.Status {
 func (l *appendLane) sendDue() {
 	queued := l.mu.enter()
 	defer l.mu.leave(queued)
-	l.sendFromReader(queued, roundPeriod/2)
+	// Without a crowd, rounds follow each other at once.
+	now := l.clock.Now()
+	period := min(now.Sub(l.readAt).Abs(), roundPeriod)
+	l.readAt = now
+	l.sendFromReader(queued, period/2)
 }
 
 func (l *appendLane) sendFromReader(queued bool, early time.Duration) {
