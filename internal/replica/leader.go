@@ -92,7 +92,7 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 		r.cfg.Logger.Warn("refused a bundle from a door of an earlier release: upgrade that node")
 		return fmt.Errorf("%w %d in a door's bundle", wire.ErrVersion, e.Version)
 	}
-	if e.Kind == wire.KindHeads {
+	if e.Kind == wire.KindHeads && r.leader.unapplied() < vouchBelow {
 		entry = r.withoutSecrets(entry, e.Body)
 	}
 	entry = bytes.Clone(entry)
@@ -104,6 +104,15 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 		return fmt.Errorf("the leader has no room for an entry of kind %d", e.Kind)
 	}
 	return nil
+}
+
+// Apply waits while secrets are checked. With this many bytes waiting for it, they stay in the log instead.
+const vouchBelow = 128 << 10
+
+func (l *leader) unapplied() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lanes.Unapplied()
 }
 
 type parsedHeads struct {
