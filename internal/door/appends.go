@@ -205,7 +205,7 @@ func (l *appendLane) claimEarly(by time.Duration) bool {
 	}
 	b, now := l.filling[0], l.clock.Now()
 	if b.builder.Size() < largeBundle {
-		wait := l.pace.wait(l.flying, now.Add(by))
+		wait := l.pace.wait(l.flying, now, by)
 		if wait > 0 && l.flying == 0 && !l.resting {
 			l.resting = true
 			l.clock.AfterFunc(wait+restOverdue, l.endRest)

@@ -49,3 +49,40 @@ func TestNothingIsTakenBehindARefusedAppend(t *testing.T) {
 	c.append(wire.Seq(taken+1), 100)
 	store(1)
 }
+
+func TestBundlesThatArePackedSideBySideLeaveInOrder(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	const appends = 60
+	go func() {
+		for seq := range wire.Seq(appends) {
+			c.append(1+seq, largeBundle<<(seq%3))
+		}
+	}()
+	for next := wire.Seq(1); next <= appends; {
+		var b wire.Bundle
+		e := <-leader.bundles
+		if err := b.Parse(e.Body); err != nil {
+			t.Fatal(err)
+		}
+		for _, a := range b.Appends {
+			if a.Seq != next {
+				t.Fatalf("append %d came in the place of %d", a.Seq, next)
+			}
+			next++
+		}
+		leader.store(e)
+	}
+}
+
+func TestTheLastAppendOfALoadIsNotLeftResting(t *testing.T) {
+	r := newRig(t)
+	c, lane := r.greet(), r.door.sets.lanes()[0]
+	lane.mu.Lock()
+	lane.pace = restingPace(lane.clock.Now())
+	lane.mu.Unlock()
+	c.append(1, 100)
+	if n := appendsIn(<-r.servers[0].bundles); n != 1 {
+		t.Fatalf("the bundle has %d appends", n)
+	}
+}

@@ -31,17 +31,22 @@ type pace struct {
 	gap     time.Duration
 	appends float64
 	steady  int
+	asked   clock.Instant
 }
 
-// wait returns how much longer a bundle should fill. It is zero or less if the bundle is due.
-func (p *pace) wait(flying int, now clock.Instant) time.Duration {
+// wait returns how much longer a bundle should fill. It is zero or less if the bundle is due, or will be within early.
+func (p *pace) wait(flying int, now clock.Instant, early time.Duration) time.Duration {
+	if now == p.asked { // the clock stands still, and would never end a rest
+		p.steady = 0
+	}
+	p.asked = now
 	spacing := p.rest()
 	if flying > bundlesPerTrip {
 		return time.Hour
 	} else if flying > 0 {
 		spacing = max(spacing, leastSpacing, p.trip/bundlesPerTrip)
 	}
-	return spacing - now.Sub(p.sent).Abs()
+	return spacing - now.Sub(p.sent).Abs() - early
 }
 
 func (p *pace) rest() time.Duration {

@@ -32,7 +32,7 @@ func longestGap(trip time.Duration, arrive func(unanswered int) int) (longest ti
 		}
 		n := arrive(unanswered)
 		filling, unanswered = filling+n, unanswered+n
-		if filling > 0 && p.wait(len(flying), now) <= 0 {
+		if filling > 0 && p.wait(len(flying), now, 0) <= 0 {
 			if elapsed > 300*trip {
 				longest = max(longest, now.Sub(p.sent))
 			}
@@ -64,5 +64,17 @@ func TestRoundsGrowWithASteadyLoad(t *testing.T) {
 func TestCallersWhoWaitForTheirAnswersAreNotSlowed(t *testing.T) {
 	if got := longestGap(time.Millisecond, func(unanswered int) int { return 1000 - unanswered }); got != time.Millisecond {
 		t.Errorf("bundles were %v apart, with a round trip of 1 ms", got)
+	}
+}
+
+// restingPace has just sent a bundle of a heavy and steady load.
+func restingPace(now clock.Instant) pace {
+	return pace{sent: now, gap: time.Millisecond, appends: heavyLoad, steady: steadyAfter}
+}
+
+func TestAClockThatStandsStillEndsARest(t *testing.T) {
+	now := clock.Instant(time.Second)
+	if p := restingPace(now); p.wait(0, now, 0) != mostRest || p.wait(0, now, 0) > 0 {
+		t.Error("the first look must find a rest, and the second, at the same time, none")
 	}
 }

@@ -92,6 +92,18 @@ func TestOnlyABundleThatAPresentMajorityMustStillHaveGetsNumbers(t *testing.T) {
 	f.wantStatus("one from after", wire.Stored, 0, 2, append(nodes(1), &pb.SetMember{Id: 2, Incarnation: 21}), 0)
 }
 
+func TestAReadNeedsOnlyTheVerdictOfItsStreamsLastAppend(t *testing.T) {
+	f := startSets(t)
+	f.heads(0, 0, nodes(1, 2), f.nextAppend(0))
+	first := f.m.Latest(0)
+	f.heads(0, 0, nodes(1, 2), f.nextAppend(1))
+	for index, want := range map[uint64]sets.Mark{0: {Index: Origin}, first.Index: first, first.Index + 1: f.m.Latest(0), f.index + 5: f.m.Latest(0)} {
+		if got := f.m.Covering(0, index); got != want {
+			t.Errorf("index %d is covered by %v, want %v", index, got, want)
+		}
+	}
+}
+
 func TestVerdictsStayUntilAMajorityHasSealedThem(t *testing.T) {
 	f := startSets(t)
 	a, fenced := f.nextAppend(0), f.nextAppend(1)

@@ -462,3 +462,27 @@ func TestADoorAndALeaderReachANodeOverTheNetwork(t *testing.T) {
 		t.Error("the node drew a new incarnation")
 	}
 }
+
+func TestADoorsWrongTallyStopsNoSeal(t *testing.T) {
+	t.Parallel()
+	h := newHistory(11, 10)
+	h.windowWeight = 1 << 30
+	h.grow(20)
+	for _, e := range h.log {
+		if e.stored != nil {
+			e.stored[len(e.stored)-1]++
+			e.verdict.Sum = wire.BundleSum(e.stored)
+		}
+	}
+	h.cut()
+	n := newNode(t, h, newMem(1), small)
+	n.seal()
+	w := n.layout.Load().windows[0]
+	j := job{set: n.set, ctx: t.Context(), window: w, progressed: func() {}}
+	told, err := j.tallyWindow(true)
+	must(t, err)
+	if found, err := j.tallyWindow(false); err != nil || found == told {
+		t.Fatalf("the doors' tallies are not wrong, or were not used: %v", err)
+	}
+	must(t, j.recheck(n.runs()[0]))
+}

@@ -172,3 +172,16 @@ func TestEveryNodeGetsEveryRunAndASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeSortsAsManyWindowsAtOnceAsItsCoresAllow(t *testing.T) {
+	for cores, want := range map[int]int{2: 1, 16: 2, 64: maxSorting} {
+		w := newWorld(t, 1, 1)
+		for range 10 {
+			w.cut()
+		}
+		w.nodes[0].Cores = cores
+		if started := w.decide(w.nodes[0]).Start; len(started) != want {
+			t.Errorf("with %d cores it starts %v, want %d", cores, started, want)
+		}
+	}
+}
