@@ -76,7 +76,8 @@ func (f *folder) check() error {
 	if err := f.checkLabel(names); err != nil {
 		return err
 	}
-	return f.checkInventory(names)
+	// A killed process may have made the label and not synced it. A power cut would then keep later files without it.
+	return errors.Join(f.checkInventory(names), f.fs.SyncDir("."))
 }
 
 // checkLabel requires that the folder has our label and no other.
