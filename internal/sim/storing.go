@@ -110,6 +110,7 @@ func (l *ledger) followSet(index uint64) {
 	for _, v := range l.verdicts[from:] {
 		l.checkCopies(v, state.GetMembers())
 		if len(v.GetName()) > 0 && v.GetIndex() == index {
+			l.checkCopies(v, state.GetNext())
 			l.w.counts["stored bundle"]++
 		}
 	}
@@ -131,7 +132,9 @@ func (l *ledger) checkCopies(v *pb.Verdict, members []*pb.SetMember) {
 	for _, m := range members {
 		s := l.w.servers[m.GetId()-1]
 		_, inRun := s.events.runs.Next(v.GetIndex() - 1)
-		if inRun || v.GetIndex() > l.set.GetSealed() && s.events.has(v) || s.harm != nil {
+		// A loss that the log already knows of, by the node's new incarnation, is no excuse for a new verdict.
+		known := v.GetIndex() == l.last() && s.up && m.GetIncarnation() == s.node.incarnation
+		if inRun || v.GetIndex() > l.set.GetSealed() && s.events.has(v) || s.harm != nil && !known {
 			have = append(have, s)
 		}
 	}

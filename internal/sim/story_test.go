@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/holder"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -73,6 +74,38 @@ func (k *worker) store(l *lease) {
 	b := k.send(l)
 	k.w.until("an answer", func() bool { return b.answered })
 	k.w.assert(b.stored, "the append was not stored")
+}
+
+func TestAReceiptDiesWithItsDisk(t *testing.T) {
+	tell(t, func(w *world) {
+		w.setup.stored, w.setup.windowBytes = 1, 1<<20
+		leader := w.leader()
+		leader.steward(leader.view.Term, map[uint64]sets.Report{})
+		k := w.addWaiter(time.Minute)
+		l := k.awaitGrant()
+		w.until("the door to hear of the set", func() bool { return k.door.quorum.Met(k.door.quorum.All()) })
+		w.run(time.Second)
+
+		// A bare majority stores the bundle, and its heads are held up until one of those has lost its disk.
+		others := slices.DeleteFunc(slices.Clone(w.servers), func(s *server) bool { return s == leader })
+		wiped, unreached := others[0], others[len(others)/2:]
+		w.net.cut = func(from, to *process) bool {
+			return from == &k.process && slices.ContainsFunc(unreached, func(s *server) bool { return to == &s.process })
+		}
+		k.door.leader = nil
+		b := k.send(l)
+		w.until("the receipts", func() bool { return k.door.pipeline.Waiting() == 0 })
+		heads := k.door.inFlight[len(k.door.inFlight)-1]
+		k.pause(time.Hour)
+		wiped.kill()
+		w.mayHarm(wiped)
+		wiped.wipe()
+		wiped.start()
+		w.until("its new incarnation", func() bool { return w.ledger.reference.Incarnation(wiped.id) == wiped.node.incarnation })
+		leader.enqueue(leader.view.Term, heads.entry)
+		w.run(time.Second)
+		w.assert(!b.stored && w.counts["append busy"] > 0, "the heads were not refused")
+	})
 }
 
 func TestADeposedLeaderConfirmsNothing(t *testing.T) {
@@ -250,6 +283,7 @@ func TestAServerWithoutItsSnapshotStillKnowsTheMembers(t *testing.T) {
 		s, added := w.servers[w.leader().view.Members[0].GetId()-1], w.servers[len(w.servers)-1]
 		s.kill()
 		s.start()
+		w.addWaiter(time.Second) // an idle log grows too slowly
 		w.until("the log to be compacted", func() bool { return s.applied > w.setup.snapshotEvery+50 })
 
 		s.kill()
