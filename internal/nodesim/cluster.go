@@ -1,6 +1,7 @@
 package nodesim
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -253,17 +254,21 @@ func (n *node) crash(d dice, power bool, then func()) {
 }
 
 // tempt may end a process, or cut it off, at the moment that it logs something. That is when its state has just changed.
-func (n *node) tempt() {
-	w := n.c.w
+func (n *node) tempt(line []byte) {
+	w, chance := n.c.w, n.c.w.setup.Twitchy
+	if bytes.Contains(line, []byte("membership")) && !w.setup.Sheltered {
+		chance = 0.3
+	}
 	w.locked(func() {
 		s := storm{w, n.dice}
-		if n.c != w.cluster || w.stormy.Err() != nil || n.stop == nil || !slices.Contains(s.victims(), n) || !s.chance(w.setup.Twitchy) {
+		if n.c != w.cluster || w.stormy.Err() != nil || n.stop == nil || !slices.Contains(s.victims(), n) || !s.chance(chance) {
 			return
 		}
-		switch power := s.chance(0.6); s.IntN(4) {
-		case 0:
+		switch power := s.chance(0.6); s.IntN(5) {
+		case 0, 1:
 			s.isolate(n.host)
-		case 1:
+			s.reset(n.host, 1)
+		case 2:
 			for _, other := range s.victims() {
 				if other.set == n.set {
 					other.kill(power)
@@ -292,7 +297,7 @@ func (n *node) retire() {
 // connect dials until it has a client, or returns nil once ctx has ended.
 func (c *cluster) connect(ctx context.Context, p *process, config driftproof.Config) *driftproof.Client {
 	w, given := c.w, config.Addrs
-	config.Cluster, config.IgnoreEnv, config.Dialer, config.Logger = c.id, true, p.dial, w.logger(p.host, func() {})
+	config.Cluster, config.IgnoreEnv, config.Dialer, config.Logger = c.id, true, p.dial, w.logger(p.host, func([]byte) {})
 	config.Key, config.Lease, config.Worker = cmp.Or(config.Key, c.key), w.setup.Lease, p.host.name
 	config.TLS, config.DatagramDialer = c.clientTLS, p.dialDatagrams
 	for ok := true; ok; ok = p.rest(ctx, 200*time.Millisecond) {

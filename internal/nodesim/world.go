@@ -171,7 +171,7 @@ func (w *world) Write(line []byte) (int, error) {
 func (w *world) notef(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
 
 // logger calls logged after each line.
-func (w *world) logger(h *host, logged func()) *slog.Logger {
+func (w *world) logger(h *host, logged func(line []byte)) *slog.Logger {
 	plain := func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
 			return slog.Attr{}
@@ -184,12 +184,12 @@ func (w *world) logger(h *host, logged func()) *slog.Logger {
 type labelled struct {
 	w      *world
 	host   *host
-	logged func()
+	logged func(line []byte)
 }
 
 func (l labelled) Write(line []byte) (int, error) {
 	l.w.notef("    %v: %s", l.host, bytes.TrimSuffix(bytes.TrimPrefix(line, []byte("msg=")), []byte("\n")))
-	l.logged()
+	l.logged(line)
 	return len(line), nil
 }
 
