@@ -27,6 +27,7 @@ func (w *world) play() {
 		c = w.cluster.connect(ctx, w.observer, driftproof.Config{})
 		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: pool, Shards: poolShards, RebalanceDelay: 300 * time.Millisecond}), "making the pool")
 		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: blockPool, Shards: len(blockShards), Partitions: partitions, RebalanceDelay: 300 * time.Millisecond}), "making the blocks")
+		w.must(c.Admin().PutGroup(ctx, driftproof.Group{Name: groupName, Shares: groupShares, RebalanceDelay: 300 * time.Millisecond}), "making the group")
 		founder := operator{w: w, p: w.observer, c: c, dice: d}
 		for _, size := range s.Sets {
 			founder.addSet(size)
@@ -36,6 +37,7 @@ func (w *world) play() {
 	for i := range s.Workers {
 		w.newWorker(i + 1)
 	}
+	consumers := w.startGroup()
 	followed := pick(d, allShards...)
 	go w.follow(followed)
 	go w.browse()
@@ -66,6 +68,7 @@ func (w *world) play() {
 	w.within("a last append to each block", func() { w.appendToBlocks(d, c) })
 	w.ledger.judge()
 	w.spawn("the consumer to finish", func() { feed.finish(feedClient) })
+	w.spawn("the group to finish", consumers.finish)
 	w.spawn("the follower to finish", func() {
 		for end := w.ledger.bounds()[followed].end; ; w.sleep(50 * time.Millisecond) {
 			if next, _ := w.followed.Load(followed); next == end {

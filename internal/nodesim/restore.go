@@ -36,7 +36,9 @@ func (o operator) backUp() {
 func (w *world) restore(d dice) {
 	var highest token
 	for _, s := range w.ledger.streams {
-		highest = max(highest, token(s.grants[len(s.grants)-1].Token))
+		for _, grant := range s.grants {
+			highest = max(highest, token(grant.Token))
+		}
 	}
 	for round := range min(2, len(w.backups)) {
 		for _, n := range w.cluster.nodes {
