@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -20,6 +21,7 @@ import (
 // after a quarter of that with no progress.
 const (
 	readPatience = 2 * time.Second
+	copyPatience = 16 * time.Second
 	longPatience = 2 * time.Minute
 )
 
@@ -193,6 +195,11 @@ func (h local) Expire(ctx context.Context, at At, rules Retention) error {
 
 func (h local) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ error) {
 	err := h.long(ctx, at, func(ctx context.Context, s *set) (err error) {
+		// A node that has missed a seal trusts no run until it has copied the newest. If that takes long, the digest names the hole.
+		_ = s.await(ctx, copyPatience, func() bool {
+			_, hole := s.layout.Load().sources(catalog.Origin, at.Index)
+			return hole == nil
+		})
 		d, err = s.digestOf(ctx, of)
 		return err
 	})
