@@ -295,7 +295,7 @@ func (b *appendBundle) answered(statuses []byte) error {
 }
 
 // flushShare is how many connections one goroutine writes acks to. Each write takes some 10 µs.
-const flushShare = 32
+const flushShare = 12
 
 func (b *appendBundle) flushAcks() {
 	spans := b.spans
