@@ -64,6 +64,10 @@ func (w *world) play() {
 	endLoad()
 	w.settle()
 
+	if s.Deletes {
+		w.within("an erasure", func() { w.eraseAndSearch(d, c) })
+		w.within("the cluster to be healthy after the erasure", w.awaitHealth)
+	}
 	w.within("a last append to each shard", func() { w.appendToAll(d, c) })
 	w.within("a last append to each block", func() { w.appendToBlocks(d, c) })
 	w.ledger.judge()
@@ -122,6 +126,7 @@ func (w *world) startOperators() {
 	}
 	if s.Deletes {
 		w.operate("trimmer", operator.trim, operator.retain)
+		w.operate("eraser", operator.erase)
 	}
 	if s.Keys {
 		w.operate("keeper of keys", operator.revokeKey)

@@ -1,0 +1,86 @@
+package nodesim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"path"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/storage/remains"
+)
+
+// erase begins an erasure during the faults, and gives it a while. No event that is kept may suffer.
+func (o operator) erase() {
+	o.try("erase", func(ctx context.Context) error {
+		_, err := o.c.Admin().BeginErasure(ctx)
+		return err
+	})
+	o.p.rest(o.w.stormy, o.upTo(10*time.Second))
+}
+
+// eraseAndSearch erases while a node loses its power, and then looks through every disk. The load has
+// ended by then, since a worker may send an event again after it has been trimmed.
+func (w *world) eraseAndSearch(d dice, c *driftproof.Client) {
+	ctx, trimmed := context.Background(), w.ledger.bounds()
+	e, err := c.Admin().BeginErasure(ctx)
+	w.must(err, "beginning an erasure")
+	w.sleep(d.upTo(4 * time.Second))
+	w.locked(func() {
+		n := pick(d, w.cluster.nodes...)
+		n.crash(d, true, func() {})
+	})
+	var last []string
+	w.must(c.Admin().AwaitErasure(ctx, e.Index, func(waits []string) {
+		if fmt.Sprint(waits) != fmt.Sprint(last) {
+			w.notef("the erasure waits for %q", waits)
+		}
+		last = waits
+	}), "awaiting an erasure")
+
+	disks := map[string]*disk.Mem{}
+	w.locked(func() {
+		disks["the archive"] = w.archive.Clone()
+		for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.id != 0 }) {
+			disks[n.name] = n.data.Clone()
+		}
+	})
+	for owner, mem := range disks {
+		mem.Crash() // a removal that is not synced does not count
+		for _, name := range mem.Files() {
+			file, _ := disk.ReadFile(mem, name) // what cannot be read is lost
+			compressed := 0
+			if path.Ext(name) == ".run" {
+				compressed = len(file)
+			}
+			w.ledger.checkErased(name+" of "+owner, remains.Unpack(name, file), compressed, trimmed)
+		}
+	}
+}
+
+// label is how each event begins.
+var label = regexp.MustCompile(`(named/[a-z]|pool/\d) \d+ (\d+) `)
+
+// checkErased takes a file whose first so many bytes are a run's blocks, which follow decompressed. A block joins pieces of
+// labels, which can spell another. So there an event counts only with its noise.
+func (l *ledger) checkErased(where string, file []byte, compressed int, trimmed map[string]bounds) {
+	for _, at := range label.FindAllSubmatchIndex(file, -1) {
+		shard := string(file[at[2]:at[3]])
+		n, _ := strconv.ParseUint(string(file[at[4]:at[5]]), 10, 64)
+		if seq(n) >= trimmed[shard].gone {
+			continue
+		}
+		l.with(shard, func(s *stream) {
+			if b := s.stored[seq(n)]; b != nil {
+				event := b.events[seq(n)-b.first]
+				if (at[0] >= compressed || len(event) > at[1]-at[0]) && bytes.HasPrefix(file[at[0]:], event[:min(len(event), 32)]) {
+					l.w.failf("erasure: %s still has event %d of %s, of %d bytes, at offset %d: %q", where, n, shard, len(event), at[0], file[max(at[0]-24, 0):min(at[1]+24, len(file))])
+				}
+			}
+		})
+	}
+}
