@@ -1750,8 +1750,10 @@ func (x *AppendManyResponse) GetFailures() []*BatchFailure {
 type BatchFailure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The batch's place in its request, from 0.
-	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// With CODE_UNAVAILABLE: the shard's storage set has stopped. Send this shard's batches again later, and go on with the others.
+	SetStopped    bool `protobuf:"varint,3,opt,name=set_stopped,json=setStopped,proto3" json:"set_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1798,6 +1800,13 @@ func (x *BatchFailure) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *BatchFailure) GetSetStopped() bool {
+	if x != nil {
+		return x.SetStopped
+	}
+	return false
 }
 
 // SettleRequest asks what was stored under tokens.
@@ -5055,10 +5064,12 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\abatches\x18\x02 \x03(\v2\x14.driftproof.v1.BatchR\abatches\"e\n" +
 	"\x12AppendManyResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\rR\x06stored\x127\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1b.driftproof.v1.BatchFailureR\bfailures\"P\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1b.driftproof.v1.BatchFailureR\bfailures\"q\n" +
 	"\fBatchFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
-	"\x05error\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\x05error\"@\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\x05error\x12\x1f\n" +
+	"\vset_stopped\x18\x03 \x01(\bR\n" +
+	"setStopped\"@\n" +
 	"\rSettleRequest\x12/\n" +
 	"\x06leases\x18\x01 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\"J\n" +
 	"\n" +

@@ -70,7 +70,7 @@ func (s service) finishAppends(ctx context.Context, a *startedAppends) *pb.Appen
 		if err == nil {
 			err = appendError(b)
 		}
-		resp.Failures = append(resp.Failures, &pb.BatchFailure{Index: uint32(i), Error: pb.Failure(err).GetError()})
+		resp.Failures = append(resp.Failures, &pb.BatchFailure{Index: uint32(i), Error: pb.Failure(err).GetError(), SetStopped: b.Status == wire.SetStopped})
 	}
 	return resp
 }
