@@ -25,7 +25,9 @@ const (
 	snapshotGap     = 6 * time.Second
 	snapshotStretch = 3
 
-	giveWayFor = time.Millisecond
+	// A server that stays busy for giveWayFor loses most by keeping a snapshot open, since apply must then save each
+	// record that it changes. So it takes many pieces at once.
+	giveWayFor, busyPieces = 2 * time.Millisecond, 16
 )
 
 type snapshots struct {
@@ -80,13 +82,17 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
 // stream writes out an open snapshot, holding the state machine for one small piece at a time.
 func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err error) {
 	var chunk []byte
+	var pieces []byte
 	for done := false; !done && err == nil; {
-		r.giveWay()
+		n := r.giveWay()
 		r.mu.Lock()
-		chunk, done = snapshot.Next(chunk[:0])
+		for pieces = pieces[:0]; n > 0 && !done; n-- {
+			chunk, done = snapshot.Next(chunk[:0])
+			pieces = append(pieces, chunk...)
+		}
 		r.mu.Unlock()
-		size += int64(len(chunk))
-		if _, err = w.Write(chunk); err == nil {
+		size += int64(len(pieces))
+		if _, err = w.Write(pieces); err == nil {
 			err = r.ctx.Err()
 		}
 	}
@@ -95,16 +101,19 @@ func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err
 
 // giveWay waits for the entries that are being applied. If each had to wait for a piece of a snapshot,
 // a busy server would fall behind. But one that is never idle must still get its snapshot.
-func (r *Replica) giveWay() {
+// It returns how many pieces to take.
+func (r *Replica) giveWay() int {
 	applied := r.applied.wait()
 	if !r.applying.Load() {
-		return
+		return 1
 	}
 	patience, cancel := clock.WithTimeout(r.ctx, r.cfg.Clock, giveWayFor)
 	defer cancel()
 	select {
 	case <-applied:
+		return 1
 	case <-patience.Done():
+		return busyPieces
 	}
 }
 
