@@ -23,6 +23,7 @@ func (a app) Apply(entries []consensus.Entry) {
 	case <-a.ctx.Done():
 	}
 	a.applying.Store(true)
+	a.strain.begin(a.cfg.Clock.Now())
 	grew := false
 	for len(entries) > 0 {
 		n := min(len(entries), stretchEntries)
@@ -38,6 +39,7 @@ func (a app) Apply(entries []consensus.Entry) {
 	}
 	a.applying.Store(false)
 	a.applied.fire()
+	a.strain.end(a.cfg.Clock.Now())
 }
 
 // applyStretch applies the first of the entries that wait, and reports whether a ledger grew.

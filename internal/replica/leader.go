@@ -92,7 +92,7 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 		r.cfg.Logger.Warn("refused a bundle from a door of an earlier release: upgrade that node")
 		return fmt.Errorf("%w %d in a door's bundle", wire.ErrVersion, e.Version)
 	}
-	if e.Kind == wire.KindHeads && r.leader.unapplied() < vouchBelow {
+	if e.Kind == wire.KindHeads && (!r.strain.swamped.Load() || r.leader.unapplied() < vouchBelow) {
 		entry = r.withoutSecrets(entry, e.Body)
 	}
 	entry = bytes.Clone(entry)
@@ -107,6 +107,7 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 }
 
 // Apply waits while secrets are checked. With this many bytes waiting for it, they stay in the log instead.
+// That is only if it is swamped: if the bytes wait for the followers, half as many again would make that worse.
 const vouchBelow = 128 << 10
 
 func (l *leader) unapplied() int {

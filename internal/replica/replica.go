@@ -72,6 +72,7 @@ type Replica struct {
 
 	// vouching comes before mu. It lets the checks of secrets in together, between stretches of entries.
 	vouching sync.RWMutex
+	strain   strain
 
 	// mu guards the state machine. Only the apply goroutine and snapshots take it to write, and
 	// readers hold it briefly, since every append waits for them.
