@@ -35,6 +35,7 @@ relay)
 		start gateways env GOMAXPROCS=6 "$bin/fleet" relay-gateway -listen "$(addrs "$i" "$i")" -tls "$dir/c/gateway-1" -leader "$(addrs 0 0)"
 	done
 	DRIFTPROOF_ADDR=$(addrs 3 $((2 + GATEWAYS)))
+	export DRIFTPROOF_ADDR
 	;;
 esac
 DRIFTPROOF_KEY=$(<"$dir/c/admin.key") GOMAXPROCS=$THREADS "$bin/fleet" work -system "$system" -workers "$WORKERS" -shards "$SHARDS" -watch "$watch" \

@@ -262,9 +262,20 @@ func TestErasureReachesTheFilesOfASetThatANodeHasLeft(t *testing.T) {
 	v.check(admin.DrainSet(v.Context(), 1))
 	v.check(admin.RemoveSet(v.Context(), 1))
 	v.healthy()
+	// A node joins another set only with an empty folder, but may get its old files back afterward.
+	aside := t.TempDir()
+	for _, n := range v.Storage {
+		n.Kill()
+		v.check(os.Rename(filepath.Join(n.Dir, "sets", "1"), filepath.Join(aside, n.Name)))
+		v.launch(n)
+	}
 	must(admin.AddSet(v.Context(), storageNode(v.Storage[0]), storageNode(v.Storage[1]), storageNode(v.Storage[2])))
-	v.Storage[0].Kill()
-	v.launch(v.Storage[0])
+	v.healthy()
+	for _, n := range v.Storage {
+		n.Kill()
+		v.check(os.Rename(filepath.Join(aside, n.Name), filepath.Join(n.Dir, "sets", "1")))
+		v.launch(n)
+	}
 	v.trim()
 	if len(v.search(filepath.Join(v.Storage[0].Dir, "sets", "1"))) == 0 {
 		t.Fatal("the node has kept no secret of its former set")

@@ -44,7 +44,9 @@ const (
 	Blob
 )
 
-func (s Service) openToGateways() bool { return s == Link || s == Query || s == Renewal || s == Bundles }
+func (s Service) openToGateways() bool {
+	return s == Link || s == Query || s == Renewal || s == Bundles
+}
 
 const (
 	handshakeTimeout = 5 * time.Second
