@@ -5,7 +5,7 @@
 100,000 seeds of `internal/sim` passed, and release 59b2783 still had faults of identity, late commands, restores and feeds. That simulation has
 stand-ins for the door and the replica, and no store or transport, so no seed could have found them. The event path was about to be rebuilt.
 
-`internal/nodesim` runs what is shipped: `server.Start`, `server.StartGateway`, the Go client and HTTP, with TLS in some seeds. It knows a node's insides
+`internal/nodesim` runs what is shipped: servers, storage nodes, gateways, the Go client and HTTP, with TLS in some seeds. It knows a node's insides
 only through a few thresholds. When events left the Raft log, four of its lines and an import had to change.
 
 ## Virtual time
@@ -25,8 +25,7 @@ count before it enters the other: 6 of 117 seeds, all of them writing certificat
 every goroutine's state, and 498 seeds of 498 passed.
 
 The product's own randomness is not passed in. The order of goroutines, maps and `select` is free anyway, so it would not make a seed replay.
-The price is that a failure may not come back, so each prints its whole story. `internal/sim` and the world of `consensus` stay: they replay exactly,
-many stories run in them, and only the second has a cluster of two voters.
+The price is that a failure may not come back, so each prints its whole story. `internal/sim` stays, since it replays exactly.
 
 ## What is checked
 
@@ -34,40 +33,67 @@ Each answer is held at once against all that was sent: bytes, gaps, whole batche
 goes to driftlab's checker. Once the faults end, every worker, reader and operator must finish within 75 s, and every server must hold everything.
 Each seed draws only some kinds of fault, and faults tend to follow an operator's command closely.
 
-## What it finds
+## Making it bite
+
+With only the servers' own set, 2,751 seeds found nothing. It now has up to three more sets of 3 or 5 nodes, which an operator adds, changes, drains and removes. A minority of each set may be harmed at once.
+Four more things were needed:
+
+- A node may have a fault at the moment that it logs something, most of all a change of members. Clusters shrink to one server.
+- The log can be applied 1 KiB at a time. A small log used to replay in one step, so no state was ever half replayed.
+- Some runs keep all faults to storage nodes, a few of them under 64 MiB of load. There no lease may lapse, which is promise 8. Processor time is free in virtual time, so this covers queues and not starvation.
+- Some runs end beyond the fault model: every server's log goes back, or [events leave every disk](accepting-a-loss.md).
+
+## Bugs that it found
+
+| Bug | Seen as | Fix |
+| --- | --- | --- |
+| A storage node that was stopping answered "context canceled" | A client's read failed, though other nodes could answer | It hangs up, and the server asks another |
+| One failed retention sweep stayed in a storage node's report once the rules were gone | The cluster was degraded for good | The leader clears it |
+| A storage node that kept running while the servers' logs went back served their lost history | A feed had events that the stream did not | A page ends at the asker's latest verdict, and a node checks an older verdict's digest. Refusing every such verdict was tried first, and failed servers that were merely behind |
+| A pooled connection from before a node's power cut stayed silent | `verify` failed seconds after the node was back | A connection that was idle for 2 s is not used again |
+| A node that had not checked a run counted as incomplete until it had copied it | The status was degraded at every seal, in 9 of 34 seeds | Health counts the window's bundles. A change of members still needs the run |
+| A folder's label was not synced if its maker was killed | After a later power cut the node refused its own folder | Every start syncs it |
+
+## Planted bugs
 
 Each patch in `scripts/bugs` was searched from seed 1, with no story written for it. The figure is the first seed that failed, in one search.
-Those marked * were searched after events had left the Raft log, and the others before.
 
 | Undone fix or planted bug | Seed | Seen as |
 | --- | --- | --- |
-| `any-server-answers` | 133 | Only indirectly: a server took itself for a clone. No vote was seen to be miscounted |
-| `client-any-cluster` | 71 | A trim reached the strange cluster |
+| `any-server-answers` | 2 | Only indirectly: a server took itself for a clone |
+| `client-any-cluster` | 13 | A removal reached the strange cluster |
 | `floor-from-backup` | 1 | A token was granted again after a second restore |
-| `late-command` | 16 | A pool's old setting came back |
-| `read-ends-in-batch` | 46 | A read ended inside a batch. It had survived 108 seeds, until one stream got most large events and a slow reader |
-| `position-any-prefix` | 4 | The position was taken |
-| `feed-silent-at-first` | 16 | A gap that was not reported |
-| `repeat-ignores-cursor` | 1 | Another cursor was confirmed |
-| `door-first-results` | 30 | A worker could not stop |
-| `run-not-synced` | 2 | History that no server had |
-| `bundle-not-synced` * | 5 | The same |
-| `stripe-short-read` | 1 | Servers never caught up |
-| `removal-not-recorded` * | none of 285 | A first patch, which left a removed leader unable to confirm, survived 331. The tests of `consensus` catch it |
-| `half-replayed` | none of 197 | Probably because a small log replays in one step. The tests of `replica` catch it |
-| `runs-past-the-log` | none of 103 | It takes a false vouch, or several logs that go back together. This operator tells the truth, and one disk is harmed at a time |
+| `late-command` | 95 | A removed rule came back |
+| `read-ends-in-batch` | 10 | A read ended inside a batch |
+| `position-any-prefix` | 1 | The position was taken |
+| `feed-silent-at-first` | 19 | A gap that was not reported |
+| `repeat-ignores-cursor`, `door-first-results` | 1, 1 | Another cursor was confirmed |
+| `run-not-synced`, `bundle-not-synced` | 2, 4 | History that no node had |
+| `stripe-short-read` | 7 | Nodes never caught up |
+| `half-replayed` | 1 | Events were deleted that nobody had asked to delete |
+| `runs-past-the-log` | 70 | The cluster did not serve its old log's events |
+| `one-receipt`, `log-dropped-early`, `change-ends-early` | 17, 1, 20 | History that no node had |
+| `feed-passes-move`, `append-to-former-set` | 4, 4 | A feed out of order |
+| `former-set-forgotten` | 1 | Reads never ended |
+| `removal-not-recorded` | WEDGE |
 
 Out of its reach are the faults that lie in the command line or a real file system: hard links, a folder copied over another, an unmounted archive, `enroll`, and the feed's
-position file. It makes no clones, and has neither gRPC nor storage sets other than the servers' own.
+position file. It makes no clones, and has no gRPC.
 
 ## Coverage and cost
 
-96 seeds covered these shares of the statements, after events had left the Raft log:
+96 seeds covered these shares of the statements:
 
-| door | replica | consensus | storage | bundlelog | run | catalog | archive | transport | wal | state | holder | client | dial | backup | server | web |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 89 | 93 | 91 | 86 | 93 | 87 | 69 | 47 | 90 | 86 | 85 | 92 | 84 | 77 | 59 | 58 | 47 |
+| door | replica | consensus | storage | plan | window | run | bundlelog | catalog | archive | sets | transport | wal | state | holder | client | backup | server | web |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 84 | 91 | 91 | 89 | 97 | 88 | 88 | 74 | 75 | 43 | 78 | 91 | 79 | 82 | 90 | 79 | 58 | 71 | 38 |
 
-Much of the archive is S3, for which a folder stands in. A seed is 10 to 30 s of virtual time and about 1 s of a core: eight cores of a very busy machine ran 6 to 9 a second.
+Much of the archive is S3, for which a folder stands in. A seed is 10 to 40 s of virtual time, and ten cores of a busy machine ran 3 to 5 a second.
 
-On the product as it stands, the search has found no bug: about 1,000 seeds passed before events left the Raft log, and 1,751 after.
+## The exact simulation
+
+`internal/sim` runs the cores of set 0: the doors' pipeline, the leader's decisions and the nodes' planner, with sorting, checking, copying and dropping. Its disks hold only names.
+Each new verdict, seal, drop and change of members is held against them. Its 400 seeds catch `one-receipt`, `any-window`, `change-not-joint`, `change-ends-early` and `log-dropped-early`.
+They miss `old-receipt`, since a bundle nearly always reaches every node, so that has a story.
+
+The world in the tests of `consensus` stays. Over 60 stories that look inside the core run in it, and its random test has the seeds that once wedged two voters.

@@ -127,7 +127,7 @@ func (n *storageNode) hear(from *storageNode, peer plan.Peer, lacking []*pb.Verd
 	if len(held) > 0 {
 		n.w.send(&n.process, &from.process, func() {
 			for _, v := range held {
-				from.server.node.store(nameOf(v), func(wire.Receipt) { n.w.counts["fetches a bundle"]++ })
+				from.node.store(nameOf(v), func(wire.Receipt) { n.w.counts["fetches a bundle"]++ })
 			}
 		})
 	}
@@ -208,7 +208,7 @@ func (n *storageNode) begin(t plan.Task) {
 	w.send(&n.process, &from.process, func() {
 		if slices.Contains(from.events.runs, t.Run) {
 			w.send(&from.process, &n.process, func() {
-				if n.server.node == n {
+				if n.node == n {
 					install()
 				}
 			})

@@ -167,7 +167,7 @@ func (s *set) rewrite(ctx context.Context, parts catalog.Runs, level uint8, firs
 			if !s.catalog.Has(r) {
 				return nil
 			}
-			c, err := s.seek(ctx, r, scan, 0, 0)
+			c, err := s.seek(ctx, r, 0, 0)
 			if err != nil {
 				return err
 			}

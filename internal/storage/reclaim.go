@@ -96,7 +96,7 @@ func (s *set) survey(ctx context.Context, r catalog.Run, firstOf firstKept) (v s
 		if v = (survey{partial: !s.catalog.Has(r)}); v.partial {
 			return nil
 		}
-		c, err := s.seek(ctx, r, scan, 0, 0)
+		c, err := s.seek(ctx, r, 0, 0)
 		if err != nil {
 			return err
 		}

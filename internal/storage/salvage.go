@@ -61,7 +61,7 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield 
 
 // surveyRun also makes an unsealed run's missing bundles again, since the peers cannot check it without them.
 func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, yield func(Holding)) error {
-	spans, err := s.seek(ctx, r, scan, 0, 0)
+	spans, err := s.seek(ctx, r, 0, 0)
 	if err != nil {
 		return err
 	}

@@ -36,12 +36,12 @@ func (c runCursor) Close() {
 }
 
 // seek opens a cursor in a run, wherever its blocks are.
-func (s *set) seek(ctx context.Context, r catalog.Run, how access, shard wire.ShardID, seq wire.Seq) (runCursor, error) {
+func (s *set) seek(ctx context.Context, r catalog.Run, shard wire.ShardID, seq wire.Seq) (runCursor, error) {
 	h, err := s.catalog.Hold(r)
 	if err != nil {
 		return runCursor{}, err
 	}
-	return runCursor{h.Seek(s.blocks(ctx, r, h, how), shard, seq), h}, nil
+	return runCursor{h.Seek(s.blocks(ctx, r, h, scan), shard, seq), h}, nil
 }
 
 func (s *set) blocks(ctx context.Context, r catalog.Run, h *catalog.Handle, how access) io.ReaderAt {
@@ -139,7 +139,7 @@ func (s *set) open(ctx context.Context, ss *sources, i int, shard wire.ShardID, 
 	if current, _ := s.runs().Next(r.After); current.Extent == r.Extent {
 		r = current
 	}
-	c, err := s.seek(ctx, r, scan, shard, seq)
+	c, err := s.seek(ctx, r, shard, seq)
 	if err != nil {
 		return run.Contents{}, err
 	}
