@@ -75,7 +75,7 @@ Each patch in `scripts/bugs` was searched from seed 1, with no story written for
 | `one-receipt`, `log-dropped-early`, `change-ends-early` | 17, 1, 20 | History that no node had |
 | `feed-passes-move`, `append-to-former-set` | 4, 4 | A feed out of order |
 | `former-set-forgotten` | 1 | Reads never ended |
-| `removal-not-recorded` | WEDGE |
+| `removal-not-recorded` | 99 | The survivor of two voters waited for the removed one. The seed shows it in about one run of 30 |
 
 Out of its reach are the faults that lie in the command line or a real file system: hard links, a folder copied over another, an unmounted archive, `enroll`, and the feed's
 position file. It makes no clones, and has no gRPC.
