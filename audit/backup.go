@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,22 +18,60 @@ import (
 // backUp takes backups, spread over the time of the faults. One that a fault spoils is tried again.
 func (c *cluster) backUp(ctx context.Context, count int, within time.Duration) error {
 	for i := 1; i <= count && sleep(ctx, within/time.Duration(count+1)); i++ {
-		name := fmt.Sprintf("%03d.backup", i)
-		err := retry(func() error {
-			began := now()
-			_, err := c.driftproof("backup", c.path(name))
-			if err == nil {
-				c.rec.add(entry{Kind: kindBackup, Began: began, Note: name})
-				return nil
-			}
-			c.rec.probe("backup-failed", errors.Is(os.Remove(c.path(name)), os.ErrNotExist), "a file was left by %v", err)
-			return err
-		})
-		if err != nil {
+		if err := c.takeBackup(i); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *cluster) takeBackup(number int) error {
+	name := fmt.Sprintf("%03d.backup", number)
+	return retry(func() error {
+		began := now()
+		_, err := c.driftproof("backup", c.path(name))
+		if err == nil {
+			c.rec.add(entry{Kind: kindBackup, Began: began, Note: name})
+			return nil
+		}
+		c.rec.probe("backup-failed", errors.Is(os.Remove(c.path(name)), os.ErrNotExist), "a file was left by %v", err)
+		return err
+	})
+}
+
+// damageBackup flips bits in a sound backup, one at a time, and then cuts it ever shorter. Each time, the check must
+// fail, and a restore must fail and write nothing. The file is of no use afterward.
+func (c *cluster) damageBackup(name string, rng *rand.Rand) {
+	_, err := c.driftproof("restore", "--check", name)
+	c.rec.probe("damaged-backup", err == nil, "a sound backup was refused: %v", err)
+	file, err := os.OpenFile(name, os.O_RDWR, 0)
+	must(err)
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	must(err)
+	try := func(damage string, at int64) {
+		_, checkErr := c.driftproof("restore", "--check", name)
+		_, restoreErr := c.driftproof("restore", name, name+".damaged", "--above", "1")
+		left, _ := os.ReadDir(name + ".damaged")
+		c.rec.probe("damaged-backup", checkErr != nil && restoreErr != nil && len(left) == 0,
+			"%s, %s at %d of %d: the check gave %v, and the restore gave %v and left %d files", name, damage, at, size, checkErr, restoreErr, len(left))
+		must(os.RemoveAll(name + ".damaged"))
+	}
+	flip := func(at int64) {
+		var b [1]byte
+		_, readErr := file.ReadAt(b[:], at)
+		_, writeErr := file.WriteAt([]byte{b[0] ^ 4}, at)
+		must(errors.Join(readErr, writeErr))
+	}
+	for _, at := range []int64{0, rng.Int64N(64), rng.Int64N(min(size, 2048)), rng.Int64N(size), size - 1 - rng.Int64N(64)} {
+		flip(at)
+		try("a flipped bit", at)
+		flip(at)
+	}
+	for _, at := range []int64{size - 1, rng.Int64N(size), 0} {
+		must(file.Truncate(at))
+		try("cut", at)
+	}
 }
 
 // restore makes a new cluster from a backup of c, which has been closed. A worker goes on with the pool there, and
@@ -41,6 +81,7 @@ func (c *cluster) restore(file string) (err error) {
 	if n.rec, err = newRecorder(n.records, "restore", filepath.Base(file)); err != nil {
 		return err
 	}
+	defer os.RemoveAll(n.path("data")) // it is as large as the backup, once for each server
 	defer n.close()
 	if err := n.plan(len(c.servers), 0); err != nil {
 		return err
@@ -57,14 +98,19 @@ func (c *cluster) restore(file string) (err error) {
 	for _, key := range []string{"read.key", "write.key"} {
 		must(os.Link(c.path("setup", key), n.path("setup", key)))
 	}
-	n.workers = []*process{n.newProcess("heir", n.client("heir", "write", "worker", "--lease=10s", "--rate=1000")...)}
+	for _, kind := range []string{"go", "blocks"} {
+		n.workers = append(n.workers, n.newProcess("heir-"+kind, n.client("heir-"+kind, "write", "worker", "--kind", kind, "--lease=10s", "--rate=1000")...))
+	}
 	if err := n.boot(); err != nil {
+		return err
+	}
+	if err := finish(n.client("prepare", "admin", "prepare")); err != nil { // an earlier release's backup has no blocks or group
 		return err
 	}
 	_, err = n.driftproof("status", "--key-file", c.path("setup", "admin.key"))
 	n.rec.probe("restored-keys", err != nil && strings.Contains(err.Error(), "revoked"), "the old admin key, which was not kept, got %v", err)
 	start(n.workers...)
-	n.calmDown()
+	n.calmDown(20)
 	stop(syscall.SIGTERM, n.workers...)
 	return n.readBack()
 }

@@ -108,6 +108,8 @@ func (c *checker) checkCluster() {
 	c.checkStreams()
 	c.checkOutcomes()
 	c.checkReads()
+	c.checkBlocks()
+	c.checkGroup()
 	c.checkTokens()
 	c.checkHeld()
 	c.checkProgress()
@@ -125,9 +127,35 @@ func (c *checker) summarize() {
 	for _, result := range c.results {
 		outcomes[result.Outcome]++
 	}
+	unanswered, perSecond := 0, map[int64]uint64{}
+	for batch, send := range c.sends {
+		if result := c.results[batch]; result == nil {
+			unanswered++
+		} else if result.Outcome == stored {
+			perSecond[result.At/int64(time.Second)] += send.Count
+		}
+	}
 	c.summary = fmt.Sprintf("%d events in %d streams; appends: %d stored, %d not stored, %d unanswered; %d grants, %d leases lost, %d faults",
-		events, len(c.streams), outcomes[stored], outcomes[notStored], len(c.sends)-len(c.results),
+		events, len(c.streams), outcomes[stored], outcomes[notStored], unanswered,
 		len(c.entries[kindGrant]), len(c.entries[kindLost]), len(c.entries[kindFault]))
+	c.summarizeRate(perSecond)
+}
+
+// summarizeRate gives the load from the first fault to the last, or over the whole record if it has none.
+func (c *checker) summarizeRate(perSecond map[int64]uint64) {
+	seconds := slices.Collect(maps.Keys(perSecond))
+	if faults := c.entries[kindFault]; len(faults) > 0 {
+		seconds = []int64{faults[0].At / int64(time.Second), faults[len(faults)-1].At / int64(time.Second)}
+	}
+	if len(seconds) == 0 {
+		return
+	}
+	first, last := slices.Min(seconds), slices.Max(seconds)
+	var total, best uint64
+	for second := first; second <= last; second++ {
+		total, best = total+perSecond[second], max(best, perSecond[second])
+	}
+	c.summary += fmt.Sprintf("\nconfirmed over %d s: %d events/s, and %d in the best second", last-first+1, total/uint64(last-first+1), best)
 }
 
 func clockTime(t int64) string { return time.Unix(0, t).UTC().Format("15:04:05.000000") }
@@ -139,7 +167,7 @@ func (e *entry) String() string {
 		text += " began=" + clockTime(e.Began)
 	}
 	for _, field := range [][2]any{{"shard", e.Shard}, {"token", e.Token}, {"seq", e.Seq}, {"cursor", e.Cursor},
-		{"batch", e.Batch}, {"outcome", e.Outcome}, {"pass", e.Pass}, {"members", e.Members}, {"backup", e.Backup}, {"note", e.Note}} {
+		{"batch", e.Batch}, {"outcome", e.Outcome}, {"pass", e.Pass}, {"share", e.Share}, {"members", e.Members}, {"backup", e.Backup}, {"note", e.Note}} {
 		if value := fmt.Sprint(field[1]); value != "" && value != "0" && value != "[]" {
 			text += fmt.Sprintf(" %s=%s", field[0], value)
 		}

@@ -65,8 +65,12 @@ func (c *checker) checkOutcomes() {
 		c.require("answered", result.Outcome != unknown || ending && result.At > since, describe)
 		switch result.Outcome {
 		case stored:
-			c.require("durable", found && place.Seq == result.Seq, describe)
-			c.confirmed.add(send.Shard, result.Seq+send.Count, result)
+			seq := result.Seq
+			if send.Whole != "" {
+				seq = place.Seq // a block's holder is not told the numbers
+			}
+			c.require("durable", found && place.Seq == seq, describe)
+			c.confirmed.add(send.Shard, seq+send.Count, result)
 		case notStored:
 			c.require("not-stored", !found, describe)
 		}
@@ -122,10 +126,10 @@ func (c *checker) requireFresh(e *entry, shard string, end uint64) {
 func (c *checker) checkProgress() {
 	c.require("progress", len(c.confirmed) > 0, func() string { return "no append was confirmed" })
 	for _, calm := range c.entries[kindCalm] {
-		for i := range poolShards {
-			marks := c.confirmed[poolShard(i)]
+		for _, shard := range dealtShards() {
+			marks := c.confirmed[shard]
 			c.require("progress", len(marks) > 0 && marks[len(marks)-1].witness.At > calm.At, func() string {
-				return fmt.Sprintf("%s took no append after %v", poolShard(i), calm)
+				return fmt.Sprintf("%s took no append after %v", shard, calm)
 			})
 		}
 	}

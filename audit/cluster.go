@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,17 +30,35 @@ type cluster struct {
 	doors, direct []string
 	// Faults strike machines, gateways and workers, and never the bystanders.
 	machines, gateways, workers, bystanders []*process
+	// The flooder and the steady workers that watch it run only after the faults.
+	flooder       *process
+	floodWatchers []*process
 	// servers are the machines that are members: all but one. They belong to the track that strikes them.
 	servers []*process
+	// stores are the machines for storage nodes: those of the sets, and three more.
+	stores  []*process
+	sets    []*storageSet
+	lastSet int
+	// setupMu guards the set-up folder, and lastID is the highest id that it has given out.
+	setupMu sync.Mutex
+	lastID  int
+	// nodeFlags go to every server and storage node.
+	nodeFlags []string
+	// spoiled says that a disk was tampered with, or members changed, since all copies were last compared.
+	spoiled atomic.Bool
+	secret  *secret
 }
 
 func (c *cluster) path(parts ...string) string {
 	return filepath.Join(append([]string{c.dir}, parts...)...)
 }
 
-func (c *cluster) nodes() []*process { return slices.Concat(c.machines, c.gateways) }
+func (c *cluster) nodes() []*process { return slices.Concat(c.machines, c.stores, c.gateways) }
 func (c *cluster) spare() *process   { return without(c.machines, c.servers)[0] }
-func (c *cluster) all() []*process   { return slices.Concat(c.nodes(), c.workers, c.bystanders) }
+
+func (c *cluster) all() []*process {
+	return slices.Concat(c.nodes(), c.workers, c.bystanders, c.floodWatchers)
+}
 
 func (c *cluster) newProcess(name string, argv ...string) *process {
 	return &process{name: name, argv: argv, clock: c.path("clocks", name), log: c.path("logs", name+".log"), rec: c.rec}
@@ -46,15 +66,20 @@ func (c *cluster) newProcess(name string, argv ...string) *process {
 
 // driftproof runs a command as the operator, whom no cut affects.
 func (c *cluster) driftproof(args ...string) (string, error) {
-	cmd := command(append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(c.direct, ","),
+	cmd := command(append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(c.direct, ","), "XDG_STATE_HOME="+filepath.Dir(c.records),
 		"DRIFTPROOF_CA="+c.path("setup", "ca.pem"), "DRIFTPROOF_KEY_FILE="+c.path("setup", "admin.key")), c.binary, args...)
-	var complaint strings.Builder
-	cmd.Stderr = &complaint
-	output, err := cmd.Output()
-	if err != nil {
-		err = fmt.Errorf("driftproof %s: %w: %s%s", strings.Join(args, " "), err, output, &complaint)
+	var output, complaint strings.Builder
+	cmd.Stdout, cmd.Stderr = &output, &complaint
+	err := cmd.Start()
+	if err == nil {
+		// Commands that wait for copying have no timeout of their own.
+		defer time.AfterFunc(3*patience, func() { _ = cmd.Process.Kill() }).Stop()
+		err = cmd.Wait()
 	}
-	return string(output), err
+	if err != nil {
+		err = fmt.Errorf("driftproof %s: %w: %s%s", strings.Join(args, " "), err, &output, &complaint)
+	}
+	return output.String(), err
 }
 
 // operator configures a Go client whom no cut affects either.
@@ -90,9 +115,9 @@ func (c *cluster) plan(servers, gateways int) (err error) {
 			role, id = "gateway", i-servers
 		}
 		p := c.newProcess(fmt.Sprintf("%s-%d", role, id))
-		p.host = fmt.Sprintf("127.%d.%d.%d", 64+os.Getpid()>>8&127, os.Getpid()&255, i+1)
+		p.host = loopback(i + 1)
 		c.doors = append(c.doors, p.door())
-		err = errors.Join(err, c.net.proxy(p.name, p.door(), p.host+":27401"))
+		err = errors.Join(err, c.net.proxy(p.name, p.door(), p.host+":27401"), c.net.proxyDatagrams(p.name, p.door(), p.host+":27401"))
 		if i > servers {
 			p.config = c.path("setup", p.name, "driftproof.toml")
 			p.argv = []string{c.binary, role, "--config", p.config, "--listen", p.host + ":27401"}
@@ -103,8 +128,12 @@ func (c *cluster) plan(servers, gateways int) (err error) {
 		err = errors.Join(err, c.net.proxy(p.name, p.host+":27450", p.host+":27451"))
 		c.machines, c.direct = append(c.machines, p), append(c.direct, p.host+":27401")
 	}
-	c.servers = slices.Clone(c.machines[:servers])
+	c.servers, c.lastID = slices.Clone(c.machines[:servers]), servers
 	return err
+}
+
+func loopback(machine int) string {
+	return fmt.Sprintf("127.%d.%d.%d", 64+os.Getpid()>>8&127, os.Getpid()&255, machine)
 }
 
 // install makes a machine the server with this id. Its name and its folders stay.
@@ -112,6 +141,7 @@ func (c *cluster) install(p *process, id int) {
 	p.id, p.config = id, c.path("setup", fmt.Sprint("server-", id), "driftproof.toml")
 	p.argv = []string{c.binary, "server", "--config", p.config, "--listen", p.host + ":27401", "--peer-listen", p.host + ":27451",
 		"--dir", c.path("data", p.name), "--witness-dir", filepath.Join(c.witnesses, p.name)}
+	p.argv = append(p.argv, c.nodeFlags...)
 }
 
 // boot starts the servers and gateways for the first time.

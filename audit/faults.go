@@ -8,15 +8,26 @@ import (
 	"log"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
 
-// track strikes with one fault after another. Three run at once: on servers, gateways and workers. The seed
-// fixes each track's choices, but not how they interleave nor who leads.
+// track strikes with one fault after another. Up to four run at once: on servers, storage sets, gateways and workers.
+// The seed fixes each track's choices, but not how they interleave nor who leads.
 type track struct {
 	*cluster
 	rng *rand.Rand
+	// set is the storage set that the next fault strikes, or nil if it strikes the servers.
+	set *storageSet
+}
+
+// peers are the servers or storage nodes that keep copies for each other.
+func (t *track) peers() []*process {
+	if t.set != nil {
+		return t.set.nodes
+	}
+	return t.servers
 }
 
 // fault strikes its victims, and has undone itself when it returns.
@@ -36,13 +47,19 @@ var processFaults = []fault{
 	{"wild-clock", (*track).wildClock},
 }
 
-var serverFaults = append([]fault{
+// copyFaults strike the servers and the nodes of a storage set alike.
+var copyFaults = append([]fault{
 	{"amnesia", (*track).amnesia},
 	{"blackout", (*track).blackout},
 	{"empty-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).emptyDisk) }},
 	{"old-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).oldDisk) }},
 	{"damaged-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).damageDisk) }},
-	{"partition", func(t *track, v []*process) { t.cut(v, t.servers, true, true) }},
+	{"partition", func(t *track, v []*process) { t.cut(v, t.peers(), true, true) }},
+}, processFaults...)
+
+var serverFaults = append([]fault{
+	{"vouch", (*track).vouch},
+	{"erase", (*track).erase},
 	{"bridge", func(t *track, v []*process) { t.cut(v[:1], t.pick(t.servers, len(t.servers)/2+1), true, true) }},
 	{"transfer", func(t *track, v []*process) {
 		_, _ = t.driftproof("member", "transfer", fmt.Sprint(v[0].id), "--no-discovery")
@@ -50,23 +67,82 @@ var serverFaults = append([]fault{
 	{"replace", func(t *track, v []*process) { t.changeServer(v[0], "replace") }},
 	{"add-remove", func(t *track, v []*process) { t.changeServer(v[0], "add", "remove") }},
 	{"remove-add", func(t *track, v []*process) { t.changeServer(v[0], "remove", "add") }},
-}, processFaults...)
+}, copyFaults...)
 
-// play deals the faults like cards, so that each comes once before any comes twice.
-func (t *track) play(ctx context.Context, faults []fault, victims func() []*process, after func() error) error {
-	for {
-		for _, i := range t.rng.Perm(len(faults)) {
-			if !sleep(ctx, between(t.rng, 100, 800)) {
-				return nil
-			}
-			struck := victims()
-			t.note("%s %v", faults[i].name, names(struck...))
-			faults[i].strike(t, struck)
-			if err := after(); err != nil {
-				return fmt.Errorf("after %s of %v: %w", faults[i].name, names(struck...), err)
-			}
+// deal deals the faults like cards, so that each comes once before any comes twice.
+func (t *track) deal(faults []fault) (next func() fault) {
+	var deck []int
+	return func() fault {
+		if len(deck) == 0 {
+			deck = t.rng.Perm(len(faults))
+		}
+		f := faults[deck[0]]
+		deck = deck[1:]
+		return f
+	}
+}
+
+func (t *track) strike(f fault, victims []*process) {
+	t.note("%s %v", f.name, names(victims...))
+	f.strike(t, victims)
+}
+
+// play strikes gateways or workers until ctx ends.
+func (t *track) play(ctx context.Context, from []*process) {
+	for next := t.deal(processFaults); sleep(ctx, between(t.rng, 100, 800)); {
+		t.strike(next(), t.pick(from, 1+t.rng.IntN(len(from)/2)))
+	}
+}
+
+// playRounds strikes the servers and a storage set at once, and then lets the cluster recover, until ctx ends.
+func (c *cluster) playRounds(ctx context.Context, seed uint64, onServers, onSets []fault) error {
+	servers, sets := c.track(seed, "servers"), c.track(seed, "sets")
+	nextOnServers, nextOnSets := servers.deal(onServers), sets.deal(onSets)
+	for sleep(ctx, between(servers.rng, 100, 800)) {
+		var round sync.WaitGroup
+		var first, second fault
+		if len(onServers) > 0 {
+			first = nextOnServers()
+			round.Go(func() { servers.strike(first, servers.minority()) })
+		}
+		// An old disk that came back while an erasure is being checked would rightly hold erased events for a while.
+		if len(onSets) > 0 && first.name != "erase" {
+			second, sets.set = nextOnSets(), c.sets[sets.rng.IntN(len(c.sets))]
+			round.Go(func() { sets.strike(second, sets.pick(sets.peers(), 1)) })
+		}
+		round.Wait()
+		if err := c.awaitHealth(); err != nil {
+			return fmt.Errorf("after %q on the servers and %q on a set: %w", first.name, second.name, err)
+		}
+		if c.spoiled.Swap(false) {
+			c.awaitRepair()
 		}
 	}
+	return nil
+}
+
+func (c *cluster) track(seed uint64, name string) *track {
+	return &track{cluster: c, rng: random(seed, name)}
+}
+
+// meanwhile runs an operator's work while one of the nodes suffers a fault, or all of them are killed.
+func (t *track) meanwhile(nodes []*process, work func()) {
+	var operator sync.WaitGroup
+	delay := between(t.rng, 0, 200)
+	operator.Go(func() {
+		time.Sleep(delay)
+		work()
+	})
+	time.Sleep(between(t.rng, 0, 400))
+	if t.rng.IntN(4) == 0 {
+		t.note("meanwhile kill %v", names(nodes...))
+		t.restart(syscall.SIGKILL, nodes)
+	} else {
+		f, victim := processFaults[t.rng.IntN(len(processFaults))], t.pick(nodes, 1)
+		t.note("meanwhile %s %v", f.name, names(victim...))
+		f.strike(t, victim)
+	}
+	operator.Wait()
 }
 
 func (t *track) note(format string, args ...any) {

@@ -4,6 +4,8 @@ package main
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"log"
 	"os"
 	"path/filepath"
@@ -50,14 +52,19 @@ func (t *track) oldDisk(p *process) func() {
 	}
 }
 
-// damageDisk flips a bit in, zeroes a page of, cuts short or removes a file of the log, snapshots or runs.
+// damageDisk flips a bit in, zeroes a page of, cuts short or removes a file of the log, snapshots, bundles or runs.
 func (t *track) damageDisk(p *process) func() {
-	folder := []string{"log", "log", "snapshot", "runs"}[t.rng.IntN(4)]
-	which, where, how := t.rng.Float64(), t.rng.Float64(), t.rng.IntN(4)
+	folders := []string{"log", "snapshot", "bundles", "runs", "sets/*/bundles", "sets/*/runs"}
+	order, which, where, how := t.rng.Perm(len(folders)), t.rng.Float64(), t.rng.Float64(), t.rng.IntN(4)
 	return func() {
-		files, _ := filepath.Glob(t.path("data", p.name, folder, "*"))
+		var files []string
+		for _, i := range order {
+			if files, _ = filepath.Glob(t.path("data", p.name, folders[i], "*")); len(files) > 0 {
+				break
+			}
+		}
 		if len(files) == 0 {
-			files, _ = filepath.Glob(t.path("data", p.name, "log", "*"))
+			return
 		}
 		file := files[int(which*float64(len(files)))]
 		data, err := os.ReadFile(file)
@@ -108,16 +115,14 @@ func (t *track) prepare(victims []*process, f diskFault) (spoil func()) {
 	}
 }
 
-// awaitRepair waits until all servers agree again. Damage to a run is found only when it is read, and must
+// awaitRepair waits until all nodes agree again. Damage to a run is found only when it is read, and must
 // not pile up on a majority.
-func (t *track) awaitRepair() {
-	if t.awaitHealth() == nil {
-		err := retry(func() error {
-			_, err := t.driftproof("verify", "--no-discovery")
-			return err
-		})
-		t.rec.probe("repair", err == nil, "%v", err)
-	}
+func (c *cluster) awaitRepair() {
+	err := retry(func() error {
+		_, err := c.driftproof("verify", "--no-discovery")
+		return err
+	})
+	c.rec.probe("repair", err == nil, "%v", err)
 }
 
 func (t *track) swapDisks(victims []*process, f diskFault) {
@@ -126,31 +131,35 @@ func (t *track) swapDisks(victims []*process, f diskFault) {
 	stop(syscall.SIGKILL, victims...)
 	spoil()
 	start(victims...)
-	t.awaitRepair()
+	t.spoiled.Store(true)
 }
 
-// blackout kills and reboots all servers at once. Half of the time the victims' disks suffer too.
+// blackout kills and reboots all servers, or all nodes of a set, at once. Half of the time the victims' disks suffer too.
 func (t *track) blackout(victims []*process) {
 	spoil := t.prepare(victims[:len(victims)*t.rng.IntN(2)], t.anyDiskFault())
 	time.Sleep(300 * time.Millisecond)
-	stop(syscall.SIGKILL, t.servers...)
+	stop(syscall.SIGKILL, t.peers()...)
 	spoil()
-	for _, p := range t.pick(t.servers, len(t.servers)) {
+	for _, p := range t.pick(t.peers(), len(t.peers())) {
 		t.reboot(p)
 		time.Sleep(between(t.rng, 0, 600))
 		p.start()
 	}
-	t.awaitRepair()
+	t.spoiled.Store(true)
 }
 
 // amnesia is the case that promise 7 exists for. A bare majority confirms appends and dies. The victims among
 // it come back without them, and meet the servers that never had them. If those elect a leader, the appends are lost.
 func (t *track) amnesia(victims []*process) {
-	behind := t.pick(without(t.servers, victims), len(t.servers)/2)
-	majority := without(t.servers, behind)
+	behind := t.pick(without(t.peers(), victims), len(t.peers())/2)
+	majority := without(t.peers(), behind)
 	spoil := t.prepare(victims, t.anyDiskFault())
 	t.note("leave %v behind", names(behind...))
-	heal := t.net.cut(names(majority...), names(behind...))
+	senders := majority
+	if t.set != nil {
+		senders = without(t.nodes(), behind) // a set gets its events from the doors
+	}
+	heal := t.net.cut(names(senders...), names(behind...))
 	time.Sleep(1500 * time.Millisecond)
 	stop(syscall.SIGKILL, majority...)
 	for _, p := range slices.Concat(behind, majority) {
@@ -161,5 +170,33 @@ func (t *track) amnesia(victims []*process) {
 	start(victims...)
 	time.Sleep(2 * time.Second)
 	start(without(majority, victims)...)
-	t.awaitRepair()
+	t.spoiled.Store(true)
+}
+
+// vouch reboots all servers, and keeps the victims away. The others must wait for an operator's word, and then go on.
+// That word is true, so nothing may be lost.
+func (t *track) vouch(victims []*process) {
+	stop(syscall.SIGKILL, t.servers...)
+	for _, p := range t.servers {
+		t.reboot(p)
+	}
+	rest := without(t.servers, victims)
+	start(rest...)
+	time.Sleep(1500 * time.Millisecond)
+	s, _ := t.status("--timeout=2s")
+	t.rec.probe("vouch", s.Leader == 0, "server %d leads with no vouch, though %v were not heard after the reboot", s.Leader, names(victims...))
+	err := retry(func() (refusals error) {
+		for _, p := range rest {
+			_, err := t.driftproof("member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--no-discovery")
+			refusals = errors.Join(refusals, err) // one that has become sure needs none
+		}
+		if _, err := t.status("--timeout=2s"); err != nil {
+			return errors.Join(err, refusals)
+		}
+		return nil
+	})
+	t.rec.probe("vouch", err == nil, "the cluster stays down: %v", err)
+	t.linger()
+	start(victims...)
+	t.spoiled.Store(true)
 }

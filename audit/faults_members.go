@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -26,40 +25,30 @@ func (t *track) changeServer(old *process, commands ...string) {
 	}
 	fresh.start()
 
-	var operator sync.WaitGroup
-	delay := between(t.rng, 0, 200)
-	operator.Go(func() {
-		time.Sleep(delay)
+	t.meanwhile(alive, func() {
 		for _, name := range commands {
 			args := map[string][]string{"add": {member(fresh)}, "remove": {fmt.Sprint(old.id)}, "replace": {fmt.Sprint(old.id), member(fresh)}}[name]
 			t.changeMembers(name, args)
 		}
 	})
-	time.Sleep(between(t.rng, 0, 400))
-	if t.rng.IntN(4) == 0 {
-		t.note("meanwhile kill %v", names(alive...))
-		t.restart(syscall.SIGKILL, alive)
-	} else {
-		f, victim := processFaults[t.rng.IntN(len(processFaults))], t.pick(alive, 1)
-		t.note("meanwhile %s %v", f.name, names(victim...))
-		f.strike(t, victim)
-	}
-	operator.Wait()
 
 	t.servers[slices.Index(t.servers, old)] = fresh
 	t.rec.add(entry{Kind: kindMembers, Members: ids(t.servers)})
 	t.listMembers(t.servers)
 	time.Sleep(between(t.rng, 0, 1500))
 	old.stop(syscall.SIGTERM)
-	t.awaitRepair()
+	t.spoiled.Store(true)
 }
 
 // enroll readies the spare machine as a new server with an empty disk.
 func (t *track) enroll() *process {
+	t.setupMu.Lock()
+	defer t.setupMu.Unlock()
 	p := t.spare()
 	_, err := t.driftproof("enroll", t.path("setup"), "--server", p.door())
 	must(err)
-	t.install(p, slices.Max(ids(t.servers))+1)
+	t.lastID++
+	t.install(p, t.lastID)
 	t.note("enroll %s with the id %d", p.name, p.id)
 	t.emptyDisk(p)()
 	t.reboot(p)
@@ -87,11 +76,16 @@ var memberList = regexp.MustCompile(`(?m)^member = \[[^]]*\]`)
 
 // listMembers brings the config files up to date, as docs/deploying.md asks.
 func (t *track) listMembers(servers []*process) {
+	t.setupMu.Lock()
+	defer t.setupMu.Unlock()
 	list := "member = ["
 	for _, p := range servers {
 		list += fmt.Sprintf("%q,", member(p))
 	}
-	for _, p := range slices.Concat(servers, t.gateways) {
+	for _, p := range slices.Concat(servers, t.gateways, t.stores) {
+		if p.config == "" {
+			continue
+		}
 		config, err := os.ReadFile(p.config)
 		must(err)
 		must(os.WriteFile(p.config+".new", memberList.ReplaceAllLiteral(config, []byte(list+"]")), 0o600))

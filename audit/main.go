@@ -26,21 +26,31 @@ const (
 	poolName    = prefix + "pool"
 	poolShards  = 32
 	namedShards = 6
+	// The pool of blocks has blockCount partitions of blockSize shards.
+	blockPool  = prefix + "blocks"
+	blockCount = 4
+	blockSize  = 6
+	// The consumer group reads the first pool's streams.
+	groupName   = prefix + "group"
+	groupShares = 4
 	// steadyPrefix marks the shards of workers that suffer no fault, and so must never lose a lease.
 	steadyPrefix = prefix + "steady-"
 )
 
 func namedShard(i int) string { return fmt.Sprintf("%snamed-%d", prefix, i) }
 func poolShard(i int) string  { return fmt.Sprintf("%s/%d", poolName, i) }
+func blockShard(i int) string { return fmt.Sprintf("%s/%d", blockPool, i) }
+func blockName(i int) string  { return fmt.Sprintf("%s/block/%d", blockPool, i) }
 
 func main() {
 	var cli struct {
-		Run    runCmd    `cmd:"" help:"Audit a cluster of its own on this machine, under faults drawn from a seed."`
-		Worker workerCmd `cmd:"" help:"Take leases and append, and record it."`
-		Reader readerCmd `cmd:"" help:"Read from every server, and record it."`
-		Probe  probeCmd  `cmd:"" help:"Try the rules for keys, limits, queues and trims on a healthy cluster, and record it."`
-		Check  checkCmd  `cmd:"" help:"Merge records and check them against the promises."`
-		Hold   holdCmd   `cmd:"" hidden:""`
+		Run     runCmd     `cmd:"" help:"Audit a cluster of its own on this machine, under faults drawn from a seed."`
+		Prepare prepareCmd `cmd:"" help:"Create the pools and the consumer group that the workers use."`
+		Worker  workerCmd  `cmd:"" help:"Take leases and append, and record it."`
+		Reader  readerCmd  `cmd:"" help:"Read from every server, and record it."`
+		Probe   probeCmd   `cmd:"" help:"Try the rules for keys, limits, queues and trims on a healthy cluster, and record it."`
+		Check   checkCmd   `cmd:"" help:"Merge records and check them against the promises."`
+		Hold    holdCmd    `cmd:"" hidden:""`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"strconv"
@@ -24,7 +25,9 @@ type network struct {
 	changed   *sync.Cond
 	cuts      map[route]int
 	links     map[net.Conn]route
-	listeners []net.Listener
+	listeners []io.Closer
+	// tcpOnly names a process whose cuts let datagrams pass.
+	tcpOnly string
 }
 
 type route struct{ from, to string }
@@ -64,7 +67,7 @@ func (n *network) serve(front net.Conn, name, private string) {
 		return
 	}
 	defer back.Close()
-	r := route{n.caller(front), name}
+	r := route{n.caller(front.RemoteAddr(), front.LocalAddr()), name}
 	n.mu.Lock()
 	n.links[front], n.links[back] = r, r
 	n.mu.Unlock()
@@ -125,17 +128,17 @@ func (n *network) close() {
 }
 
 // caller finds which of the run's own children opened a connection, since TLS hides that.
-func (n *network) caller(conn net.Conn) string {
+func (n *network) caller(from, to net.Addr) string {
 	for pid, name := range n.callers() {
-		if hasSocket(pid, conn) {
+		if hasSocket(pid, from, to) {
 			return name
 		}
 	}
 	return stranger
 }
 
-// hasSocket says whether a child holds the other end of conn.
-func hasSocket(pid int, conn net.Conn) bool {
+// hasSocket says whether a child holds a socket with these two ends.
+func hasSocket(pid int, from, to net.Addr) bool {
 	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return false
@@ -155,7 +158,7 @@ func hasSocket(pid int, conn net.Conn) bool {
 		local, _ := unix.Getsockname(fd)
 		remote, _ := unix.Getpeername(fd)
 		unix.Close(fd)
-		if sameAddr(local, conn.RemoteAddr()) && sameAddr(remote, conn.LocalAddr()) {
+		if sameAddr(local, from) && sameAddr(remote, to) {
 			return true
 		}
 	}

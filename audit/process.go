@@ -31,6 +31,8 @@ type process struct {
 
 func (p *process) door() string { return p.host + ":27400" }
 
+func (p *process) isRunning() bool { return p.running.Load() != nil }
+
 func (p *process) start() {
 	output, err := os.OpenFile(p.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {

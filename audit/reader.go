@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -156,12 +157,8 @@ func (r *readerCmd) feed(ctx context.Context, servers []*view) {
 				if err != nil {
 					return err
 				}
-				spans := map[string][]span{}
-				for _, event := range page.Events {
-					spans[event.Shard] = extend(spans[event.Shard], uint64(event.Seq), uint64(event.Token), event.Data)
-				}
-				for shard := range spans {
-					r.rec.add(entry{Kind: kindRead, Pass: pass, Shard: shard, Seq: 1, Spans: spans[shard], Note: "feed"})
+				for shard, spans := range spansOf(page) {
+					r.rec.add(entry{Kind: kindRead, Pass: pass, Shard: shard, Seq: 1, Spans: spans, Note: "feed"})
 				}
 				options.Position = page.Position
 			}
@@ -175,7 +172,7 @@ func (r *readerCmd) feed(ctx context.Context, servers []*view) {
 // readAll reads every stream from every server, and one of them also through the command line, HTTP and gRPC.
 func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, servers []*view) error {
 	var group errgroup.Group
-	group.SetLimit(len(servers))
+	group.SetLimit(max(len(servers), runtime.NumCPU()/2))
 	for info, err := range client.Shards(ctx, prefix) {
 		if err != nil {
 			return err
@@ -186,6 +183,7 @@ func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, serv
 			})
 		}
 	}
+	group.Go(func() error { return r.consumeRest(ctx, client) })
 	group.Go(func() error { return r.readCLI(namedShard(0)) })
 	group.Go(func() error { return r.readAPI(namedShard(0), "http") })
 	group.Go(func() error { return r.readAPI(namedShard(0), "grpc") })

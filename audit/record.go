@@ -23,7 +23,9 @@ const (
 	kindHeld     kind = "held"     // Shard, Token: the lease was held at Began or later
 	kindLost     kind = "lost"     // Shard, Token, Note
 	kindSend     kind = "send"     // Shard, Batch, Count; Token and Seq if known; Cursor. Written before the call
-	kindResult   kind = "result"   // Batch, Outcome, Seq, Note
+	kindResult   kind = "result"   // Batch, Outcome, Note; Seq, unless the batch is a block's
+	kindBatch    kind = "batch"    // Shard names a block; Token, Batch, Cursor; Seq counts the grant's batches. Its parts are sends
+	kindConsumed kind = "consumed" // every share of the group has caught up, after all writing had stopped
 	kindRead     kind = "read"     // Pass, Shard, Spans, Began, Complete, Final; Seq is where the pass must start
 	kindDescribe kind = "describe" // Shard, Token, Seq, Cursor, Began
 	kindRevoke   kind = "revoke"   // Shard, Token: the service confirmed the revoke
@@ -68,6 +70,10 @@ type entry struct {
 	Count   uint64        `json:",omitempty"`
 	Outcome outcome       `json:",omitempty"`
 	Members []int         `json:",omitempty"`
+	// Whole names the block's batch of which a send is a part.
+	Whole string `json:",omitempty"`
+	// Share is set on what a consumer has read. Token is then the share's, and Count numbers the grant's pages.
+	Share string `json:",omitempty"`
 	// Pass joins the entries of one read, follow or feed.
 	Pass  string `json:",omitempty"`
 	Spans []span `json:",omitempty"`

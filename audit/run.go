@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -16,15 +17,22 @@ import (
 )
 
 type runCmd struct {
-	Servers int           `default:"3" enum:"3,5" help:"How many servers: 3 or 5."`
-	Seed    uint64        `default:"1" help:"Draws the faults and the load."`
-	For     time.Duration `default:"1m" help:"How long faults go on."`
-	Rate    int           `default:"500" help:"Events a second for each of about 40 shards."`
-	Large   float64       `help:"The share of the Go workers' batches whose events have about 20 KB."`
-	Backups int           `default:"2" help:"How many backups to take during the faults, and to restore afterward."`
-	Only    []string      `help:"Strike servers only with the faults of these names."`
-	Dir     string        `type:"path" help:"A new folder for data, logs and records. Without it, a temporary one is used, and kept only on failure."`
-	Binary  string        `type:"path" help:"The driftproof program. The default is to build it from this checkout."`
+	Servers   int           `default:"3" enum:"3,5" help:"How many servers: 3 or 5."`
+	Sets      int           `help:"How many storage sets to add, of three nodes each."`
+	Archive   bool          `help:"Move old history to a shared folder."`
+	Seed      uint64        `default:"1" help:"Draws the faults and the load."`
+	For       time.Duration `default:"1m" help:"How long faults go on."`
+	Rate      int           `default:"500" help:"Events a second for each of about 60 shards."`
+	Batch     uint64        `default:"20" help:"The most events in a Go worker's batch. Raise it with the rate, to keep the record small."`
+	Flood     time.Duration `default:"8s" help:"How long the cluster is offered more than it can take, after the faults."`
+	Large     float64       `help:"The share of the Go workers' batches whose events have about 20 KB."`
+	Backups   int           `default:"2" help:"How many backups to take during the faults, and to restore afterward."`
+	Only      []string      `help:"Strike servers and sets only with the faults of these names."`
+	Dir       string        `type:"path" help:"A new folder for data, logs and records. Without it, a temporary one is used, and kept only on failure."`
+	Binary    string        `type:"path" help:"The driftproof program. The default is to build it from this checkout."`
+	OldBinary string        `type:"path" and:"old" help:"An earlier release's driftproof program. The cluster is founded with it, and upgraded under load."`
+	OldAudit  string        `type:"path" and:"old" help:"That release's audit program, whose clients keep running through the upgrade and the faults."`
+	Languages
 }
 
 func (r *runCmd) Run(ctx context.Context) (err error) {
@@ -38,7 +46,7 @@ func (r *runCmd) Run(ctx context.Context) (err error) {
 			}
 		}()
 	}
-	fmt.Printf("seed %d, %d servers, %v of faults, in %s\n", r.Seed, r.Servers, r.For, r.Dir)
+	fmt.Printf("seed %d, %d servers, %d sets, %v of faults, in %s\n", r.Seed, r.Servers, r.Sets, r.For, r.Dir)
 	c, err := r.newCluster()
 	if err != nil {
 		return err
@@ -48,6 +56,7 @@ func (r *runCmd) Run(ctx context.Context) (err error) {
 	backups, _ := filepath.Glob(c.path("*.backup"))
 	for _, file := range backups {
 		err = errors.Join(err, c.restore(file))
+		c.damageBackup(file, random(r.Seed, filepath.Base(file)))
 	}
 	return errors.Join(err, (&checkCmd{Paths: []string{c.records}}).Run())
 }
@@ -68,45 +77,73 @@ func (r *runCmd) newCluster() (c *cluster, err error) {
 }
 
 func (r *runCmd) planClients(c *cluster) {
-	seed, rate, large := fmt.Sprint("--seed=", r.Seed), fmt.Sprint("--rate=", r.Rate), fmt.Sprint("--large=", r.Large)
-	worker := func(name, key, kind, lease string) *process {
-		return c.newProcess(name, c.client(name, key, "worker", seed, "--kind", kind, "--lease", lease, rate, large)...)
+	seed := fmt.Sprint("--seed=", r.Seed)
+	worker := func(name, key, kind, lease string, more ...string) *process {
+		args := []string{"worker", seed, "--kind", kind, "--lease", lease, fmt.Sprint("--rate=", r.Rate), fmt.Sprint("--large=", r.Large),
+			fmt.Sprint("--batch=", r.Batch), "--python=" + r.Python, "--node-modules=" + r.NodeModules}
+		return c.newProcess(name, c.client(name, key, append(args, more...)...)...)
 	}
 	c.workers = []*process{
 		worker("go-1", "write", "go", "1s"), worker("go-2", "write", "go", "1s"),
 		worker("go-3", "write", "go", "2s"), worker("go-4", "write", "go", "2s"),
 		worker("http", "write", "http", "1s"), worker("grpc", "write", "grpc", "1s"), worker(stranger, "write", "cli", "1s"),
+		worker("blocks-1", "write", "blocks", "1s"), worker("blocks-2", "write", "blocks", "2s"),
+		worker("consumer-1", "write", "consumer", "1s"), worker("consumer-2", "write", "consumer", "2s"),
 	}
 	c.bystanders = []*process{
 		worker("steady", "write", "steady", "10s"), worker("revoker", "admin", "revoker", "10s"), worker("keys", "admin", "keys", "10s"),
 		worker("retention", "admin", "retention", "10s"),
 		c.newProcess("reader", c.client("reader", "read", "reader", seed, "--spare", c.spare().door())...),
 	}
+	c.floodWatchers = []*process{worker("datagrams", "write", "steady", floodLease), worker("steady-go", "write", "steady", floodLease)}
+	for _, language := range r.given() {
+		c.workers = append(c.workers, worker(language, "write", language, "2s"))
+		c.floodWatchers = append(c.floodWatchers, worker("steady-"+language, "write", language, floodLease, "--steady"))
+	}
+	c.flooder = worker("flood", "admin", "flood", floodLease)
+	c.flooder.argv[slices.Index(c.flooder.argv, "--addr")+1] = strings.Join(c.direct, ",") // the proxies must not be what limits it
 }
 
-// drive runs the load under faults, lets the cluster recover, and reads everything back.
+// drive runs the load under faults, lets the cluster recover, floods it, and reads everything back.
 func (r *runCmd) drive(ctx context.Context, c *cluster) error {
-	if err := c.plan(r.Servers, 2); err != nil {
+	if r.Archive {
+		must(os.Mkdir(c.path("archive"), 0o700))
+		c.nodeFlags = []string{"--archive", c.path("archive"), "--archive-after=1s"}
+	}
+	if err := errors.Join(c.plan(r.Servers, 2), c.planStores(r.Sets)); err != nil {
 		return err
 	}
 	r.planClients(c)
-	if err := c.found(); err != nil {
+	found := c.found
+	if r.OldBinary != "" {
+		found = func() error { return r.upgrade(c) }
+	}
+	if err := found(); err != nil {
 		return err
 	}
-	clocks := &track{c, random(r.Seed, "clocks")}
-	for _, p := range slices.Concat(c.nodes(), c.workers) {
-		clocks.drift(p)
+	if err := finish(c.client("prepare", "admin", "prepare")); err != nil {
+		return err
 	}
+	setUp := c.track(r.Seed, "clocks")
+	for range r.Sets {
+		setUp.addSet(setUp.enrollStores(setSize))
+	}
+	for _, p := range slices.Concat(c.nodes(), c.workers) {
+		setUp.drift(p)
+	}
+	c.plantSecret()
 	clients := slices.Concat(c.workers, c.bystanders)
-	start(clients...)
+	start(slices.DeleteFunc(slices.Clone(clients), (*process).isRunning)...)
 	err := r.strike(ctx, c)
 	c.rec.probe("recovery", err == nil, "%v", err)
 	if err != nil {
 		return err
 	}
 	stop(syscall.SIGTERM, c.bystanders[1]) // a revoke is a fault too
-	c.calmDown()
+	c.calmDown(r.Batch)
 	stop(syscall.SIGTERM, clients...)
+	c.floodFor(r.Flood)
+	c.eraseSecret(func(erase func()) { erase() })
 
 	if err := c.readBack(); err != nil {
 		return err
@@ -114,36 +151,54 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 	if err := finish(c.client("probe", "admin", "probe")); err != nil {
 		return err
 	}
-	(&track{cluster: c}).awaitRepair()
-	return nil
+	err = c.awaitHealth()
+	c.awaitRepair()
+	return err
 }
 
 func (r *runCmd) strike(ctx context.Context, c *cluster) error {
-	faults := slices.DeleteFunc(slices.Clone(serverFaults), func(f fault) bool { return r.Only != nil && !slices.Contains(r.Only, f.name) })
-	if len(faults) == 0 {
+	chosen := func(faults []fault) []fault {
+		return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return r.Only != nil && !slices.Contains(r.Only, f.name) })
+	}
+	onServers, onSets := chosen(serverFaults), chosen(setFaults)
+	if r.Sets == 0 {
+		onSets = nil
+	}
+	if len(onServers)+len(onSets) == 0 {
 		return fmt.Errorf("no fault is named %q", r.Only)
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.For)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	servers := &track{c, random(r.Seed, "servers")}
-	group.Go(func() error { return servers.play(ctx, faults, servers.minority, c.awaitHealth) })
+	group.Go(func() error { return c.playRounds(ctx, r.Seed, onServers, onSets) })
 	for _, from := range [][]*process{c.gateways, c.workers} {
-		t := &track{c, random(r.Seed, from[0].name)}
-		victims := func() []*process { return t.pick(from, 1+t.rng.IntN(len(from)/2)) }
-		group.Go(func() error { return t.play(ctx, processFaults, victims, func() error { return nil }) })
+		group.Go(func() error {
+			c.track(r.Seed, from[0].name).play(ctx, from)
+			return nil
+		})
 	}
 	group.Go(func() error { return c.backUp(ctx, r.Backups, r.For) })
 	return group.Wait()
 }
 
 func (c *cluster) readBack() error {
-	return finish(c.client("final", "read", "reader", "--final", "--for=5m"))
+	return finish(c.client("final", "write", "reader", "--final", "--for=5m"))
 }
 
-// calmDown notes that no fault is left, and waits until every shard of the pool has grown by more than can have been
+// dealtShards are those of both pools.
+func dealtShards() (shards []string) {
+	for i := range poolShards {
+		shards = append(shards, poolShard(i))
+	}
+	for i := range blockCount * blockSize {
+		shards = append(shards, blockShard(i))
+	}
+	return shards
+}
+
+// calmDown notes that no fault is left, and waits until every shard of the pools has grown by more than can have been
 // on its way already. If one does not, the check of progress says so.
-func (c *cluster) calmDown() {
+func (c *cluster) calmDown(batch uint64) {
 	c.rec.add(entry{Kind: kindCalm})
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
@@ -152,16 +207,14 @@ func (c *cluster) calmDown() {
 		return
 	}
 	defer client.Close()
-	first := map[string]uint64{}
-	for grown := 0; grown < poolShards && sleep(ctx, 100*time.Millisecond); {
-		grown = 0
-		for info, err := range client.Shards(ctx, poolName) {
-			if first[info.Shard] == 0 {
-				first[info.Shard] = uint64(info.Next)
+	first, waiting := map[string]uint64{}, dealtShards()
+	for len(waiting) > 0 && sleep(ctx, 100*time.Millisecond) {
+		waiting = slices.DeleteFunc(waiting, func(shard string) bool {
+			info, err := client.Describe(ctx, shard)
+			if first[shard] == 0 {
+				first[shard] = uint64(info.Next)
 			}
-			if err == nil && uint64(info.Next) > first[info.Shard]+2*maxDepth*maxBatch {
-				grown++
-			}
-		}
+			return err == nil && uint64(info.Next) > first[shard]+2*maxDepth*batch
+		})
 	}
 }

@@ -15,23 +15,26 @@ import (
 	"github.com/driftproof/driftproof"
 )
 
-// A Go worker has up to maxDepth batches of a lease unanswered, of up to maxBatch events each.
-const (
-	maxDepth = 4
-	maxBatch = 20
-)
+// A Go worker has up to maxDepth batches of a lease unanswered.
+const maxDepth = 4
 
 type workerCmd struct {
 	Target
-	Kind  string        `enum:"go,steady,http,grpc,cli,revoker,keys,retention" default:"go" help:"go works the pool and competes for named shards. steady keeps one shard, and must never lose it. http, grpc and cli compete through those interfaces. revoker takes shards away, keys tries wrong and revoked keys, and retention writes under rules: these need an admin key."`
+	Kind  string        `enum:"go,blocks,consumer,python,typescript,flood,steady,http,grpc,cli,revoker,keys,retention" default:"go" help:"go works the pool and competes for named shards, and so do python and typescript. blocks works the pool of blocks, and consumer reads for the group. steady keeps one shard, and must never lose it. http, grpc and cli compete through those interfaces. revoker takes shards away, keys tries wrong and revoked keys, retention writes under rules, and flood offers more than the cluster can take: these need an admin key."`
 	Lease time.Duration `default:"2s" help:"The lease."`
 	Rate  int           `default:"500" help:"Events a second for each shard held."`
-	Large float64       `help:"The share of a Go worker's batches whose events have about 20 KB."`
-	Seed  uint64        `default:"1" help:"Draws shards, batch sizes and holding times."`
-	For   time.Duration `default:"24h" help:"Stop after this long, as on SIGTERM."`
+	Batch uint64        `default:"20" help:"The most events in a Go worker's batch."`
+	Languages
+	Steady bool          `help:"Has a python or typescript worker do as a steady one does."`
+	Large  float64       `help:"The share of a Go worker's batches whose events have about 20 KB."`
+	Seed   uint64        `default:"1" help:"Draws shards, batch sizes and holding times."`
+	For    time.Duration `default:"24h" help:"Stop after this long, as on SIGTERM."`
 }
 
 func (w *workerCmd) Run(ctx context.Context) error {
+	if w.Kind == "python" || w.Kind == "typescript" {
+		return w.becomeScript()
+	}
 	if err := w.open(); err != nil {
 		return err
 	}
@@ -41,6 +44,7 @@ func (w *workerCmd) Run(ctx context.Context) error {
 	work := map[string]func(context.Context) error{
 		"go": w.workGo, "steady": w.workSteady, "http": w.workHTTP, "grpc": w.workHTTP,
 		"cli": w.workCLI, "revoker": w.revoke, "keys": w.tryKeys, "retention": w.workRetention,
+		"blocks": w.workBlocks, "consumer": w.consume, "flood": w.flood,
 	}[w.Kind]
 	err := work(ctx)
 	if interrupted := ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable); err != nil && !errors.Is(err, ctx.Err()) && !interrupted {
@@ -71,14 +75,9 @@ func (w *workerCmd) workGo(ctx context.Context) error {
 	defer client.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		toldAt := make(chan int64, 1)
-		context.AfterFunc(ctx, func() { toldAt <- now() })
-		err := client.Work(ctx, poolName, func(l *driftproof.Lease) error { return w.write(l.Draining(), l, 0) })
-		if ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable) {
-			w.rec.add(entry{Kind: kindGaveUp, Began: <-toldAt, Lease: w.Lease})
-			return nil
-		}
-		return err
+		return w.mayGiveUp(ctx, func() error {
+			return client.Work(ctx, poolName, func(l *driftproof.Lease) error { return w.write(l.Draining(), l, 0) })
+		})
 	})
 	for i := range 2 {
 		rng := random(w.Seed, w.Name+strconv.Itoa(i))
@@ -98,6 +97,18 @@ func (w *workerCmd) workGo(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// mayGiveUp runs work, and records if it was told to end and could not hand its shards on.
+func (w *workerCmd) mayGiveUp(ctx context.Context, work func() error) error {
+	toldAt := make(chan int64, 1)
+	context.AfterFunc(ctx, func() { toldAt <- now() })
+	err := work()
+	if ctx.Err() != nil && errors.Is(err, driftproof.ErrUnavailable) {
+		w.rec.add(entry{Kind: kindGaveUp, Began: <-toldAt, Lease: w.Lease})
+		return nil
+	}
+	return err
 }
 
 func (w *workerCmd) workSteady(ctx context.Context) error {
@@ -122,11 +133,11 @@ func (w *workerCmd) workSteady(ctx context.Context) error {
 func (w *workerCmd) write(ctx context.Context, l *driftproof.Lease, asked int64) error {
 	shard, token := l.Shard(), uint64(l.Token())
 	w.rec.add(entry{Kind: kindGrant, Began: asked, Shard: shard, Token: token, Seq: uint64(l.Next()), Cursor: string(l.Cursor())})
-	go w.watch(l)
+	go w.rec.watch(shard, l, l.Err)
 	rng := random(w.Seed+token, shard)
 	position, _ := strconv.ParseUint(string(l.Cursor()), 10, 64)
 	next := func() (e entry, cursor []byte) {
-		e = entry{Kind: kindSend, Shard: shard, Token: token, Seq: uint64(l.Next()), Batch: w.rec.newID(), Count: 1 + rng.Uint64N(maxBatch)}
+		e = entry{Kind: kindSend, Shard: shard, Token: token, Seq: uint64(l.Next()), Batch: w.rec.newID(), Count: 1 + rng.Uint64N(w.Batch)}
 		if w.Large > 0 && rng.Float64() < w.Large {
 			e.Batch += largeMark
 		}
@@ -191,9 +202,16 @@ func (w *workerCmd) result(batch string, seq uint64, err error) {
 	w.rec.add(e)
 }
 
-// watch asks Held every 2 ms. It records the latest true answer every 50 ms, and when the answer turns false.
-func (w *workerCmd) watch(l *driftproof.Lease) {
-	e := entry{Kind: kindHeld, Shard: l.Shard(), Token: uint64(l.Token())}
+// holding is a lease, a block or a share.
+type holding interface {
+	Held() bool
+	Token() driftproof.Token
+}
+
+// watch asks Held every 2 ms, until it is false and ended gives an error. It records the latest true answer every
+// 50 ms, and when the answer turns false.
+func (r *recorder) watch(shard string, l holding, ended func() error) {
+	e := entry{Kind: kindHeld, Shard: shard, Token: uint64(l.Token())}
 	var recorded int64
 	for {
 		asked := now()
@@ -202,12 +220,12 @@ func (w *workerCmd) watch(l *driftproof.Lease) {
 			e.Began = asked
 		}
 		if e.Began > recorded && (!held || time.Duration(e.Began-recorded) > 50*time.Millisecond) {
-			w.rec.add(e)
+			r.add(e)
 			recorded = e.Began
 		}
-		if err := l.Err(); err != nil && !held {
+		if err := ended(); err != nil && !held {
 			if errors.Is(err, driftproof.ErrLost) {
-				w.rec.add(entry{Kind: kindLost, Shard: e.Shard, Token: e.Token, Note: err.Error()})
+				r.add(entry{Kind: kindLost, Shard: e.Shard, Token: e.Token, Note: err.Error()})
 			}
 			return
 		}
@@ -233,8 +251,11 @@ func (w *workerCmd) revoke(ctx context.Context) error {
 }
 
 func anyShard(rng *rand.Rand) string {
-	if rng.IntN(3) == 0 {
+	switch rng.IntN(6) {
+	case 0, 1:
 		return namedShard(rng.IntN(namedShards))
+	case 2:
+		return blockShard(rng.IntN(blockCount * blockSize))
 	}
 	return poolShard(rng.IntN(poolShards))
 }

@@ -1,0 +1,171 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const setSize = 3
+
+type storageSet struct {
+	number int
+	nodes  []*process
+}
+
+var setFaults = append([]fault{
+	{"no-servers", func(t *track, v []*process) { t.cut(v, t.machines, true, true) }},
+	{"no-gateways", func(t *track, v []*process) { t.cut(v, t.gateways, true, true) }},
+	{"set-down", (*track).setDown},
+	{"drain", (*track).drain},
+	{"replace-store", (*track).replaceStore},
+	{"replace-set", (*track).replaceSet},
+}, copyFaults...)
+
+func (c *cluster) planStores(sets int) (err error) {
+	for i := 1; sets > 0 && i <= (sets+1)*setSize; i++ {
+		p := c.newProcess(fmt.Sprint("storage-", i))
+		p.host = loopback(100 + i)
+		err = errors.Join(err, c.net.proxy(p.name, p.host+":27450", p.host+":27451"))
+		c.stores = append(c.stores, p)
+	}
+	return err
+}
+
+// setNodes are the storage nodes that belong to a set.
+func (c *cluster) setNodes() (nodes []*process) {
+	for _, set := range c.sets {
+		nodes = append(nodes, set.nodes...)
+	}
+	return nodes
+}
+
+// enrollStores starts new storage nodes on spare machines, with empty disks.
+func (t *track) enrollStores(count int) []*process {
+	t.setupMu.Lock()
+	defer t.setupMu.Unlock()
+	fresh := without(t.stores, t.setNodes())[:count]
+	var doors []string
+	for _, p := range fresh {
+		doors = append(doors, p.door())
+	}
+	_, err := t.driftproof("enroll", t.path("setup"), "--storage", strings.Join(doors, ","))
+	must(err)
+	for _, p := range fresh {
+		t.lastID++
+		p.id, p.config = t.lastID, t.path("setup", fmt.Sprint("storage-", t.lastID), "driftproof.toml")
+		p.argv = append([]string{t.binary, "storage", "--config", p.config, "--peer-listen", p.host + ":27451", "--dir", t.path("data", p.name)}, t.nodeFlags...)
+		t.note("enroll %s with the id %d", p.name, p.id)
+		t.emptyDisk(p)()
+	}
+	start(fresh...)
+	return fresh
+}
+
+func storeArgument(p *process) string { return fmt.Sprintf("%d=%s:27450", p.id, p.host) }
+
+// changeSets repeats a `set` command until it has worked.
+func (t *track) changeSets(args ...string) {
+	tries := 0
+	err := retry(func() error {
+		tries++
+		_, err := t.driftproof(slices.Concat([]string{"set"}, args, []string{"--no-discovery"})...)
+		return err
+	})
+	t.note("set %v took %d tries", args, tries)
+	t.rec.probe("sets", err == nil, "%v", err)
+}
+
+func (t *track) addSet(nodes []*process) {
+	args := []string{"add"}
+	for _, p := range nodes {
+		args = append(args, storeArgument(p))
+	}
+	t.changeSets(args...)
+	t.lastSet++
+	t.sets = append(t.sets, &storageSet{t.lastSet, nodes})
+}
+
+// drain sends the new appends of the set, or of the servers, elsewhere for a while.
+func (t *track) drain([]*process) {
+	number := fmt.Sprint(t.set.number * t.rng.IntN(2))
+	t.meanwhile(t.set.nodes, func() { t.changeSets("drain", number) })
+	t.meanwhile(t.set.nodes, func() { t.changeSets("resume", number) })
+}
+
+// setDown leaves a set with only the one node. Half of the time it is then drained, and all shards must take appends.
+func (t *track) setDown(survivor []*process) {
+	down, number := without(t.set.nodes, survivor), fmt.Sprint(t.set.number)
+	stop(syscall.SIGKILL, down...)
+	t.linger()
+	if t.rng.IntN(2) == 0 {
+		t.changeSets("drain", number)
+		defer t.changeSets("resume", number)
+		err := t.appendEverywhere()
+		t.rec.probe("sets", err == nil, "with set %s stopped and drained: %v", number, err)
+	}
+	start(down...)
+}
+
+// appendEverywhere appends to enough new shards that some are likely to fall into each set.
+func (c *cluster) appendEverywhere() error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	client, err := dial(ctx, c.operator())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for range 16 {
+		l, err := client.Acquire(ctx, "spread-"+c.rec.newID())
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(l.Send(ctx, nil, []byte("x")), l.Release(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceStore puts a new node in the place of a live or dead one.
+func (t *track) replaceStore(victims []*process) {
+	old, fresh := victims[0], t.enrollStores(1)[0]
+	alive := append(slices.Clone(t.set.nodes), fresh)
+	if t.rng.IntN(3) == 0 {
+		t.note("lose %s for good", old.name)
+		old.stop(syscall.SIGKILL)
+		alive = without(alive, victims)
+	}
+	t.meanwhile(alive, func() { t.changeSets("replace", fmt.Sprint(old.id), storeArgument(fresh)) })
+	t.set.nodes[slices.Index(t.set.nodes, old)] = fresh
+	t.retire(victims)
+}
+
+// replaceSet adds a set, and then drains and removes an older one.
+func (t *track) replaceSet([]*process) {
+	old, fresh := t.set, t.enrollStores(setSize)
+	t.meanwhile(fresh, func() { t.addSet(fresh) })
+	t.meanwhile(old.nodes, func() {
+		t.changeSets("drain", fmt.Sprint(old.number))
+		t.changeSets("remove", fmt.Sprint(old.number))
+	})
+	t.sets = slices.DeleteFunc(t.sets, func(set *storageSet) bool { return set == old })
+	t.retire(old.nodes)
+}
+
+// retire destroys nodes that a command has said can go, mostly at once.
+func (t *track) retire(nodes []*process) {
+	time.Sleep(time.Duration(t.rng.IntN(3)/2) * time.Second)
+	stop(syscall.SIGKILL, nodes...)
+	for _, p := range nodes {
+		t.emptyDisk(p)()
+	}
+	t.spoiled.Store(true)
+}

@@ -1,0 +1,57 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// upgrade founds the cluster with the earlier release, loads it, and takes a backup. It then stops every node and
+// starts it on the new program, which is killed a few times as it opens the old folders. The earlier release's
+// clients keep running, so their leases, keys and feed position must all survive.
+func (r *runCmd) upgrade(c *cluster) error {
+	t, binary := c.track(r.Seed, "upgrade"), c.binary
+	old := func(name, key string, args ...string) *process {
+		p := c.newProcess(name, c.client(name, key, args...)...)
+		p.argv[0] = r.OldAudit
+		return p
+	}
+	rate := fmt.Sprint("--rate=", min(r.Rate, 5000)) // its batches are small, and each is recorded
+	workers := []*process{old("old-go-1", "write", "worker", rate), old("old-go-2", "write", "worker", rate), old("old-http", "write", "worker", "--kind=http")}
+	bystanders := []*process{old("old-steady", "write", "worker", "--kind=steady", "--lease=10s"), old("old-reader", "read", "reader")}
+	c.workers, c.bystanders = append(c.workers, workers...), append(c.bystanders, bystanders...)
+	use := func(program string) {
+		c.binary = program
+		for _, p := range slices.Concat(c.machines, c.gateways) {
+			p.argv[0] = program
+		}
+	}
+
+	use(r.OldBinary)
+	if err := c.found(); err != nil {
+		return err
+	}
+	start(slices.Concat(workers, bystanders)...)
+	time.Sleep(r.For / 3)
+	if err := c.takeBackup(0); err != nil {
+		return err
+	}
+	nodes := slices.Concat(c.servers, c.gateways)
+	t.note("upgrade")
+	stop([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[t.rng.IntN(2)], nodes...)
+	use(binary)
+	for range 3 {
+		start(nodes...)
+		time.Sleep(between(t.rng, 20, 500))
+		t.note("kill %v", names(nodes...))
+		stop(syscall.SIGKILL, nodes...)
+	}
+	start(nodes...)
+	err := c.awaitHealth()
+	c.rec.probe("upgrade", err == nil, "%v", err)
+	c.awaitRepair()
+	return err
+}

@@ -1,0 +1,120 @@
+// The audit's worker for the TypeScript client. It does as worker.go does, and records in the same way.
+import { openSync, writeSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { AppendError, Client, shutdownSignal } from "driftproof";
+
+const settings = JSON.parse(process.argv[1]);
+const file = openSync(settings.record, "a");
+const stop = AbortSignal.any([shutdownSignal(), AbortSignal.timeout(settings.forMs)]);
+let ids = 0;
+
+// The wall clock has whole milliseconds here, so each time is rounded in the direction that accuses nobody.
+const now = () => Date.now() * 1e6;
+const record = (Kind, fields) =>
+  writeSync(file, `${JSON.stringify({ Kind, Who: settings.who, At: Kind === "send" ? now() : now() + 1e6, ...fields })}\n`);
+const newID = () => `${settings.who}.${++ids}`;
+const between = (low, high) => low + Math.floor(Math.random() * (high - low + 1));
+
+function payload(batch, index) {
+  let data = `${batch} ${index} `;
+  let x = 14695981039346656037n;
+  for (const byte of Buffer.from(data)) x = BigInt.asUintN(64, (x ^ BigInt(byte)) * 1099511628211n);
+  for (const size = 100 + Number(x % 200n); data.length < size; ) {
+    x = BigInt.asUintN(64, x * 6364136223846793005n + 1442695040888963407n);
+    data += String.fromCharCode(97 + Number(x >> 60n));
+  }
+  return data;
+}
+
+async function granted(Shard, lease, fields) {
+  record("grant", { Shard, Token: lease.token, Cursor: lease.cursor.toString(), ...fields });
+  for (;;) {
+    const Began = now();
+    if (lease.held) record("held", { Began, Shard, Token: lease.token });
+    else if (lease.draining) return;
+    await sleep(20, undefined, { ref: false });
+  }
+}
+
+// Records what became of an append, and says whether it was stored.
+async function outcome(batches, call) {
+  let result;
+  try {
+    result = { Outcome: "stored", Seq: await call };
+  } catch (error) {
+    if (!(error instanceof AppendError)) throw error;
+    result = { Outcome: error.outcome.replace("_", " "), Note: error.message };
+  }
+  for (const Batch of batches) record("result", { Batch, ...result });
+  return result.Outcome === "stored";
+}
+
+async function sendAndFlush(lease, events, options) {
+  const first = await lease.send(events, options);
+  await lease.flush();
+  return first;
+}
+
+// Appends until the lease drains, an append fails or the turn is over.
+async function write(lease, asked = 0, over = () => false) {
+  granted(lease.shard, lease, { Began: asked, Seq: lease.next });
+  let position = Number(lease.cursor.toString());
+  while (!lease.draining && !over()) {
+    const [depth, first, calls] = [between(1, 4), position, []];
+    for (let i = 0; i < depth; i++) {
+      const [Batch, Count] = [newID(), between(1, 20)];
+      position += Count;
+      const cursor = lease.index === undefined ? undefined : String(position);
+      record("send", { Shard: lease.shard, Token: lease.token, Batch, Count, Cursor: cursor });
+      const events = Array.from({ length: Count }, (_, index) => payload(Batch, index));
+      calls.push(outcome([Batch], depth === 1 ? sendAndFlush(lease, events, { cursor }) : lease.append(events, { cursor })));
+    }
+    if ((await Promise.all(calls)).includes(false)) return;
+    await sleep(((position - first) * 1000) / settings.rate);
+  }
+}
+
+async function compete(client) {
+  while (!stop.aborted) {
+    const asked = now();
+    let lease;
+    try {
+      lease = await client.acquire(settings.named[between(0, settings.named.length - 1)], { signal: stop });
+    } catch (error) {
+      if (stop.aborted || error.code === "lost") continue;
+      throw error;
+    }
+    const end = Date.now() + between(20, 1200);
+    await write(lease, asked, () => stop.aborted || Date.now() > end);
+    await lease.release().catch(() => {}); // the record has the outcome of every append
+  }
+}
+
+async function keepSteady(client) {
+  const lease = await client.acquire(settings.steady);
+  await write(lease, 0, () => stop.aborted);
+  if (!stop.aborted) record("lost", { Shard: lease.shard, Token: lease.token });
+}
+
+async function mayGiveUp(work) {
+  let Began;
+  stop.addEventListener("abort", () => (Began = now()));
+  try {
+    await work;
+  } catch (error) {
+    if (!stop.aborted || error.code !== "unavailable") throw error;
+    record("gave up", { Began, Lease: settings.leaseMs * 1e6 });
+  }
+}
+
+try {
+  const slowClock = () => performance.now() * 0.9;
+  const client = await Client.connect({ leaseMs: settings.leaseMs, worker: settings.name, clock: slowClock, connectTimeoutMs: 3_600_000 });
+  if (settings.steady) await keepSteady(client);
+  else await Promise.all([mayGiveUp(client.work(settings.pool, (lease) => write(lease), { signal: stop })), compete(client)]);
+  await client.close();
+  record("stop");
+} catch (error) {
+  record("probe", { Check: "worker-errors", Note: String(error) });
+  throw error;
+}

@@ -1,0 +1,65 @@
+//go:build linux
+
+package main
+
+import (
+	_ "embed"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+)
+
+var (
+	//go:embed worker.py
+	pythonWorker string
+	//go:embed worker.mjs
+	typescriptWorker string
+)
+
+// Languages says where the Python and TypeScript clients are installed.
+type Languages struct {
+	Python      string `help:"A Python interpreter that has the driftproof package."`
+	NodeModules string `help:"A node_modules folder that has the driftproof package."`
+}
+
+func (l Languages) given() (kinds []string) {
+	if l.Python != "" {
+		kinds = append(kinds, "python")
+	}
+	if l.NodeModules != "" {
+		kinds = append(kinds, "typescript")
+	}
+	return kinds
+}
+
+// becomeScript replaces this process by a worker in another language, so that faults strike the client itself.
+func (w *workerCmd) becomeScript() error {
+	if err := w.open(); err != nil {
+		return err
+	}
+	record, err := filepath.Abs(w.rec.file.Name())
+	if err != nil {
+		return err
+	}
+	settings := object{"record": record, "who": w.rec.who, "name": w.Name, "leaseMs": w.Lease.Milliseconds(), "forMs": w.For.Milliseconds(),
+		"rate": min(w.Rate, 2000), "pool": poolName, "named": []string{namedShard(0), namedShard(1), namedShard(2)},
+		"blockPool": blockPool, "blockSize": blockSize}
+	if w.Steady {
+		settings["steady"] = steadyPrefix + w.rec.who
+	}
+	argument, _ := json.Marshal(settings)
+	argv := []string{w.Python, "-c", pythonWorker, string(argument)}
+	if w.Kind == "typescript" {
+		argv = []string{"node", "--input-type=module", "--eval", typescriptWorker, string(argument)}
+		if err := os.Chdir(filepath.Dir(filepath.Clean(w.NodeModules))); err != nil {
+			return err
+		}
+	}
+	program, err := exec.LookPath(argv[0])
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, argv, w.env())
+}
