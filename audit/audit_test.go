@@ -18,7 +18,8 @@ func TestShortAudit(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	output, err := exec.Command(program, "run", "--seed=1", "--for=8s", "--rate=50", "--only=amnesia,replace,partition", "--backups=1", "--dir", dir).CombinedOutput()
+	output, err := exec.Command(program, "run", "--seed=1", "--for=8s", "--rate=50", "--only=amnesia,replace,partition,replace-store",
+		"--sets=1", "--flood=0", "--backups=1", "--dir", dir).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
@@ -28,7 +29,7 @@ func TestShortAudit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	victim := entries[slices.IndexFunc(entries, func(e entry) bool { return e.Outcome == stored })].Batch
+	victim := entries[slices.IndexFunc(entries, func(e entry) bool { return e.Outcome == stored && e.Seq > 0 })].Batch
 	for i := range entries {
 		entries[i].Spans = slices.DeleteFunc(entries[i].Spans, func(s span) bool { return s.Batch == victim })
 	}
@@ -83,7 +84,35 @@ func newStory() story {
 	add("n send", entry{Kind: kindSend, Backup: "x", Shard: shard, Token: 9, Seq: 4, Batch: "n1", Count: 1, Cursor: "4"})
 	add("n result", entry{Kind: kindResult, Backup: "x", Batch: "n1", Outcome: stored, Seq: 4})
 	add("n final", entry{Kind: kindRead, Backup: "x", Pass: "new", Shard: shard, Seq: 1, Spans: append(stream()[:2], span{4, 1, 9, 0, "n1"}), Complete: true, Final: true})
+	s.addBlocksAndGroup()
 	return s
+}
+
+// addBlocksAndGroup has a block and a share pass from one holder to the next, after all else.
+func (s story) addBlocksAndGroup() {
+	add := func(name string, e entry) {
+		e.Who, e.At = "x@1", seconds(len(s)+1)
+		s[name] = &e
+	}
+	block := blockName(0)
+	add("x grant", entry{Kind: kindGrant, Shard: block, Token: 1})
+	for i, part := range []string{"p1", "p2", "p3"} {
+		add(part, entry{Kind: kindSend, Shard: blockShard(i % 2), Token: 1, Batch: part, Whole: []string{"w1", "w1", "w2"}[i], Count: 1})
+		add(part+" result", entry{Kind: kindResult, Batch: part, Outcome: stored})
+	}
+	for i, whole := range []string{"w1", "w2", "save"} {
+		add(whole, entry{Kind: kindBatch, Shard: block, Token: 1, Batch: whole, Seq: uint64(i + 1)})
+		add(whole+" result", entry{Kind: kindResult, Batch: whole, Outcome: stored})
+	}
+	add("y grant", entry{Kind: kindGrant, Shard: block, Token: 2, Cursor: "3 save"})
+	add("x final 0", entry{Kind: kindRead, Pass: "x", Shard: blockShard(0), Spans: []span{{1, 1, 1, 0, "p1"}, {2, 1, 1, 0, "p3"}}, Final: true})
+	add("x final 1", entry{Kind: kindRead, Pass: "x", Shard: blockShard(1), Spans: []span{{1, 1, 1, 0, "p2"}}, Final: true})
+
+	stream := s["r final"].Spans
+	add("page 1", entry{Kind: kindRead, Pass: "c1", Share: "0", Token: 1, Count: 1, Shard: poolShard(0), Spans: stream[:1]})
+	add("page 2", entry{Kind: kindRead, Pass: "c1", Share: "0", Token: 1, Count: 2, Shard: poolShard(0), Spans: stream[1:2]})
+	add("page 3", entry{Kind: kindRead, Pass: "c2", Share: "0", Token: 2, Count: 1, Shard: poolShard(0), Spans: stream[1:]})
+	add("consumed", entry{Kind: kindConsumed})
 }
 
 func seconds(n int) int64 { return int64(n) * int64(time.Second) }
@@ -171,6 +200,15 @@ func TestDoctoredRecords(t *testing.T) {
 		{"ready, but far behind", "ready", func(s story) { s["r ready"].Seq = 3 }},
 		{"young event deleted", "retention", func(s story) { s["k aged"].Began = seconds(18) }},
 		{"event deleted that fits", "retention", func(s story) { s["k crowded"].Count-- }},
+		{"part of a block's batch lost", "blocks", func(s story) { delete(s, "y grant"); s["x final 1"].Spans = nil }},
+		{"a block's batches swapped", "blocks", func(s story) { s["x final 0"].Spans = []span{{1, 1, 1, 0, "p3"}, {2, 1, 1, 0, "p1"}} }},
+		{"a block's cursor is behind its events", "blocks", func(s story) { s["y grant"].Cursor = "2 save" }},
+		{"a confirmed save is lost", "blocks", func(s story) { s["y grant"].Cursor = "3 w2" }},
+		{"a refused save is kept", "blocks", func(s story) { s["save result"].Outcome = notStored }},
+		{"a consumer skips events", "group", func(s story) { delete(s, "page 2"); s["page 3"].Spans = s["page 3"].Spans[1:] }},
+		{"a consumer repeats a saved page", "group", func(s story) { s["page 3"].Spans = s["r final"].Spans }},
+		{"a stream changes its share", "group", func(s story) { s["page 3"].Share = "1" }},
+		{"a group catches up too soon", "group", func(s story) { delete(s, "page 3") }},
 		{"empty record", "progress", func(s story) { clear(s) }},
 		{"failed probe", "keys", func(s story) { s["probe"] = &entry{Kind: kindProbe, Check: "keys", Note: "let in"} }},
 	} {

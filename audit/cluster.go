@@ -66,7 +66,7 @@ func (c *cluster) newProcess(name string, argv ...string) *process {
 
 // driftproof runs a command as the operator, whom no cut affects.
 func (c *cluster) driftproof(args ...string) (string, error) {
-	cmd := command(append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(c.direct, ","), "XDG_STATE_HOME="+filepath.Dir(c.records),
+	cmd := command(append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(c.direct, ","), "XDG_STATE_HOME="+filepath.Join(filepath.Dir(c.records), "state"),
 		"DRIFTPROOF_CA="+c.path("setup", "ca.pem"), "DRIFTPROOF_KEY_FILE="+c.path("setup", "admin.key")), c.binary, args...)
 	var output, complaint strings.Builder
 	cmd.Stdout, cmd.Stderr = &output, &complaint

@@ -89,7 +89,10 @@ func (w *workerCmd) floodShard(ctx context.Context, shard string, size int) {
 	for range 4 {
 		go func() {
 			for ctx.Err() == nil {
-				for range client.Feed(ctx, driftproof.FeedOptions{Prefix: "flood-"}) {
+				for _, err := range client.Feed(ctx, driftproof.FeedOptions{Prefix: "flood-"}) {
+					if err != nil {
+						break
+					}
 				}
 			}
 		}()
@@ -98,7 +101,8 @@ func (w *workerCmd) floodShard(ctx context.Context, shard string, size int) {
 	for i := range events {
 		events[i] = make([]byte, size)
 	}
-	for l.Send(ctx, nil, events...) == nil && ctx.Err() == nil {
+	for err == nil && ctx.Err() == nil {
+		err = l.Send(ctx, nil, events...)
 	}
 	w.rec.probe("steady", l.Err() == nil, "%s, after %d events: %v", shard, l.Next()-1, l.Err())
 }
