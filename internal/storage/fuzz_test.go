@@ -67,12 +67,12 @@ func FuzzAnswer(f *testing.F) {
 	defer network.Close()
 	serving := f.Context()
 	network.Handle(transport.Storage, func(conn net.Conn, _ uint64) {
-		rpc.Serve(serving, clock.System{}, conn, func(_ context.Context, c *rpc.Conn, _ wire.Type, _ []byte) (_ []byte, err error) {
+		rpc.Serve(serving, clock.System{}, conn, func(_ context.Context, c *rpc.Conn, call wire.Type, _ []byte) (_ []byte, err error) {
 			a := next.Load()
 			if len(a.frame) > 0 {
 				err = c.Send(a.kind, a.frame)
 			}
-			if len(a.frame) > 0 && a.kind == typeRows && err == nil {
+			if len(a.frame) > 0 && a.kind == typeRows && call != typeSurvey && err == nil {
 				_, _, err = c.Next()
 			}
 			return a.result, err
