@@ -63,7 +63,10 @@ func (s *Sender) SetPass(given *pb.Pass) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pass, s.previous = p, s.pass
+	// Each reply to an outdated pass brings another. Taking them all would push out the one that further replies need.
+	if s.pass == nil || s.pass.ticket.Secret() != p.ticket.Secret() || s.pass.ticket.KeyID() != p.ticket.KeyID() {
+		s.pass, s.previous = p, s.pass
+	}
 	return true
 }
 
