@@ -1,5 +1,6 @@
 // Package rpc carries calls between nodes. A call has a connection to itself, on which both sides may send
 // frames until the callee ends it. Connections are reused, and one whose other side falls silent is closed.
+// Silence is that no byte moves: a large frame may take any time on a slow link.
 package rpc
 
 import (
@@ -24,7 +25,7 @@ const (
 	// TypeUser and the types above it belong to the services.
 	TypeUser
 
-	// A callee shows this often that it is alive, and a caller gives up after patience with no frame.
+	// A callee shows this often that it is alive, and a caller gives up after patience with no sign of that.
 	pulse    = 250 * time.Millisecond
 	patience = 8 * pulse
 	// A callee that has asked its caller for something waits this long.
@@ -33,6 +34,8 @@ const (
 	// other end may have lost power and come back, and finding that out would fail a call.
 	maxIdle = 16
 	idleFor = patience
+	// A larger request may not fit in the socket, so the caller listens for pulses while it is written.
+	smallRequest = 16 << 10
 )
 
 // ErrUnreachable is wrapped when a call got no answer.
@@ -64,6 +67,17 @@ func (c *Conn) Send(t wire.Type, parts ...[]byte) error {
 	return err
 }
 
+// ShowArrivals has sign called now and then while a frame is arriving, so that its sender can tell a slow link from a broken one.
+func ShowArrivals(frames *wire.Reader, clk clock.Clock, sign func()) {
+	last := clk.Now()
+	frames.Partial = func() {
+		if now := clk.Now(); now.Sub(last).Abs() >= pulse {
+			last = now
+			sign()
+		}
+	}
+}
+
 // Next returns the caller's next frame to a callee. Its body, like the request's, is valid until the next.
 // A caller that has been paused or cut off must not keep what the callee holds, so it gets only so long.
 func (c *Conn) Next() (wire.Type, []byte, error) {
@@ -81,6 +95,7 @@ func Serve(ctx context.Context, clk clock.Clock, conn net.Conn, handle Handler) 
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := newConn(conn)
 	c.clock = clk
+	ShowArrivals(c.frames, clk, func() { _ = c.Send(typeWorking) }) // or else the next read fails too
 	for {
 		t, request, err := c.frames.Next()
 		if err != nil {
@@ -207,7 +222,20 @@ func (x *exchange) run(ctx context.Context, clk clock.Clock) error {
 	hangUp := func() { _ = x.conn.Close() }
 	timer, unwatch := clk.AfterFunc(patience, hangUp), context.AfterFunc(ctx, hangUp)
 	defer func() { x.ended = unwatch() && x.ended && !x.silent }()
-	err := x.Send(x.Type, x.Request)
+	x.frames.Partial = func() { timer.Reset(patience) }
+	var err error
+	if len(x.Request) <= smallRequest {
+		err = x.Send(x.Type, x.Request)
+	} else {
+		var writing sync.WaitGroup
+		writing.Go(func() { _ = x.Send(x.Type, x.Request) }) // or else no answer comes
+		defer func() {
+			if !x.ended {
+				hangUp()
+			}
+			writing.Wait()
+		}()
+	}
 	for {
 		var t wire.Type
 		var body []byte

@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/rpc"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -20,23 +21,31 @@ const (
 	typeStore    = wire.TypePeer + iota // set u64, the bundle's name, its body
 	typeReceipts                        // repeated: a bundle's name, incarnation u64
 	typeRefusal                         // a bundle's name, text
+	typeArriving                        // empty: part of a frame has come. The Ledger service has it too
 )
 
 const (
 	// linkBacklog bytes may wait for one node. A slower one gets its bundles from its peers.
 	linkBacklog = 16 << 20
-	// A connection is given up when it has owed an answer, and given none, at two looks this far apart.
+	// A connection is given up when it has owed an answer, and shown no progress, at two looks this far apart.
 	linkPatience = 2 * time.Second
 
 	firstRedial, lastRedial = 10 * time.Millisecond, 250 * time.Millisecond
 )
+
+// framesOf reads a connection whose other end uses closeIfSilent.
+func (n *Node) framesOf(conn net.Conn, out *wire.Outbox) *wire.Reader {
+	frames := wire.NewReader(conn)
+	rpc.ShowArrivals(frames, n.cfg.Clock, func() { out.Send(typeArriving, func(b []byte) []byte { return b }) })
+	return frames
+}
 
 // serveDoor stores a door's bundles, and sends a receipt for each once it is synced.
 func (n *Node) serveDoor(conn net.Conn, _ uint64) {
 	out := wire.NewOutbox(conn, linkBacklog)
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
-	for frames := wire.NewReader(conn); ; {
+	for frames := n.framesOf(conn, out); ; {
 		t, body, err := frames.Next()
 		var id uint64
 		var name wire.BundleName
@@ -81,8 +90,7 @@ type Link struct {
 	stop context.CancelFunc
 	done sync.WaitGroup
 	out  atomic.Pointer[wire.Outbox] // nil while there is no connection
-	// sent and answered count the bundles of the present connection.
-	sent, answered atomic.Uint64
+	progress
 }
 
 // NewLink starts to connect.
@@ -114,23 +122,26 @@ func redial(ctx context.Context, network *transport.Network, clk clock.Clock, to
 	}
 }
 
-// closeIfSilent closes a connection that owes answers and gives none. It does so until stop is called.
-func closeIfSilent(conn net.Conn, clk clock.Clock, sent, answered *atomic.Uint64) (stop func()) {
+// progress counts the present connection's frames: those sent, those answered, and those of typeArriving.
+type progress struct{ sent, answered, arriving atomic.Uint64 }
+
+// closeIfSilent closes a connection that owes answers and shows no progress. It does so until stop is called.
+func (p *progress) closeIfSilent(conn net.Conn, clk clock.Clock) (stop func()) {
+	p.sent.Store(0)
+	p.answered.Store(0)
 	ctx, stop := context.WithCancel(context.Background())
-	var owed, heard uint64
+	var owed, heard, arriving uint64
 	go clock.Every(ctx, clk, linkPatience, func() {
-		if now := answered.Load(); now == heard && owed > now {
+		if now := p.answered.Load(); now == heard && owed > now && p.arriving.Load() == arriving {
 			_ = conn.Close()
 		}
-		owed, heard = sent.Load(), answered.Load()
+		owed, heard, arriving = p.sent.Load(), p.answered.Load(), p.arriving.Load()
 	})
 	return stop
 }
 
 func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvents) {
-	l.sent.Store(0)
-	l.answered.Store(0)
-	defer closeIfSilent(conn, clk, &l.sent, &l.answered)()
+	defer l.closeIfSilent(conn, clk)()
 	l.out.Store(wire.NewOutbox(conn, 2*linkBacklog))
 	defer l.out.Store(nil)
 	if events.Up != nil {
@@ -138,6 +149,9 @@ func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvent
 	}
 	for frames := wire.NewReader(conn); ; {
 		t, body, err := frames.Next()
+		if t == typeArriving {
+			l.arriving.Add(1)
+		}
 		for err == nil && len(body) > 0 {
 			var name wire.BundleName
 			var incarnation uint64

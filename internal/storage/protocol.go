@@ -37,6 +37,8 @@ const (
 	typeUpdate        = wire.TypePeer + iota // count u64, pb.LedgerUpdate
 	typeUpdatesTaken                         // count u64; sent now and then, to show that the node is there
 	typeUpdateRefused                        // set u64
+
+	_ = uint(typeArriving - typeUpdateRefused - 1)
 )
 
 // Items of a page.

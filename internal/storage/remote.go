@@ -11,7 +11,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -34,12 +33,12 @@ type Remote struct {
 	stop   context.CancelFunc
 
 	// The connection for updates is made at the first one, since only the leader needs it.
-	feeding        sync.Once
-	done           sync.WaitGroup
-	sent, answered atomic.Uint64
-	mu             sync.Mutex
-	out            *wire.Outbox    // nil while there is no connection
-	started        map[uint32]bool // the sets that have had a first update on it, and taken it
+	progress
+	feeding sync.Once
+	done    sync.WaitGroup
+	mu      sync.Mutex
+	out     *wire.Outbox    // nil while there is no connection
+	started map[uint32]bool // the sets that have had a first update on it, and taken it
 }
 
 // Dial returns a node, which it connects to as needed.
@@ -77,14 +76,16 @@ func (r *Remote) Feed(u *pb.LedgerUpdate) bool {
 }
 
 func (r *Remote) feedOver(conn net.Conn) {
+	defer r.closeIfSilent(conn, r.client.Clock)()
 	r.mu.Lock()
-	r.sent.Store(0)
-	r.answered.Store(0)
 	r.out, r.started = wire.NewOutbox(conn, feedBacklog), map[uint32]bool{}
 	r.mu.Unlock()
-	defer closeIfSilent(conn, r.client.Clock, &r.sent, &r.answered)()
 	for frames := wire.NewReader(conn); ; {
 		t, body, err := frames.Next()
+		if t == typeArriving {
+			r.arriving.Add(1)
+			continue
+		}
 		n, _, garbled := wire.SplitID(body)
 		r.mu.Lock()
 		if err != nil || garbled != nil {

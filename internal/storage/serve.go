@@ -26,7 +26,8 @@ const frameBytes = 512 << 10
 func (n *Node) serveFeeder(conn net.Conn, _ uint64) {
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
-	out, frames := wire.NewOutbox(conn, linkBacklog), wire.NewReader(conn)
+	out := wire.NewOutbox(conn, linkBacklog)
+	frames := n.framesOf(conn, out)
 	frames.Limit = feedBacklog
 	var taken atomic.Uint64
 	ctx, stop := context.WithCancel(n.ctx)

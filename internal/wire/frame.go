@@ -131,6 +131,8 @@ func SplitID(body []byte) (id uint64, rest []byte, err error) {
 type Reader struct {
 	// Limit bounds a frame's body. It starts at MaxFrame.
 	Limit int
+	// Partial, if set, is called whenever part of a frame has come and the rest has not.
+	Partial func()
 
 	src        io.Reader
 	buf        []byte
@@ -190,6 +192,9 @@ func (r *Reader) fill(need int) error {
 		if r.end == len(r.buf) || (r.filled && len(r.buf) < busyReadBuffer) {
 			r.buf = slices.Grow(r.buf[:r.end], max(2*len(r.buf), firstReadBuffer)-r.end)
 			r.buf = r.buf[:cap(r.buf)]
+		}
+		if r.Partial != nil && r.end > 0 {
+			r.Partial()
 		}
 		n, err := r.src.Read(r.buf[r.end:])
 		r.end += n
