@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 type appendCmd struct{ leaseFlags }
@@ -33,16 +34,13 @@ func (c appendCmd) Run(a *app) error {
 	// A closed pipe must not kill the process, which would leave the shard held.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	var confirmed atomic.Uint64 // one past the last confirmed number; results come in order
-	progress := make(chan struct{}, 1)
+	progress := wake.NewBell()
 	hooks := driftproof.Hooks{
 		Appended: func(r driftproof.Result) {
 			if r.Err == nil {
 				confirmed.Store(uint64(r.Seq) + uint64(r.Count))
 			}
-			select {
-			case progress <- struct{}{}:
-			default:
-			}
+			progress.Ring()
 		},
 		Suspended: func() { go notef("the cluster has not renewed the lease in time; waiting for it") },
 	}

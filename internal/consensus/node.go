@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 // Node runs a Core. It is safe for concurrent use.
@@ -35,8 +36,8 @@ type Node struct {
 	// The Core has one job of a kind out at a time, so sending on these never blocks.
 	writes  chan *Write
 	applies chan *Apply
-	// These hold at most one signal.
-	ticks, maintenance chan struct{}
+
+	ticks, maintenance wake.Bell
 
 	mu       sync.Mutex
 	core     *Core
@@ -45,8 +46,8 @@ type Node struct {
 	armedAt  clock.Instant
 	sleep    sleep
 	remotes  map[uint64]*remote
-	reads    []*readRound  // by round
-	advanced chan struct{} // if not nil, closed the next time that the Core has run
+	reads    []*readRound       // by round
+	advanced wake.GuardedSignal // fires the next time that the Core has run
 }
 
 type readRound struct {
@@ -62,7 +63,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{
 		config: cfg, remotes: map[uint64]*remote{}, offers: offers{open: map[uint64]*offer{}},
 		writes: make(chan *Write, 1), applies: make(chan *Apply, 1),
-		ticks: make(chan struct{}, 1), maintenance: make(chan struct{}, 1),
+		ticks: wake.NewBell(), maintenance: wake.NewBell(),
 	}
 	var err error
 	n.core, n.disk, err = Open(CoreConfig{
@@ -74,7 +75,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.stop = sync.OnceValue(n.shutDown)
-	n.ticker = cfg.Clock.AfterFunc(TickEvery, func() { signal(n.ticks) })
+	n.ticker = cfg.Clock.AfterFunc(TickEvery, n.ticks.Ring)
 
 	n.run(func(clock.Instant) {})
 	select {
@@ -95,13 +96,6 @@ func Start(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 func consume[T any](ctx context.Context, c <-chan T, f func(T)) {
 	for ctx.Err() == nil {
 		select {
@@ -116,10 +110,7 @@ func consume[T any](ctx context.Context, c <-chan T, f func(T)) {
 func (n *Node) run(input func(now clock.Instant)) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.advanced != nil {
-		close(n.advanced)
-		n.advanced = nil
-	}
+	n.advanced.Fire()
 	return n.runLocked(input)
 }
 
@@ -130,7 +121,7 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 	now := n.config.Clock.Now()
 	if now < n.armedAt { // the clock stepped back, and the timer would wait for it to return
 		n.armedAt, n.sleep.skipped = now, 0
-		signal(n.ticks)
+		n.ticks.Ring()
 	}
 	n.catchUp(now)
 	input(now)
@@ -177,7 +168,7 @@ func (n *Node) write(job *Write) {
 	n.Writes.Observe(n.config.Clock.Now().Sub(began), 1)
 	n.run(func(clock.Instant) { n.core.Written(job, err) })
 	if n.disk.NeedsMaintenance() {
-		signal(n.maintenance)
+		n.maintenance.Ring()
 	}
 }
 
@@ -207,10 +198,7 @@ func (n *Node) await(ctx context.Context, try func() (done bool, err error)) err
 		var err error
 		n.mu.Lock()
 		running := n.runLocked(func(clock.Instant) { done, err = try() })
-		if n.advanced == nil {
-			n.advanced = make(chan struct{})
-		}
-		advanced := n.advanced
+		advanced := n.advanced.Wait()
 		n.mu.Unlock()
 		if !running {
 			return errStopped

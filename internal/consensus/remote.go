@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -149,7 +150,7 @@ type link struct {
 	node    *Node
 	to      uint64
 	service transport.Service
-	wake    chan struct{}
+	bell    wake.Bell
 
 	mu    sync.Mutex
 	queue []Message
@@ -159,7 +160,7 @@ type link struct {
 }
 
 func (n *Node) startLink(ctx context.Context, to uint64, service transport.Service) *link {
-	l := &link{node: n, to: to, service: service, wake: make(chan struct{}, 1), end: func() {}}
+	l := &link{node: n, to: to, service: service, bell: wake.NewBell(), end: func() {}}
 	n.group.Go(func() { l.run(ctx) })
 	return l
 }
@@ -174,7 +175,7 @@ func (l *link) send(m *Message) {
 	for _, e := range m.Entries {
 		l.bytes += len(e.Data)
 	}
-	signal(l.wake)
+	l.bell.Ring()
 }
 
 // revive cuts a pause between dials short. The other server is evidently up, and this one's clock
@@ -184,7 +185,7 @@ func (l *link) revive() {
 	defer l.mu.Unlock()
 	if l.down {
 		l.down = false
-		signal(l.wake)
+		l.bell.Ring()
 	}
 }
 
@@ -211,13 +212,13 @@ func (l *link) run(ctx context.Context) {
 		l.mu.Lock()
 		l.down, l.queue, l.bytes = true, nil, 0
 		select {
-		case <-l.wake:
+		case <-l.bell:
 		default:
 		}
 		l.mu.Unlock()
 		pause := l.node.config.Clock.AfterFunc(redialPause, l.revive)
 		select {
-		case <-l.wake:
+		case <-l.bell:
 		case <-ctx.Done():
 		}
 		pause.Stop()
@@ -253,7 +254,7 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 			return err
 		}
 		select {
-		case <-l.wake:
+		case <-l.bell:
 		case <-ctx.Done():
 			return nil
 		}

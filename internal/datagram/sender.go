@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 const (
@@ -46,7 +47,7 @@ type Sender struct {
 type route struct {
 	addr    string
 	stop    context.CancelFunc
-	wake    chan struct{}
+	bell    wake.Bell
 	waiting [][]byte
 	used    bool // since the last check for idleness
 	refused bool // the door's host has said that nothing listens there
@@ -97,10 +98,7 @@ func (s *Sender) Send(r *pb.RenewRequest, try int) {
 	if to.used = true; len(to.waiting) < maxWaiting {
 		to.waiting = append(to.waiting, s.pass.sealRequest(r))
 	}
-	select {
-	case to.wake <- struct{}{}:
-	default:
-	}
+	to.bell.Ring()
 }
 
 // learnDoors takes servers and other doors in turn. While the service works most servers are up, however
@@ -119,7 +117,7 @@ func (s *Sender) learnDoors() {
 
 func (s *Sender) open(addr string) *route {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &route{addr: addr, stop: stop, wake: make(chan struct{}, 1)}
+	r := &route{addr: addr, stop: stop, bell: wake.NewBell()}
 	if s.routes == nil {
 		s.routes = map[string]*route{}
 	}
@@ -155,7 +153,7 @@ func (s *Sender) write(ctx context.Context, r *route) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.wake:
+		case <-r.bell:
 		}
 		s.mu.Lock()
 		packets := r.waiting

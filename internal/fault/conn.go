@@ -191,7 +191,7 @@ func (c *conn) readAhead(size int) {
 		}
 	}
 	f.setPumping(false)
-	signal(f.added)
+	f.added.Ring()
 }
 
 func (c *conn) Write(p []byte) (int, error) {
@@ -282,8 +282,8 @@ func (c *conn) setDeadline(f *flow, t time.Time) error {
 		return net.ErrClosed
 	}
 	f.deadline = t
-	signal(f.added)
-	signal(f.taken)
+	f.added.Ring()
+	f.taken.Ring()
 	if f.pumping {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 // flow is one direction of a connection.
@@ -20,7 +21,7 @@ type flow struct {
 	pumping           bool
 	setSocketDeadline func(time.Time) error
 
-	added, taken chan struct{} // wake the flow's one consumer and its one producer
+	added, taken wake.Bell // wake the flow's one consumer and its one producer
 }
 
 // packet is some bytes or, last of all, the end of the stream.
@@ -39,7 +40,7 @@ const (
 )
 
 func (f *flow) init(setSocketDeadline func(time.Time) error) {
-	f.setSocketDeadline, f.added, f.taken = setSocketDeadline, make(chan struct{}, 1), make(chan struct{}, 1)
+	f.setSocketDeadline, f.added, f.taken = setSocketDeadline, wake.NewBell(), wake.NewBell()
 }
 
 func (f *flow) setPumping(on bool) {
@@ -59,7 +60,7 @@ func (f *flow) put(data []byte, end error, delay time.Duration) {
 	if end != nil {
 		f.queue = append(f.queue, packet{due: due, end: end})
 	}
-	signal(f.added)
+	f.added.Ring()
 }
 
 // take removes up to n bytes from the first packet. The end of the stream stays queued.
@@ -73,7 +74,7 @@ func (f *flow) take(n int) ([]byte, error) {
 	if first.data = first.data[len(data):]; len(first.data) == 0 {
 		first.data, f.queue = nil, f.queue[1:]
 	}
-	signal(f.taken)
+	f.taken.Ring()
 	return data, nil
 }
 
@@ -84,14 +85,14 @@ func (f *flow) full() bool {
 }
 
 // wait unlocks the flow until it is woken, its patience runs out, or a channel is closed.
-func (f *flow) wait(wake chan struct{}, patience time.Duration, healed, closed <-chan struct{}) {
+func (f *flow) wait(bell wake.Bell, patience time.Duration, healed, closed <-chan struct{}) {
 	f.mu.Unlock()
 	defer f.mu.Lock()
 	if patience != forever {
-		defer trueClock.AfterFunc(patience, func() { signal(wake) }).Stop()
+		defer trueClock.AfterFunc(patience, bell.Ring).Stop()
 	}
 	select {
-	case <-wake:
+	case <-bell:
 	case <-healed:
 	case <-closed:
 	}
@@ -102,11 +103,4 @@ func until(deadline time.Time) time.Duration {
 		return forever
 	}
 	return deadline.Sub(trueClock.Wall())
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

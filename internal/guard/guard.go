@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 // surveyEvery is how often the guard looks for new process groups, for the kernel to kill if the guard dies.
@@ -99,12 +100,9 @@ func (g *guard) watch(from *gob.Decoder) {
 	}()
 	changes := make(chan syscall.WaitStatus)
 	go reap(g.pid, changes)
-	look := make(chan struct{}, 1)
+	look := wake.NewBell()
 	timer := g.clock.AfterFunc(0, func() {
-		select {
-		case look <- struct{}{}:
-		default:
-		}
+		look.Ring()
 	})
 	for {
 		select {

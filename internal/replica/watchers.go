@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -18,26 +19,26 @@ type topic struct {
 // watchers are the long polls that wait for the state machine. An entry wakes only those that it concerns.
 type watchers struct {
 	mu      sync.Mutex
-	byTopic map[topic]map[chan struct{}]struct{}
+	byTopic map[topic]map[wake.Bell]struct{}
 	name    []byte
 	shards  int // after the last entry
 }
 
-func (ws *watchers) add(woken chan struct{}, topics []topic) {
+func (ws *watchers) add(woken wake.Bell, topics []topic) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.byTopic == nil {
-		ws.byTopic = map[topic]map[chan struct{}]struct{}{}
+		ws.byTopic = map[topic]map[wake.Bell]struct{}{}
 	}
 	for _, t := range topics {
 		if ws.byTopic[t] == nil {
-			ws.byTopic[t] = map[chan struct{}]struct{}{}
+			ws.byTopic[t] = map[wake.Bell]struct{}{}
 		}
 		ws.byTopic[t][woken] = struct{}{}
 	}
 }
 
-func (ws *watchers) remove(woken chan struct{}, topics []topic) {
+func (ws *watchers) remove(woken wake.Bell, topics []topic) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	for _, t := range topics {
@@ -84,10 +85,7 @@ func (ws *watchers) wakeAll() {
 
 func (ws *watchers) wake(t topic) {
 	for woken := range ws.byTopic[t] {
-		select {
-		case woken <- struct{}{}:
-		default:
-		}
+		woken.Ring()
 	}
 	delete(ws.byTopic, t)
 }
@@ -95,7 +93,7 @@ func (ws *watchers) wake(t topic) {
 // until calls look at once, after any topic that it returned has come, and when ctx ends. It stops
 // when look returns no topic.
 func (r *Replica) until(ctx context.Context, look func(*state.Machine) []topic) error {
-	woken := make(chan struct{}, 1)
+	woken := wake.NewBell()
 	for {
 		var topics []topic
 		over := ctx.Err() != nil

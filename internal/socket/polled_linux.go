@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 // A socket that has more than roundBytes to read goes on in a goroutine, so that it holds up no other.
@@ -40,7 +41,7 @@ type polled struct {
 	// open is held to read during each use of fd, and to write for closing it.
 	open   sync.RWMutex
 	poller *Poller
-	room   chan struct{}
+	room   wake.Bell
 }
 
 // moveTo takes the socket from the runtime's poller, which only closing the original does.
@@ -49,7 +50,7 @@ func (s *socket) moveTo(p *Poller, onReadable Reader) bool {
 	defer s.out.mu.Unlock()
 	s.closing.Lock()
 	defer s.closing.Unlock()
-	moved := &polled{poller: p, onReadable: onReadable, room: make(chan struct{}, 1)}
+	moved := &polled{poller: p, onReadable: onReadable, room: wake.NewBell()}
 	moved.state.Store(claimed)
 	var dupErr error
 	err := s.raw.Control(func(fd uintptr) { moved.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
@@ -83,10 +84,7 @@ func (s *polled) notify(events uint32) bool {
 }
 
 func (s *polled) wakeWriter() {
-	select {
-	case s.room <- struct{}{}:
-	default:
-	}
+	s.room.Ring()
 }
 
 // turn lets the owner read for a while. If there is more to do it returns true, and the socket stays claimed.

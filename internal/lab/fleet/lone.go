@@ -16,10 +16,7 @@ func (m *machine) lone() bool { return len(m.workers) == 1 }
 
 // rouse ends the sleep of a lone worker's generator.
 func (m *machine) rouse() {
-	select {
-	case m.news <- struct{}{}:
-	default:
-	}
+	m.news.Ring()
 }
 
 // sleepAlone follows a pass that began at now, in the source's time, and took so long.

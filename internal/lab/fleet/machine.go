@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/lab/record"
 	"github.com/driftproof/driftproof/internal/lab/source"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 func RunMachine(ctx context.Context, cfg Config) error {
 	return runProcess(ctx, cfg, cfg.Index, func(ctx context.Context, p *process) {
 		fleet := p.Scenario.Fleet
-		m := &machine{process: p, dials: make(chan struct{}, max(1, fleetDials/fleet.Machines)), news: make(chan struct{}, 1)}
+		m := &machine{process: p, dials: make(chan struct{}, max(1, fleetDials/fleet.Machines)), news: wake.NewBell()}
 		if pausesMachines(p.Scenario) {
 			m.writeFirstOnWaking()
 		}
@@ -55,7 +56,7 @@ type machine struct {
 	*process
 	workers []*worker
 	dials   chan struct{} // a semaphore
-	news    chan struct{} // see rouse
+	news    wake.Bell     // see rouse
 
 	held       atomic.Int64 // leases; raised only once the holding is in granted
 	confirmed  atomic.Int64 // events
