@@ -1,4 +1,4 @@
-// Package varint writes and reads rows of unsigned numbers, as the log, peers' messages and snapshots hold them.
+// Package varint writes and reads rows of numbers, as the log, runs, peers' messages and snapshots hold them.
 package varint
 
 import "encoding/binary"
@@ -20,6 +20,11 @@ type Reader struct {
 
 // Next takes a number.
 func (r *Reader) Next() uint64 {
+	if len(r.Rest) > 0 && r.Rest[0] < 0x80 { // most numbers in a run are this small
+		v := r.Rest[0]
+		r.Rest = r.Rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.Rest)
 	if n <= 0 {
 		r.Rest, r.Bad = nil, true
@@ -27,6 +32,20 @@ func (r *Reader) Next() uint64 {
 	}
 	r.Rest = r.Rest[n:]
 	return v
+}
+
+// Signed takes a number that binary.AppendVarint wrote.
+func (r *Reader) Signed() int64 {
+	v := r.Next()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+// Uint32 takes four bytes, the lowest first.
+func (r *Reader) Uint32() uint32 {
+	if b := r.Bytes(4); b != nil {
+		return binary.LittleEndian.Uint32(b)
+	}
+	return 0
 }
 
 // Bytes takes n bytes without copying them, or nil if n is zero.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/varint"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -28,7 +29,7 @@ type FileCursor struct {
 	behind bool
 
 	nextPage int
-	page     decoder // what is left of the current page
+	page     varint.Reader // what is left of the current page
 	group    group
 	span     Span
 	at       uint64 // how many of the group's events come before the span
@@ -90,7 +91,7 @@ func (c *FileCursor) step() bool {
 	shard := last.Shard
 	if c.group.left == 0 {
 		offset := c.group.offset + int64(c.group.size)
-		if len(d.b) == 0 {
+		if len(d.Rest) == 0 {
 			if c.nextPage >= c.r.spans.len() {
 				return false
 			}
@@ -98,20 +99,20 @@ func (c *FileCursor) step() bool {
 			if c.pageBuf, c.err = c.r.readPage(c.pageBuf, ref); c.err != nil {
 				return false
 			}
-			d.b, shard, offset = c.pageBuf, 0, ref.block
+			d.Rest, shard, offset = c.pageBuf, 0, ref.block
 			c.nextPage++
 		}
-		c.group, c.loaded = group{offset: offset, size: d.uvarint(), sum: d.uint32(), left: d.uvarint()}, false
+		c.group, c.loaded = group{offset: offset, size: d.Next(), sum: d.Uint32(), left: d.Next()}, false
 	}
-	s := Span{Shard: shard + wire.ShardID(d.uvarint()), First: wire.Seq(d.uvarint())}
-	count := d.uvarint()
+	s := Span{Shard: shard + wire.ShardID(d.Next()), First: wire.Seq(d.Next())}
+	count := d.Next()
 	s.End, s.Trimmed = s.First+wire.Seq(count>>1), count&1 == 1
-	s.Bytes, s.LastIndex = d.uvarint(), c.r.info.After+d.uvarint()
+	s.Bytes, s.LastIndex = d.Next(), c.r.info.After+d.Next()
 	c.span, c.at = s, c.group.events
 	if !s.Trimmed {
 		c.group.events += count >> 1
 	}
-	if d.bad || c.group.left == 0 || c.group.size > maxBlock || c.group.events > maxBlock || checkOrder(last, s, c.r.info.chained()) != nil {
+	if d.Bad || c.group.left == 0 || c.group.size > maxBlock || c.group.events > maxBlock || checkOrder(last, s, c.r.info.chained()) != nil {
 		c.err = c.r.fail(c.r.footer.IndexOffset+c.r.spans.at(c.nextPage-1).offset, damaged("a page's spans are malformed or out of order"))
 		return false
 	}
@@ -157,15 +158,15 @@ func (c *FileCursor) unpack() (err error) {
 	if c.data, err = decompress(c.data, c.packed); err != nil {
 		return damaged("a block does not decompress: %v", err)
 	}
-	payloads := decoder{b: c.data}
-	heads := decoder{b: payloads.bytes(payloads.uvarint())}
+	payloads := varint.Reader{Rest: c.data}
+	heads := varint.Reader{Rest: payloads.Bytes(payloads.Next())}
 	c.events = c.events[:0]
-	for h := (head{}); len(heads.b) > 0; {
-		h = head{h.size + heads.varint(), h.token + heads.varint(), h.index + heads.varint(), h.label + heads.varint(), h.skew + heads.varint()}
+	for h := (head{}); len(heads.Rest) > 0; {
+		h = head{h.size + heads.Signed(), h.token + heads.Signed(), h.index + heads.Signed(), h.label + heads.Signed(), h.skew + heads.Signed()}
 		c.events = append(c.events, Event{Token: wire.Token(h.token), UnixMilli: h.label, Index: uint64(h.index),
-			ServiceMilli: h.label + h.skew, Data: payloads.bytes(uint64(h.size))})
+			ServiceMilli: h.label + h.skew, Data: payloads.Bytes(uint64(h.size))})
 	}
-	if heads.bad || payloads.bad || len(payloads.b) > 0 {
+	if heads.Bad || payloads.Bad || len(payloads.Rest) > 0 {
 		return damaged("a block's heads do not match its payloads")
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/driftproof/driftproof/internal/varint"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -137,16 +138,16 @@ func (r *Reader) endedPages(from, end int) iter.Seq2[wire.Range, error] {
 				return
 			}
 			var e wire.Range
-			for d := (decoder{b: buf}); len(d.b) > 0; {
-				e.Shard += wire.ShardID(d.uvarint())
-				if e.Token, e.First, e.Saves = wire.Token(d.uvarint()), wire.Seq(d.uvarint()), 0; e.First == 0 {
-					e.Saves, e.First = d.uvarint(), wire.Seq(d.uvarint())
+			for d := (varint.Reader{Rest: buf}); len(d.Rest) > 0; {
+				e.Shard += wire.ShardID(d.Next())
+				if e.Token, e.First, e.Saves = wire.Token(d.Next()), wire.Seq(d.Next()), 0; e.First == 0 {
+					e.Saves, e.First = d.Next(), wire.Seq(d.Next())
 				}
-				e.End = e.First + wire.Seq(d.uvarint())
+				e.End = e.First + wire.Seq(d.Next())
 				if r.info.chained() {
-					e.Index = r.info.After + d.uvarint()
+					e.Index = r.info.After + d.Next()
 				}
-				if d.bad {
+				if d.Bad {
 					err = r.fail(r.footer.IndexOffset+r.ended.at(i).offset, damaged("a page is cut short"))
 				}
 				if !yield(e, err) || err != nil {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/varint"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -225,15 +226,15 @@ func FuzzRun(f *testing.F) {
 	page, _ := r.readPage(nil, r.spans.at(0))
 	ranges, _ := r.readPage(nil, r.ended.at(0))
 	block, _ := decompress(nil, file[:r.IndexOffset()])
-	group := decoder{b: page}
-	group.uvarint()
-	group.uint32()
-	f.Add(block, group.b, ranges, []byte{})
+	group := varint.Reader{Rest: page}
+	group.Next()
+	group.Uint32()
+	f.Add(block, group.Rest, ranges, []byte{})
 	f.Add([]byte{}, []byte{}, []byte{}, []byte(r.spans))
 
 	f.Fuzz(func(t *testing.T, block, spans, ranges, extraRef []byte) {
 		file := compress(nil, block, codecFor(Extent{Level: uint8(len(block) % 2)}))
-		page := append(le.AppendUint32(appendUvarints(nil, uint64(len(file))), checksum(file)), spans...)
+		page := append(le.AppendUint32(varint.Append(nil, uint64(len(file))), checksum(file)), spans...)
 		top := pageRef{size: uint32(len(page)), sum: checksum(page)}.appendTo(nil)
 		top = append(top, extraRef[:len(extraRef)/pageRefSize*pageRefSize]...)
 		top = pageRef{offset: int64(len(page)), size: uint32(len(ranges)), sum: checksum(ranges)}.appendTo(top)

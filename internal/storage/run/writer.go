@@ -9,6 +9,7 @@ import (
 	"iter"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/varint"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -240,7 +241,7 @@ func (w *writer) writeGroup(g *endedGroup) {
 		if s.Trimmed {
 			count |= 1
 		}
-		w.pages = appendUvarints(w.pages, uint64(s.Shard-w.pageShard), uint64(s.First), count, s.Bytes, s.LastIndex-w.footer.After)
+		w.pages = varint.Append(w.pages, uint64(s.Shard-w.pageShard), uint64(s.First), count, s.Bytes, s.LastIndex-w.footer.After)
 		w.pageShard = s.Shard
 	}
 	if len(w.pages)-w.pageStart >= pageTarget {
@@ -304,11 +305,11 @@ func (w *writer) addEnded(ranges iter.Seq2[wire.Range, error]) error {
 		}
 		last = k
 		w.beginPage(k)
-		w.pages = appendUvarints(w.pages, uint64(r.Shard-w.pageShard), uint64(r.Token))
+		w.pages = varint.Append(w.pages, uint64(r.Shard-w.pageShard), uint64(r.Token))
 		if r.Saves > 0 {
-			w.pages = appendUvarints(w.pages, 0, r.Saves)
+			w.pages = varint.Append(w.pages, 0, r.Saves)
 		}
-		w.pages = appendUvarints(w.pages, uint64(r.First), uint64(r.End-r.First))
+		w.pages = varint.Append(w.pages, uint64(r.First), uint64(r.End-r.First))
 		if w.pageShard = r.Shard; w.footer.chained() {
 			w.pages = binary.AppendUvarint(w.pages, r.Index-w.footer.After)
 		}
