@@ -29,8 +29,8 @@ type Service uint8
 const (
 	Raft Service = 1 + iota
 	RaftBulk
-	Repair
-	History
+	_ // 3 and 4 are retired
+	_
 	Link
 	Query
 	// identify ends after the handshake, which says which process is at an address.

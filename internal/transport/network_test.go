@@ -100,7 +100,7 @@ func TestRefusals(t *testing.T) {
 		{Config{Cluster: "d", Self: 2}, plain, Raft, `reached server 1 of cluster "c"`},
 		{Config{Cluster: "c"}, plain, Raft, "not gateways"},
 		{Config{Cluster: "c"}, plain, Link, ""},
-		{Config{Cluster: "c", Self: 2}, plain, History, "does not offer"},
+		{Config{Cluster: "c", Self: 2}, plain, Blob, "does not offer"},
 		{Config{Cluster: "c", Self: 2}, secure, Raft, "TLS"},
 		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 2)}, plain, Raft, "TLS"},
 		{Config{Cluster: "c", Self: 2, TLS: certified(t, ca, 3)}, secure, Raft, "has the certificate of server 3"},
