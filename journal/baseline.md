@@ -20,7 +20,7 @@ The two took turns on a separate 32-vCPU VM (AMD EPYC, ext4) that ran nothing el
 
 ```sh
 go build -o bin/ ./cmd/driftlab
-bin/driftlab run ../shared/scenarios/harborline-shared.toml --set duration=20s --set seed=7101
+bin/driftlab run scenarios/harborline-shared.toml --set duration=20s --set seed=7101
 ```
 
 These are all the runs, in order. Host wait is the time that the vCPUs, summed, waited for the VM's host in a run of
