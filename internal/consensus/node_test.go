@@ -406,7 +406,7 @@ func TestStopLeavesNoGoroutine(t *testing.T) {
 	c.until("the goroutines have ended", func() bool {
 		stacks := make([]byte, 1<<20)
 		all := string(stacks[:runtime.Stack(stacks, true)])
-		return !strings.Contains(all, "consensus.(*Node)") && !strings.Contains(all, "consensus.(*link)")
+		return !strings.Contains(all, "consensus.(*Node)") && !strings.Contains(all, "consensus.(*sender)")
 	})
 }
 

@@ -19,16 +19,16 @@ const (
 	// Connections to a server that has answered nothing for this many ticks are dialled afresh.
 	// After a long partition, TCP would take up to minutes to try again.
 	deafTicks = int(3 * time.Second / TickEvery)
-	// A link drops what it cannot queue, and Raft sends that again.
+	// A sender drops what it cannot queue, and Raft sends that again.
 	maxQueued      = 4 * maxInflight
 	maxQueuedBytes = 2 * maxInflightBytes
 	maxBatch       = 64
 )
 
 // remote holds the connections to and from another server. Each carries messages one way. All but
-// the links is guarded by Node.mu.
+// the senders is guarded by Node.mu.
 type remote struct {
-	control, bulk *link
+	control, bulk *sender
 	cancel        context.CancelFunc
 	inbound       map[transport.Service]net.Conn
 	unanswered    int // ticks since the first message that nothing has followed; zero if there is none
@@ -40,7 +40,7 @@ func (n *Node) remote(id uint64) *remote {
 	if r == nil {
 		ctx, cancel := context.WithCancel(n.ctx)
 		r = &remote{
-			control: n.startLink(ctx, id, transport.Raft), bulk: n.startLink(ctx, id, transport.RaftBulk),
+			control: n.startSender(ctx, id, transport.Raft), bulk: n.startSender(ctx, id, transport.RaftBulk),
 			cancel: cancel, inbound: map[transport.Service]net.Conn{},
 		}
 		n.remotes[id] = r
@@ -145,8 +145,8 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 	}
 }
 
-// link sends messages over one connection, which it keeps dialling.
-type link struct {
+// sender sends messages over one connection, which it keeps dialling.
+type sender struct {
 	node    *Node
 	to      uint64
 	service transport.Service
@@ -159,66 +159,66 @@ type link struct {
 	end   context.CancelFunc // ends the present dial or connection
 }
 
-func (n *Node) startLink(ctx context.Context, to uint64, service transport.Service) *link {
-	l := &link{node: n, to: to, service: service, bell: wake.NewBell(), end: func() {}}
-	n.group.Go(func() { l.run(ctx) })
-	return l
+func (n *Node) startSender(ctx context.Context, to uint64, service transport.Service) *sender {
+	s := &sender{node: n, to: to, service: service, bell: wake.NewBell(), end: func() {}}
+	n.group.Go(func() { s.run(ctx) })
+	return s
 }
 
-func (l *link) send(m *Message) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.down || len(l.queue) >= maxQueued || l.bytes >= maxQueuedBytes {
+func (s *sender) send(m *Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.down || len(s.queue) >= maxQueued || s.bytes >= maxQueuedBytes {
 		return
 	}
-	l.queue = append(l.queue, *m)
+	s.queue = append(s.queue, *m)
 	for _, e := range m.Entries {
-		l.bytes += len(e.Data)
+		s.bytes += len(e.Data)
 	}
-	l.bell.Ring()
+	s.bell.Ring()
 }
 
 // revive cuts a pause between dials short. The other server is evidently up, and this one's clock
 // may never end the pause.
-func (l *link) revive() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.down {
-		l.down = false
-		l.bell.Ring()
+func (s *sender) revive() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.down {
+		s.down = false
+		s.bell.Ring()
 	}
 }
 
-func (l *link) hangUp() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.end()
+func (s *sender) hangUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end()
 }
 
-func (l *link) run(ctx context.Context) {
+func (s *sender) run(ctx context.Context) {
 	var refused string
 	for ctx.Err() == nil {
 		attempt, end := context.WithCancel(ctx)
-		l.mu.Lock()
-		l.down, l.end = false, end
-		l.mu.Unlock()
-		err := l.connect(attempt, end)
+		s.mu.Lock()
+		s.down, s.end = false, end
+		s.mu.Unlock()
+		err := s.connect(attempt, end)
 		end()
 		if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code != pb.Code_CODE_UNAVAILABLE && refusal.Message != refused {
 			refused = refusal.Message
-			l.node.config.Logger.Warn("cannot connect to a server", "server", l.to, "err", err)
+			s.node.config.Logger.Warn("cannot connect to a server", "server", s.to, "err", err)
 		}
 
-		l.mu.Lock()
-		l.down, l.queue, l.bytes = true, nil, 0
+		s.mu.Lock()
+		s.down, s.queue, s.bytes = true, nil, 0
 		select {
-		case <-l.bell:
+		case <-s.bell:
 		default:
 		}
-		l.mu.Unlock()
-		pause := l.node.config.Clock.AfterFunc(redialPause, l.revive)
+		s.mu.Unlock()
+		pause := s.node.config.Clock.AfterFunc(redialPause, s.revive)
 		select {
-		case <-l.bell:
+		case <-s.bell:
 		case <-ctx.Done():
 		}
 		pause.Stop()
@@ -226,16 +226,16 @@ func (l *link) run(ctx context.Context) {
 }
 
 // connect dials, and sends until the connection or the context ends.
-func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
-	n := l.node
+func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
+	n := s.node
 	n.mu.Lock()
-	self, to := n.core.Member(n.config.ID), n.core.Member(l.to)
+	self, to := n.core.Member(n.config.ID), n.core.Member(s.to)
 	n.mu.Unlock()
 	dial := n.config.Net.Dial
-	if l.service == transport.RaftBulk { // to catch up, a follower needs much more than the rate of appends
+	if s.service == transport.RaftBulk { // to catch up, a follower needs much more than the rate of appends
 		dial = n.config.Net.DialStriped
 	}
-	conn, err := dial(ctx, to, l.service)
+	conn, err := dial(ctx, to, s.service)
 	if err != nil {
 		return err
 	}
@@ -246,7 +246,7 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 	})
 
 	e := newEncoder(conn)
-	e.encode(&Message{Kind: KindHello, To: l.to, Members: []*pb.Member{self}})
+	e.encode(&Message{Kind: KindHello, To: s.to, Members: []*pb.Member{self}})
 	var batch []Message
 	var told Roster
 	for {
@@ -254,13 +254,13 @@ func (l *link) connect(ctx context.Context, end context.CancelFunc) error {
 			return err
 		}
 		select {
-		case <-l.bell:
+		case <-s.bell:
 		case <-ctx.Done():
 			return nil
 		}
-		l.mu.Lock()
-		batch, l.queue, l.bytes = l.queue, batch[:0], 0
-		l.mu.Unlock()
+		s.mu.Lock()
+		batch, s.queue, s.bytes = s.queue, batch[:0], 0
+		s.mu.Unlock()
 		for i := range batch {
 			if err := n.disk.Load(&batch[i]); err == nil {
 				if roster := &batch[i].Roster; roster.equal(told) {

@@ -15,9 +15,9 @@ import (
 const (
 	// maxRenewalBytes is far more than a renewal's fields can fill.
 	maxRenewalBytes = 256
-	// While many renewals come, they gather for this long after each answer. An entry costs the servers as
+	// While many renewals come, they linger for this long after each answer. An entry costs the servers as
 	// much as hundreds of renewals, and one in each round trip would keep an idle cluster busy.
-	longestGather = 20 * time.Millisecond
+	renewalLinger = 20 * time.Millisecond
 	// Enough renewals to fill an entry go at once, unless this many bytes are unanswered. With a slow
 	// leader a round trip takes a second, and one entry in each would keep too few sessions alive.
 	mostRenewing = 4 << 20
@@ -36,7 +36,7 @@ type renewalLane struct {
 	waiting   map[renewer]*command
 	movedAt   int64 // the beat of the last answer, or in which an entry went after a pause
 	sent      int   // renewals in the last entry
-	gathering bool
+	lingering bool
 }
 
 // renewer says whose place in the lane a renewal takes.
@@ -89,22 +89,22 @@ func (l *renewalLane) place(from any, isDatagram bool, req *pb.Request, reply re
 
 func (l *renewalLane) onAnswer() {
 	l.movedAt = l.door.beats.Load()
-	if !l.gathering && (l.sent > 1 || len(l.waiting) > 0) {
-		l.gathering = true
-		l.clock.AfterFunc(longestGather, l.stopGathering)
+	if !l.lingering && (l.sent > 1 || len(l.waiting) > 0) {
+		l.lingering = true
+		l.clock.AfterFunc(renewalLinger, l.stopLingering)
 	}
 	l.send()
 }
 
-func (l *renewalLane) stopGathering() {
+func (l *renewalLane) stopLingering() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.gathering = false
+	l.lingering = false
 	l.send()
 }
 
 func (l *renewalLane) send() {
-	for !l.gathering && l.flying == 0 && len(l.waiting) > 0 || len(l.waiting) >= bundleWeight && l.flying < mostRenewing {
+	for !l.lingering && l.flying == 0 && len(l.waiting) > 0 || len(l.waiting) >= bundleWeight && l.flying < mostRenewing {
 		if l.flying == 0 {
 			l.movedAt = l.door.beats.Load()
 		}

@@ -117,7 +117,7 @@ func TestDatagramsDoNotPileUpInAnOutage(t *testing.T) {
 	}
 }
 
-func TestRenewalsGatherWhileManyComeEvenWithNoAppends(t *testing.T) {
+func TestRenewalsLingerWhileManyComeEvenWithNoAppends(t *testing.T) {
 	r := newRig(t)
 	leader, lane, timers := r.servers[0], r.door.renewals, new(clock.Manual)
 	lane.clock = timers
@@ -131,7 +131,7 @@ func TestRenewalsGatherWhileManyComeEvenWithNoAppends(t *testing.T) {
 	leader.confirm(e, requests)
 	<-answered
 	send(3)
-	timers.Advance(longestGather)
+	timers.Advance(renewalLinger)
 	if _, requests = leader.nextRenewals(); len(requests) != 2 {
 		t.Fatalf("the next entry has %v", requests)
 	}

@@ -61,6 +61,6 @@ func (c *Core) Backlogged() bool {
 // maySend reports whether one more append may go now.
 func (c *Core) maySend() bool {
 	w := &c.window
-	gathers := w.flights.queued >= queueingFrom && 0 < w.inFlight && w.inFlight < largeFlight && w.flights.sentAt != c.now
-	return w.inFlight < w.allowed && !gathers && !w.turnedBack
+	lingers := w.flights.queued >= queueingFrom && 0 < w.inFlight && w.inFlight < largeFlight && w.flights.sentAt != c.now
+	return w.inFlight < w.allowed && !lingers && !w.turnedBack
 }

@@ -61,8 +61,8 @@ type node struct {
 	// doom, if set, ends the process in the middle of its work, after so many more changes to the disk.
 	doom      func()
 	doomAfter int
-	// excused says that it has been given a reason to fail by itself.
-	excused  bool
+	// mayExit says that it has been given a reason to fail by itself.
+	mayExit  bool
 	vouching bool
 	gone     bool
 }
@@ -195,7 +195,7 @@ func (n *node) launch() {
 			}
 		}
 		w.locked(func() {
-			if p.awake(); !n.excused {
+			if p.awake(); !n.mayExit {
 				w.failf("%v failed for no reason: %v", n, err)
 			}
 			w.notef("%v has failed: %v", n, err)

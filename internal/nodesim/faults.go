@@ -30,7 +30,7 @@ var faults = map[string]func(storm){
 
 	"hung disk":   func(s storm) { n := s.victim(); s.until("hung in "+n.name, &n.data.hungUntil) },
 	"slow replay": storm.slowReplay,
-	"failed sync": func(s storm) { s.excuse().data.FailNextSync() },
+	"failed sync": func(s storm) { s.allowExit().data.FailNextSync() },
 	"full disk":   storm.fillDisk,
 	"wipe":        func(s storm) { s.harm("wiped", func(n *node) { n.data = newDrive(n.dice) }) },
 	"rollback":    func(s storm) { s.harm("rolled back", rollBack) },
@@ -282,15 +282,15 @@ func (s storm) slowReplay() {
 	}
 }
 
-func (s storm) excuse() *node {
+func (s storm) allowExit() *node {
 	n := s.victim()
 	s.notef("  in %v", n)
-	n.excused = true
+	n.mayExit = true
 	return n
 }
 
 func (s storm) fillDisk() {
-	d := s.excuse().data
+	d := s.allowExit().data
 	if s.chance(0.4) {
 		s.until("nearly full", &d.tightUntil)
 		return
@@ -312,7 +312,7 @@ func (s storm) mayHarm(n *node) bool {
 	if s.stormy.Err() != nil || n.vouching || 2*(len(others)+1) >= size {
 		return false
 	}
-	if n.excused = true; !n.isHarmed() {
+	if n.mayExit = true; !n.isHarmed() {
 		c.harmed = append(c.harmed, n)
 	}
 	c.harms++

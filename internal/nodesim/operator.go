@@ -217,7 +217,7 @@ func (o operator) reshape() {
 	var n *node
 	o.w.locked(func() {
 		n = storm{o.w, o.dice}.favourLeader(servers)
-		n.excused = true
+		n.mayExit = true
 	})
 	if o.w.setup.Servers-int(c.lastID)+len(servers) <= 1 && n.id <= uint64(o.w.setup.Servers) {
 		return

@@ -15,12 +15,12 @@ import (
 // its sessions end over several seconds, and each survivor still gets all its new shards at once.
 
 const (
-	// A pool with no members holds its first deal until joins pause for gatherQuiet, and a little more
+	// A pool with no members holds its first deal until joins pause for warmUpQuiet, and a little more
 	// for each shard: the larger the pool, the more a wrong first deal costs.
-	gatherQuiet    = 400 * time.Millisecond
-	gatherPerShard = 500 * time.Nanosecond
-	maxGatherQuiet = 2 * time.Second
-	maxGather      = 7 * time.Second
+	warmUpQuiet    = 400 * time.Millisecond
+	warmUpPerShard = 500 * time.Nanosecond
+	maxWarmUpQuiet = 2 * time.Second
+	maxWarmUp      = 7 * time.Second
 
 	// maxDelays is for how many rebalance delays a membership that never calms can put off rebalancing.
 	maxDelays = 10
@@ -42,13 +42,13 @@ const (
 	forgiveSeconds = 30
 )
 
-// stir comes just before a member joins or leaves.
-func (p *pool) stir(now time.Duration, joins bool) {
+// noteChurn comes just before a member joins or leaves.
+func (p *pool) noteChurn(now time.Duration, joins bool) {
 	if joins && p.members == 0 {
-		p.gather.begin(now)
+		p.warmUp.begin(now)
 	}
-	if joins && (p.members == 0 || now < p.gather.ends) {
-		p.gather.extend(now, min(gatherQuiet+gatherPerShard*time.Duration(p.size), maxGatherQuiet), maxGather)
+	if joins && (p.members == 0 || now < p.warmUp.ends) {
+		p.warmUp.extend(now, min(warmUpQuiet+warmUpPerShard*time.Duration(p.size), maxWarmUpQuiet), maxWarmUp)
 	}
 	if p.mustRecall(now) {
 		return // rebalancing has begun, and steady churn must not stop it
@@ -68,7 +68,7 @@ func (p *pool) share() (each, extra int) {
 func (p *pool) freeBlocks() int { return p.blocksOf(int(p.size)) - p.busy.count }
 
 func (p *pool) canDeal(now time.Duration) bool {
-	return p.active() && now >= p.gather.ends && p.freeBlocks() > 0 && p.takers.Len() > 0
+	return p.active() && now >= p.warmUp.ends && p.freeBlocks() > 0 && p.takers.Len() > 0
 }
 
 func (p *pool) mustRecall(now time.Duration) bool {

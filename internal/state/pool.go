@@ -32,8 +32,8 @@ type pool struct {
 	maxPerWorker uint32 // 0 for no cap
 	delay        time.Duration
 	grants       uint64
-	// Nothing is dealt before gather ends, and nothing recalled for evenness before calm does.
-	gather, calm lull
+	// Nothing is dealt before warmUp ends, and nothing recalled for evenness before calm does.
+	warmUp, calm debounce
 	// recallAt is when the pace of rebalancing allows the next recall.
 	recallAt time.Duration
 	// Whoever joins before waryUntil is on probation.
@@ -78,12 +78,12 @@ type filing struct {
 	probationLeft            time.Duration
 }
 
-// lull is a wait for things to stop happening, with a bound.
-type lull struct{ began, ends time.Duration }
+// debounce is a wait for things to stop happening, with a bound.
+type debounce struct{ began, ends time.Duration }
 
-func (l *lull) begin(now time.Duration) { l.began = now }
+func (l *debounce) begin(now time.Duration) { l.began = now }
 
-func (l *lull) extend(now, quiet, bound time.Duration) { l.ends = min(now+quiet, l.began+bound) }
+func (l *debounce) extend(now, quiet, bound time.Duration) { l.ends = min(now+quiet, l.began+bound) }
 
 func (m *Machine) addPool(name string, block uint32) *pool {
 	lighter := func(a, b *holding) bool {
@@ -351,7 +351,7 @@ func (m *Machine) setMember(h *holding, member bool) {
 			h.since, h.onProbation, h.penalty = now, h.pool.wary(now) && h.pool.established > 0, 0
 		}
 		if !h.onProbation {
-			h.pool.stir(now, member)
+			h.pool.noteChurn(now, member)
 		}
 		h.pool.members += one(member) - one(h.member)
 		h.member = member

@@ -28,7 +28,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 		uint64(m.shardCount), uint64(len(m.pools)))
 	for _, p := range m.pools {
 		b = varint.Append(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
-			uint64(p.gather.began), uint64(p.gather.ends), uint64(p.calm.began), uint64(p.calm.ends), uint64(p.recallAt), uint64(p.waryUntil),
+			uint64(p.warmUp.began), uint64(p.warmUp.ends), uint64(p.calm.began), uint64(p.calm.ends), uint64(p.recallAt), uint64(p.waryUntil),
 			uint64(one(p.outer != nil)), uint64(p.adoptedToken), uint64(p.state), uint64(p.toRecall), uint64(one(p.group != nil)))
 		if g := p.group; g != nil {
 			b = varint.Append(appendBytes(b, g.Prefix), uint64(g.Shares), uint64(one(g.FromNow)), g.Index, uint64(g.Created))
@@ -54,7 +54,7 @@ func (m *Machine) readHead(d *decoder) counts {
 		}
 		p := m.addPool(name, block)
 		p.maxPerWorker, p.delay, p.grants = d.uint32(), time.Duration(d.uint32())*time.Millisecond, d.count()
-		p.gather, p.calm = lull{d.duration(), d.duration()}, lull{d.duration(), d.duration()}
+		p.warmUp, p.calm = debounce{d.duration(), d.duration()}, debounce{d.duration(), d.duration()}
 		if d.version >= 2 {
 			p.recallAt, p.waryUntil = d.duration(), d.duration()
 			if d.bool() && d.require(p.number > 0, "blocks belong to no pool") {

@@ -85,8 +85,8 @@ func scatter(sectors []byte, offset int, p []byte) int {
 	return offset
 }
 
-// gather appends the size bytes at an offset in the payloads of sectors.
-func gather(dst, sectors []byte, offset, size int) []byte {
+// appendPayload appends the size bytes at an offset in the payloads of sectors.
+func appendPayload(dst, sectors []byte, offset, size int) []byte {
 	for end := offset + size; offset < end; {
 		p := payloadFrom(sectors, offset)
 		p = p[:min(len(p), end-offset)]

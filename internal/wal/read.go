@@ -131,7 +131,7 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]Entry, error) {
 					places = places[:len(entries)]
 					break
 				}
-				data := gather(slices.Grow([]byte(nil), int(p.size)), buffer, int(p.offset-first*payloadSize), int(p.size))
+				data := appendPayload(slices.Grow([]byte(nil), int(p.size)), buffer, int(p.offset-first*payloadSize), int(p.size))
 				entries = append(entries, Entry{index, t.of(index), p.kind, data})
 			}
 		}

@@ -143,7 +143,7 @@ func (sc *scanner) examine(t trailer) error {
 		if sc.firstOther(t, from, from+sectors) < from+sectors {
 			continue
 		}
-		sc.header = gather(sc.header[:0], sc.data, int(from)*payloadSize, int(t.header))
+		sc.header = appendPayload(sc.header[:0], sc.data, int(from)*payloadSize, int(t.header))
 		summary, directory, err := splitHeader(sc.header)
 		if err != nil {
 			return err

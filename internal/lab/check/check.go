@@ -75,7 +75,7 @@ func Run(ctx context.Context, in Input, r *report.Report) error {
 		return err
 	})
 	group.Go(func() (err error) {
-		back, err = gather(ctx, in)
+		back, err = readAll(ctx, in)
 		return err
 	})
 	if err := group.Wait(); err != nil {

@@ -71,8 +71,8 @@ func (b *readBack) write(w io.Writer) error {
 	return errors.Join(gob.NewEncoder(z).Encode(b), z.Close())
 }
 
-// gather joins the input's files, and reads the servers that they leave out.
-func gather(ctx context.Context, in Input) (*readBack, error) {
+// readAll joins the input's files, and reads the servers that they leave out.
+func readAll(ctx context.Context, in Input) (*readBack, error) {
 	var parts []*readBack
 	for _, path := range in.ReadBacks {
 		part, err := loadReadBack(path)

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// gatherEvents is how many events a cursor looks up at once. Their cache misses overlap.
-	gatherEvents = 128
+	// lookUpEvents is how many events a cursor looks up at once. Their cache misses overlap.
+	lookUpEvents = 128
 	// A span ends at about the size of a run's block, since a page of the feed takes spans whole.
 	spanBytes = 32 << 10
 )
@@ -176,12 +176,12 @@ func (s *Sorted) Seek(shard wire.ShardID, seq wire.Seq) run.Cursor {
 
 type cursor struct {
 	*Sorted
-	left []uint64 // the keys not yet gathered
+	left []uint64 // the keys not yet looked up
 	// Events before event seq of stream shard are passed over.
 	shard wire.ShardID
 	seq   wire.Seq
 
-	picked [gatherEvents]counted
+	picked [lookUpEvents]counted
 	shards []wire.ShardID
 	events []run.Event
 	// The current span is events[from:end].
@@ -196,7 +196,7 @@ func (c *cursor) Next() bool {
 		if len(c.left) == 0 || c.err != nil {
 			return false
 		}
-		c.gather()
+		c.lookUpNext()
 	}
 	c.from = c.end
 	first := c.events[c.from].Seq
@@ -210,10 +210,10 @@ func (c *cursor) Next() bool {
 	return true
 }
 
-// gather looks up the next appends in three passes, so that the cache misses of each pass overlap.
-func (c *cursor) gather() {
+// lookUpNext looks up the next appends in three passes, so that the cache misses of each pass overlap.
+func (c *cursor) lookUpNext() {
 	const line, most = 64, 256
-	picked := c.picked[:min(len(c.left), gatherEvents)]
+	picked := c.picked[:min(len(c.left), lookUpEvents)]
 	for i := range picked {
 		picked[i] = c.appends[uint32(c.left[i])]
 	}
@@ -224,7 +224,7 @@ func (c *cursor) gather() {
 		}
 	}
 	c.touched, c.end, c.shards, c.events = sum, 0, c.shards[:0], c.events[:0]
-	for i := 0; i < len(picked) && len(c.events) < 32*gatherEvents; i++ {
+	for i := 0; i < len(picked) && len(c.events) < 32*lookUpEvents; i++ {
 		a, shard := &picked[i], wire.ShardID(c.left[0]>>32)
 		l, coded := &c.labels[a.verdict], c.data[a.offset:a.offset+a.size]
 		c.left, c.shards, c.events = c.left[1:], slices.Grow(c.shards, int(a.count)), slices.Grow(c.events, int(a.count))
