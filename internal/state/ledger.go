@@ -38,7 +38,7 @@ const (
 	releasedWindowBytes, releasedWindowEntries = 64 << 20, 500_000
 
 	// The rule on windows needs two to be open to bundles, while one more is sorted and one checked.
-	_ = uint(min(unsealedWindows, unsealedRiding) - 4)
+	_, _ = uint(unsealedWindows - 4), uint(unsealedRiding - 4)
 )
 
 // dueAfter is how long a node in good health may take to have a verdict's bundle.
