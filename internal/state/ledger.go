@@ -51,6 +51,23 @@ type ledger struct {
 
 	quorum  sets.Quorum // of State
 	pending *pb.Verdict // of the entry being applied
+	// seals are the latest, oldest first. Only the judging of health uses them, so snapshots leave them out.
+	seals []seal
+}
+
+// seal is how far a set was sealed until some service time.
+type seal struct {
+	through uint64
+	until   time.Duration
+}
+
+// recentSeals returns those that the nodes have not had time to follow.
+func (l *ledger) recentSeals(now time.Duration) []seal {
+	seals := l.seals
+	for len(seals) > 0 && now-seals[0].until >= dueAfter {
+		seals = seals[1:]
+	}
+	return seals
 }
 
 func newLedger(added uint64, members []*pb.SetMember) *ledger {
@@ -230,6 +247,7 @@ func (m *Machine) seal(l *ledger, cut uint64, nodes []wire.Receipt) {
 		return
 	}
 	windows := slices.IndexFunc(l.Windows, func(w *pb.SetRecord_Window) bool { return w.Cut == 0 || w.Cut > cut })
+	l.seals = append(l.recentSeals(m.clock.now), seal{l.State.Sealed, m.clock.now})
 	l.verdicts, l.Windows = slices.Clone(rest), slices.Delete(l.Windows, 0, windows)
 	m.editState(l, func(s *pb.SetState) {
 		s.Sealed, s.SealedDigest, s.SealedWindows = cut, gone[len(gone)-1].Digest, s.SealedWindows+uint64(windows)

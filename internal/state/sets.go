@@ -286,6 +286,9 @@ func (m *Machine) Sets() []sets.View {
 	views := make([]sets.View, len(m.ledgers))
 	for set, l := range m.ledgers {
 		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: l.State.Sealed, OnServers: l.OnServers, Drained: l.Drained}
+		if seals := l.recentSeals(m.clock.now); len(seals) > 0 {
+			v.Due = seals[0].through
+		}
 		due, _ := slices.BinarySearchFunc(l.verdicts, (m.clock.now - dueAfter).Milliseconds(), func(v *pb.Verdict, ms int64) int { return cmp.Compare(v.ServiceMs, ms) })
 		if due > 0 {
 			v.Due = l.verdicts[due-1].Index
