@@ -32,7 +32,7 @@ func (a asked) compare(req *pb.CompareRequest) (*pb.Response, error) {
 	}
 	var status wire.Status
 	a.awaitOwn(a.ctx, s.sources[0])
-	err = a.inTurn(responseRead, func(ctx context.Context) (err error) {
+	err = a.admittedTo(s.sources).inTurn(responseRead, func(ctx context.Context) (err error) {
 		var lastIndex uint64
 		if status, lastIndex, err = a.compareEvents(ctx, s, req); err != nil || status == wire.Conflict {
 			return err

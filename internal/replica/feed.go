@@ -41,7 +41,7 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 			return err
 		}
 		var rest *pb.FeedResponse
-		sent, err := a.sendPage(id, responseFeed, func(ctx context.Context, p *page) (ready bool, err error) {
+		sent, err := a.admittedTo(f.sources).sendPage(id, responseFeed, func(ctx context.Context, p *page) (ready bool, err error) {
 			if rest, err = f.fill(ctx, p, query); err != nil {
 				return false, err
 			}

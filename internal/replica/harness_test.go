@@ -44,17 +44,20 @@ func (h bentHost) Set(set wire.SetID) storage.History {
 	if bent == nil {
 		return h.Host.Set(set)
 	}
-	return bentHistory{h.Host.Set(set), bent.beforeRead}
+	return bentHistory{h.Host.Set(set), h.Host, bent.beforeRead}
 }
 
 // bentHistory has lost its bundles, and fails a read if beforeRead does.
 type bentHistory struct {
 	storage.History
+	host       storage.Host // beforeRead finds it in its context, under hostKey
 	beforeRead func(ctx context.Context, from wire.Seq) error
 }
 
+type hostKey struct{}
+
 func (h bentHistory) Read(ctx context.Context, at storage.At, id wire.ShardID, from, end wire.Seq, last uint64, yield func(storage.Event) bool) error {
-	if err := turns.Aside(ctx, func() error { return h.beforeRead(ctx, from) }); err != nil {
+	if err := turns.Away(ctx, func() error { return h.beforeRead(context.WithValue(ctx, hostKey{}, h.host), from) }); err != nil {
 		return err
 	}
 	return h.History.Read(ctx, at, id, from, end, last, yield)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -25,6 +27,45 @@ type storageNodes struct {
 
 	mu     sync.Mutex
 	remote map[uint64]*storageNode
+	// admitting has a queue for each set that this server lacks, so that one which is down holds up only its own readers.
+	admitting map[wire.SetID]*turns.Scheduler[flow]
+}
+
+const (
+	// admittedReaders may be at work on one set that lies on other nodes. Each may hold a page, and the rest wait without one.
+	// Those that wait for object storage leave room for as many others.
+	admittedReaders = 2 * turns.MaxAside
+	// severalSets stands for a set in the queue of the readers that need more than one such.
+	severalSets = wire.SetID(sets.Max)
+)
+
+// admittedTo returns the query, set up so that its turns first wait for a place if its sources lie on other nodes.
+func (a asked) admittedTo(sources []source) asked {
+	var queue wire.SetID
+	elsewhere := false
+	for _, s := range sources {
+		if holds(s.state, a.cfg.ID) {
+			continue
+		}
+		if queue = s.set; elsewhere {
+			queue = severalSets
+		}
+		elsewhere = true
+	}
+	if !elsewhere {
+		return a
+	}
+	ns := &a.nodes
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	if ns.admitting == nil {
+		ns.admitting = map[wire.SetID]*turns.Scheduler[flow]{}
+	}
+	if ns.admitting[queue] == nil {
+		ns.admitting[queue] = turns.New[flow](a.cfg.Clock, admittedReaders)
+	}
+	a.admitting = ns.admitting[queue]
+	return a
 }
 
 type storageNode struct {
@@ -35,6 +76,7 @@ type storageNode struct {
 	drop context.CancelFunc
 
 	shunnedUntil atomic.Int64
+	questions    atomic.Int32 // unanswered
 	feeder       feeder
 	watched      uint64                      // the last term in which this server began to watch it; the steward's
 	report       atomic.Pointer[sets.Report] // the latest, while it does
@@ -56,6 +98,9 @@ func (r *Replica) storageNode(m *pb.SetMember) *storageNode {
 	}
 	remote := storage.Dial(r.cfg.Net, r.cfg.Clock, m)
 	n = &storageNode{Host: remote, id: m.GetId(), addr: m.GetPeerAddr()}
+	if r.cfg.wrap != nil {
+		n.Host = r.cfg.wrap(remote)
+	}
 	n.ctx, n.drop = context.WithCancel(r.ctx)
 	context.AfterFunc(n.ctx, func() { remote.Close() })
 	ns.remote[n.id] = n
@@ -123,6 +168,8 @@ func (r *Replica) ask(ctx context.Context, s source, local bool, question func(s
 	var err error
 	var shunned []*storageNode
 	answers := func(n *storageNode) bool {
+		n.questions.Add(1)
+		defer n.questions.Add(-1)
 		if err = question(n.Set(s.set)); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || ctx.Err() != nil {
 			return true
 		}
@@ -143,12 +190,21 @@ func (r *Replica) ask(ctx context.Context, s source, local bool, question func(s
 			return err
 		}
 	}
-	members, turn := sets.Nodes(s.state), r.nodes.turn.Add(1)
+	if !slices.ContainsFunc(r.othersInTurn(s.state), answersFirst) {
+		_ = slices.ContainsFunc(shunned, answers)
+	}
+	return err
+}
+
+// othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on. A node that
+// has stopped answering would otherwise soon hold every reader, until their patience ends.
+func (r *Replica) othersInTurn(set *pb.SetState) (others []*storageNode) {
+	members, turn := sets.Nodes(set), r.nodes.turn.Add(1)
 	for i := range uint64(len(members)) {
-		if m := members[(turn+i)%uint64(len(members))]; m.GetId() != r.cfg.ID && answersFirst(r.storageNode(m)) {
-			return err
+		if m := members[(turn+i)%uint64(len(members))]; m.GetId() != r.cfg.ID {
+			others = append(others, r.storageNode(m))
 		}
 	}
-	_ = slices.ContainsFunc(shunned, answers)
-	return err
+	slices.SortStableFunc(others, func(a, b *storageNode) int { return cmp.Compare(a.questions.Load(), b.questions.Load()) })
+	return others
 }

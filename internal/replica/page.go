@@ -33,7 +33,11 @@ type flow struct {
 
 // inTurn runs work that costs processor time on a reader's behalf.
 func (a asked) inTurn(kind protowire.Number, work func(context.Context) error) error {
-	return a.reading.Do(a.ctx, flow{a.door, a.caller, kind}, work)
+	f := flow{a.door, a.caller, kind}
+	if a.admitting == nil {
+		return a.reading.Do(a.ctx, f, work)
+	}
+	return a.admitting.Do(a.ctx, f, func(ctx context.Context) error { return a.reading.Do(ctx, f, work) })
 }
 
 func field(m proto.Message, name protoreflect.Name) protowire.Number {

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/turns"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -30,6 +31,8 @@ type asked struct {
 	door        *wire.Outbox
 	pageBytes   int
 	local       bool // only this server's own copy of a set may answer
+	// admitting is nil unless the query needs other nodes. See admittedTo.
+	admitting *turns.Scheduler[flow]
 }
 
 // serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
@@ -306,7 +309,7 @@ func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
 		})
 		if err == nil && older {
 			a.awaitOwn(a.ctx, s.sources[0])
-			err = a.inTurn(0, func(ctx context.Context) (err error) {
+			err = a.admittedTo(s.sources).inTurn(0, func(ctx context.Context) (err error) {
 				stored, err = a.endOf(ctx, s, token)
 				return err
 			})

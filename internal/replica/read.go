@@ -92,7 +92,7 @@ func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 	case req.GetSinceUnixMs() != 0 && s.first < s.end:
 		var from wire.Seq
 		a.awaitOwn(a.ctx, s.eventSources[0])
-		err := a.inTurn(responseRead, func(ctx context.Context) (err error) {
+		err := a.admittedTo(s.sources).inTurn(responseRead, func(ctx context.Context) (err error) {
 			from, err = a.seek(ctx, s, req.GetSinceUnixMs())
 			return err
 		})
@@ -129,7 +129,7 @@ func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) erro
 		end = min(end, from+wire.Seq(limit))
 	}
 	a.awaitOwn(a.ctx, s.eventSources[0])
-	_, err := a.sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
+	_, err := a.admittedTo(s.sources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
 		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
 			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
 			return len(p.body) < a.pageBytes

@@ -41,7 +41,7 @@ type Config struct {
 	Store       storage.Options
 	Limits      Limits
 
-	wrap func(storage.Host) storage.Host // lets a test come between the replica and its own node
+	wrap func(storage.Host) storage.Host // lets a test come between the replica and its storage nodes
 }
 
 // Limits are thresholds that tests make small, so that a little load reaches them. Zero means the default.

@@ -104,7 +104,7 @@ func (r *Remote) feedOver(conn net.Conn) {
 
 // do makes a call without holding a reader's turn.
 func (r *Remote) do(ctx context.Context, call rpc.Call) error {
-	err := turns.Aside(ctx, func() error { return r.client.Do(ctx, r.to, call) })
+	err := turns.Away(ctx, func() error { return r.client.Do(ctx, r.to, call) })
 	if errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, turns.ErrTooManyAside) {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a storage node cannot be asked now: %v", err)
 	}

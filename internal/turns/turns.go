@@ -55,7 +55,7 @@ func (s *Scheduler[K]) Do(ctx context.Context, key K, work func(context.Context)
 	}
 	f.turns++
 	s.mu.Unlock()
-	t := &turn[K]{Scheduler: s, flow: f}
+	t := &turn[K]{Scheduler: s, flow: f, nested: ctx.Value(turnInContext{}) != nil}
 	defer func() {
 		t.pause()
 		s.mu.Lock()
@@ -73,11 +73,17 @@ func (s *Scheduler[K]) Do(ctx context.Context, key K, work func(context.Context)
 type turnInContext struct{}
 
 // Aside runs wait without holding a turn, if ctx has one. Only the turn's own goroutine may call it.
-func Aside(ctx context.Context, wait func() error) error {
+func Aside(ctx context.Context, wait func() error) error { return step(ctx, false, wait) }
+
+// Away is Aside for a wait that the work expected. If the turn lies inside one of another Scheduler, that
+// one bounds such waits, and MaxAside does not.
+func Away(ctx context.Context, wait func() error) error { return step(ctx, true, wait) }
+
+func step(ctx context.Context, expected bool, wait func() error) error {
 	if t, ok := ctx.Value(turnInContext{}).(interface {
-		stepAside(context.Context, func() error) error
+		stepAside(context.Context, bool, func() error) error
 	}); ok {
-		return t.stepAside(ctx, wait)
+		return t.stepAside(ctx, expected, wait)
 	}
 	return wait()
 }
@@ -85,14 +91,17 @@ func Aside(ctx context.Context, wait func() error) error {
 type turn[K comparable] struct {
 	*Scheduler[K]
 	flow    *flow
+	nested  bool
 	running bool
 	began   clock.Instant
 }
 
-func (t *turn[K]) stepAside(ctx context.Context, wait func() error) error {
-	defer t.countAside(-1)
-	if t.countAside(1) > MaxAside {
-		return ErrTooManyAside
+func (t *turn[K]) stepAside(ctx context.Context, expected bool, wait func() error) error {
+	if !expected || !t.nested {
+		defer t.countAside(-1)
+		if t.countAside(1) > MaxAside {
+			return ErrTooManyAside
+		}
 	}
 	t.pause()
 	err := wait()

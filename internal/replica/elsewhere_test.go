@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/turns"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// startWithASet gives the stream "far" an event in a set of three other nodes.
+func startWithASet(t *testing.T) *rig {
+	r := startAlone(t)
+	add := &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_ADD}
+	for id := uint64(11); id <= 13; id++ {
+		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		network := transport.New(transport.Config{Cluster: "test", Self: id})
+		t.Cleanup(network.Close)
+		node := must(storage.Open(storage.Config{ID: id, FS: disk.Dir(t.TempDir()), Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: network}))
+		t.Cleanup(func() { _ = node.Close() })
+		network.Serve(l)
+		add.Nodes = append(add.Nodes, &pb.StorageNode{Id: id, PeerAddr: l.Addr().String()})
+	}
+	for _, change := range []*pb.ChangeSetsRequest{add, {Action: pb.ChangeSetsRequest_ACTION_DRAIN, Set: new(uint32)}} {
+		r.call(&pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: change}})
+	}
+	far := r.acquire("far")
+	r.until("the set stores an event", func() bool { return r.append(far, 1, "scan") == wire.Stored })
+	r.call(read("far"))
+	return r
+}
+
+func TestACrowdOfReadersOfAnotherNodeWaitsAndIsNotRefused(t *testing.T) {
+	r := startWithASet(t)
+	var asking, refused atomic.Int32
+	answer := make(chan struct{})
+	r.bent.Store(&bentHistory{beforeRead: func(context.Context, wire.Seq) error {
+		asking.Add(1)
+		<-answer
+		return nil
+	}})
+	var readers sync.WaitGroup
+	for range 8 * turns.MaxAside {
+		readers.Go(func() {
+			if resp, err := r.door.Call(r.ctx, r.root, read("far")); err != nil || len(resp.GetRead().GetEvents()) != 1 {
+				refused.Add(1)
+			}
+		})
+	}
+	r.until("the set has its fill of readers", func() bool { return asking.Load() >= admittedReaders || refused.Load() > 0 })
+	held := asking.Load()
+	close(answer)
+	if readers.Wait(); refused.Load() > 0 || held > admittedReaders {
+		t.Errorf("%d reads failed, and %d were at work at once", refused.Load(), held)
+	}
+}
+
+func TestReadersPassOverANodeThatOwesAnAnswer(t *testing.T) {
+	r := startWithASet(t)
+	var paused atomic.Value
+	var askedAgain atomic.Int32
+	resume := make(chan struct{})
+	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error {
+		if host := ctx.Value(hostKey{}); paused.CompareAndSwap(nil, host) {
+			<-resume
+		} else if host == paused.Load() {
+			askedAgain.Add(1)
+		}
+		return nil
+	}})
+	var first sync.WaitGroup
+	first.Go(func() { _, _ = r.try(r.root, read("far")) })
+	r.until("a node is asked", func() bool { return paused.Load() != nil })
+	for range 12 {
+		r.call(read("far"))
+	}
+	close(resume)
+	if first.Wait(); askedAgain.Load() > 0 {
+		t.Errorf("%d reads went to the node that had not answered", askedAgain.Load())
+	}
+}
