@@ -18,7 +18,8 @@ var (
 )
 
 // Lease.TrySend returns these where Lease.Send would wait. Both match ErrNotStored: no number was
-// bound, so offer the same events again after Hooks.Writable.
+// bound, so offer the same events again after Hooks.Writable. Other leases may take appends
+// meanwhile, since one whose storage set has stopped is held back alone.
 var (
 	ErrWindowFull = fmt.Errorf("%w: %w", ErrNotStored, holder.ErrWindowFull)
 	ErrSuspended  = fmt.Errorf("%w: %w", ErrNotStored, holder.ErrSuspended)

@@ -59,7 +59,11 @@ func (h host) Happened(e holder.Event) {
 		s.leasesChanged()
 		h.hooks.add(s.hooks.Resumed)
 	case holder.Writable:
-		s.writable.fire()
+		if e.Lease == nil {
+			s.writable.fire()
+		} else if w := e.Lease.Owner.(*Lease).waits; w != nil {
+			w.changed.fire()
+		}
 		h.hooks.add(s.hooks.Writable)
 	case holder.Ended:
 		h.hooks.add(func() {

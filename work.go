@@ -133,23 +133,34 @@ func (w *worker) giveUpIfCutOff(running context.Context) {
 	c := w.client
 	c.lock()
 	open := slices.ContainsFunc(w.sessions, func(s *Session) bool { return s.core.Err() == nil })
+	extensions := w.extensions()
 	c.unlock()
 	clock.Every(running, c.clock, c.config.Lease, func() {
 		c.lock()
 		defer c.unlock()
+		before := extensions
+		extensions = w.extensions()
 		if len(w.sessions) == 0 {
 			return
 		}
 		switch newest := w.sessions[len(w.sessions)-1]; {
 		case open && newest.core.Err() != nil:
 			open = false // the cluster said so within this lease, and may yet answer the appends
-		case newest.core.Remaining() == 0:
+		case newest.core.Remaining() == 0 && extensions == before:
 			for _, s := range w.sessions {
 				w.gaveUp = w.gaveUp || !s.finished()
 				s.core.Abort(errGaveUp)
 			}
 		}
 	})
+}
+
+// extensions needs the client's lock.
+func (w *worker) extensions() (n uint64) {
+	for _, s := range w.sessions {
+		n += s.core.Extensions()
+	}
+	return n
 }
 
 // finished needs the client's lock.

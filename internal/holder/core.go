@@ -51,7 +51,7 @@ const (
 	Opened       Kind = 1 + iota
 	Suspended         // no lease of the session is held
 	Resumed           // they are held again
-	Writable          // an append that met ErrWindowFull or ErrSuspended may now be taken
+	Writable          // an append that met ErrWindowFull or ErrSuspended may now be taken; with Lease if only under that one
 	Ended             // with Err; every lease has ended before this
 	Granted           // with Lease, and with Want unless a pool dealt it
 	Refused           // with Want and Err
@@ -102,6 +102,7 @@ func New(host Host, random *rand.Rand) *Core {
 	c.window.slots = make([]batch, 1) // slot 0 stands for none
 	c.window.allowed, c.window.flights.quickest = windowBytes, farthest
 	c.window.retry.fire = c.resendStalled
+	c.window.parking.retry.fire = c.retryParked
 	c.settling.timer.fire = c.settle
 	c.watch.timer.fire = c.checkDoor
 	return c

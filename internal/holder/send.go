@@ -10,6 +10,7 @@ const (
 	// After a refusal the pause doubles for as long as refusals keep coming and nothing is stored.
 	firstPause, longestPause = 8 * time.Millisecond, 512 * time.Millisecond
 	diskFullPause            = 500 * time.Millisecond
+	stoppedSetPause          = 500 * time.Millisecond
 
 	// A copy that the door no longer holds is taken for lost if the service answers other things this
 	// long after it was sent.
@@ -96,7 +97,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	case wire.DiskFull:
 		c.pushedBack(b, diskFullPause)
 	case wire.SetStopped:
-		c.refused(b, diskFullPause)
+		c.park(b)
 	case wire.Busy:
 		c.pushedBack(b, firstPause)
 	default:
@@ -113,6 +114,10 @@ func (c *Core) send(l *Lease) {
 	if !l.Pending() || l.phase == PhaseLost {
 		return
 	}
+	if l.stalled && l.parked {
+		c.retryLater(l)
+		return
+	}
 	if l.stalled || !c.connected || l.session.Remaining() == 0 {
 		if !l.listed {
 			l.listed, w.waiting = true, append(w.waiting, l)
@@ -122,7 +127,7 @@ func (c *Core) send(l *Lease) {
 		}
 		return
 	}
-	for l.unsent != none && c.maySend() {
+	for l.hasSendable() && c.maySend() {
 		if w.inFlight == 0 {
 			w.movedAt = c.now
 			c.watchBy(c.now.Add(overdueAfter))
@@ -135,10 +140,13 @@ func (c *Core) send(l *Lease) {
 		w.inFlight += len(b.item)
 		c.host.SendAppend(b.item)
 	}
-	if l.unsent != none && !l.queued {
+	if l.hasSendable() && !l.queued {
 		l.queued, w.ready = true, append(w.ready, l)
 	}
 }
+
+// hasSendable says whether a batch waits to be sent. A parked lease tries only its first.
+func (l *Lease) hasSendable() bool { return l.unsent != none && (!l.parked || l.unsent == l.head) }
 
 func (c *Core) sendReady() {
 	w := &c.window
@@ -198,7 +206,7 @@ func (c *Core) resendStalled() {
 	w := &c.window
 	w.pause, w.turnedBack = min(2*w.pause, longestPause), false
 	for _, l := range w.waiting {
-		if l.stalled && l.inFlight == 0 {
+		if l.stalled && l.inFlight == 0 && !l.parked {
 			l.stalled, l.unsent = false, l.head
 		}
 	}

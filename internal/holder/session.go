@@ -30,7 +30,8 @@ type Session struct {
 	fetch        *Call
 	hinted       bool // a notice came during the fetch, whose reply may be older
 
-	term term
+	term       term
+	extensions uint64
 
 	leases  map[wire.ShardID]*Lease // those that are not lost, and whose release is not yet queued
 	claims  map[string]*claim

@@ -140,6 +140,7 @@ func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 // extend uses the confirmations whose versions are applied.
 func (s *Session) extend() {
 	c, t := s.core, &s.term
+	before := t.deadline
 	t.waiting = slices.DeleteFunc(t.waiting, func(conf confirmation) bool {
 		if conf.version <= s.have {
 			t.deadline = max(t.deadline, conf.until)
@@ -150,6 +151,9 @@ func (s *Session) extend() {
 		s.suspend()
 		return
 	}
+	if t.deadline > before {
+		s.extensions++
+	}
 	c.set(&t.expiry, t.deadline)
 	if t.suspended {
 		t.suspended = false
@@ -158,6 +162,9 @@ func (s *Session) extend() {
 		c.sendWaiting()
 	}
 }
+
+// Extensions counts the confirmations that came in time to be of use.
+func (s *Session) Extensions() uint64 { return s.extensions }
 
 func (s *Session) suspend() {
 	if !s.term.suspended {

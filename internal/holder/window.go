@@ -64,6 +64,7 @@ type window struct {
 	// A door answers in order. It holds no copy that was sent before passedUpTo.
 	passedUpTo clock.Instant
 	flights    flights
+	parking    parking
 
 	retry      timer
 	pause      time.Duration
@@ -74,8 +75,12 @@ type window struct {
 // InFlight returns the bytes of the appends that were sent and await an answer.
 func (c *Core) InFlight() int { return c.window.inFlight }
 
-func (c *Core) admit(s *Session) bool {
-	w := &c.window
+func (c *Core) admit(l *Lease) bool {
+	w, s := &c.window, l.session
+	if w.parking.holdsBack(l) {
+		l.needRare().heldBack = true
+		return false
+	}
 	if w.arena.used < windowBytes {
 		return true
 	}
@@ -95,7 +100,12 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 	w.firstFree = w.slots[at].next
 
 	a.Secret, a.Token, a.Shard = l.session.secret, l.Token, l.ID
-	ch := w.arena.reserve(headRoom + len(a.Cursor) + int(a.Size))
+	var ch *chunk
+	if size := headRoom + len(a.Cursor) + int(a.Size); l.parked {
+		ch = w.parking.reserve(size)
+	} else {
+		ch = w.arena.reserve(size)
+	}
 	start := len(ch.bytes)
 	head := wire.AppendTagged(ch.bytes, uint32(at), a)
 	ch.bytes = head[:len(head)+int(a.Size)]
@@ -117,6 +127,9 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 // answer ends the lease's first batch with its outcome.
 func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	w := &c.window
+	if l.parked || l.answeredIn != w.parking.epoch {
+		c.resume(l)
+	}
 	at := l.head
 	b := &w.slots[at]
 	c.land(b)
@@ -144,16 +157,22 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	w.lastFree = at
 	c.host.Answered(a)
 
-	if len(w.blocked) > 0 && w.arena.used <= writableBytes {
-		for _, s := range w.blocked {
-			s.blocked = false
-			s.tell(Event{Kind: Writable})
-		}
-		w.blocked = nil
+	if len(w.blocked) > 0 {
+		c.wakeWriters()
 	}
 	if !l.Pending() {
 		l.stalled = false
 		l.releaseIfFlushed()
 		l.session.closeIfFlushed()
+	}
+}
+
+func (c *Core) wakeWriters() {
+	if w := &c.window; w.arena.used <= writableBytes {
+		for _, s := range w.blocked {
+			s.blocked = false
+			s.tell(Event{Kind: Writable})
+		}
+		w.blocked = nil
 	}
 }
