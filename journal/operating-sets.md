@@ -65,4 +65,5 @@ streams together, with the limit less the newer bytes elsewhere. A set that does
 
 - A restore puts every set's events on the new servers, which therefore need room for all of them.
 - A removed set's events go to the servers, and not to another set.
-- The Go client has one window for all its appends, so a stopped set can fill it and hold up that client's other shards.
+
+What a client does with a stopped set's appends is in [stopped-sets-and-clients.md](stopped-sets-and-clients.md).

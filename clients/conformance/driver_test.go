@@ -31,6 +31,8 @@ type command struct {
 	Pool     string         `json:"pool"`
 	Items    int            `json:"items"`
 	Size     int            `json:"size"`
+	Shift    int            `json:"shift"`
+	LingerMs int64          `json:"linger_ms"`
 	Fail     int64          `json:"fail"`
 }
 

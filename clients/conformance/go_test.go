@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/cli"
 	"github.com/driftproof/driftproof/internal/clock"
 )
 
@@ -23,6 +25,7 @@ func TestMain(m *testing.M) {
 		new(goDriver).run()
 		return
 	}
+	cli.RunIfChild()
 	m.Run()
 }
 
@@ -30,11 +33,16 @@ func TestGo(t *testing.T) { conform(t, os.Args[0], goDriverArg) }
 
 type steppedClock struct {
 	clock.System
+	rate   float64
 	offset atomic.Int64
 }
 
-func (c *steppedClock) Now() clock.Instant  { return c.System.Now() + clock.Instant(c.offset.Load()) }
-func (c *steppedClock) Boot() clock.Instant { return c.System.Boot() + clock.Instant(c.offset.Load()) }
+func (c *steppedClock) skew(t clock.Instant) clock.Instant {
+	return clock.Instant(c.rate*float64(t)) + clock.Instant(c.offset.Load())
+}
+
+func (c *steppedClock) Now() clock.Instant  { return c.skew(c.System.Now()) }
+func (c *steppedClock) Boot() clock.Instant { return c.skew(c.System.Boot()) }
 
 type goDriver struct {
 	clock   steppedClock
@@ -78,6 +86,9 @@ func (d *goDriver) run() {
 	d.client = sync.OnceValues(func() (*driftproof.Client, error) {
 		lease, err := time.ParseDuration(os.Getenv("DRIVER_LEASE_MS") + "ms")
 		if err != nil {
+			return nil, err
+		}
+		if d.clock.rate, err = strconv.ParseFloat(cmp.Or(os.Getenv("DRIVER_CLOCK_RATE"), "1"), 64); err != nil {
 			return nil, err
 		}
 		return driftproof.Dial(clock.NewContext(context.Background(), &d.clock), driftproof.Config{Lease: lease, NoDiscovery: true})
@@ -152,24 +163,72 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 			if err != nil {
 				return r, err
 			}
-			for _, e := range page.Events {
-				r.Events = append(r.Events, fmt.Sprintf("%s %d %s", e.Shard, e.Seq, e.Data))
-			}
-			r.Position = page.Position
+			r.Events, r.Position = append(r.Events, linesOf(page)...), page.Position
 		}
 	case "clock":
 		d.clock.offset.Add(c.StepMs * int64(time.Millisecond))
 	case "work":
 		err = client.Work(d.working, c.Pool, func(l *driftproof.Lease) error { return d.handle(ctx, l, c) })
+	case "work_blocks":
+		err = client.WorkBlocks(d.working, c.Pool, func(b *driftproof.Block) error { return d.handleBlock(ctx, b, c) })
+	case "consume":
+		err = client.Consume(d.working, c.Pool, func(s *driftproof.Share) error { return d.handleShare(s, c) })
 	case "stop":
 		d.stop()
 	}
 	return r, err
 }
 
+func linesOf(page driftproof.FeedPage) (lines []string) {
+	for _, e := range page.Events {
+		lines = append(lines, fmt.Sprintf("%s %d %s", e.Shard, e.Seq, e.Data))
+	}
+	return lines
+}
+
+var errMeant = errors.New("this handler is meant to fail")
+
+func (d *goDriver) handleShare(s *driftproof.Share, c command) error {
+	for page, err := range s.Pages(driftproof.PageOptions{Position: c.Position}) {
+		if err != nil {
+			return err
+		}
+		if d.calls.Add(1) <= c.Fail {
+			return errMeant
+		}
+		d.say(reply{Stored: s.Name(), Token: s.Token(), Events: linesOf(page)})
+	}
+	return nil
+}
+
+func (d *goDriver) handleBlock(ctx context.Context, b *driftproof.Block, c command) error {
+	start, _ := strconv.Atoi(string(b.Cursor()))
+	for n := start + 1; n <= c.Items && b.Draining().Err() == nil; n++ {
+		var items []driftproof.Item
+		for i := range n % 3 {
+			items = append(items, driftproof.Item{Shard: b.First() + (n+i)%b.Len() + c.Shift, Data: fmt.Append(nil, "scan ", n)})
+		}
+		if err := b.Send(ctx, fmt.Append(nil, n), items...); err != nil {
+			if errors.Is(err, driftproof.ErrInvalid) {
+				d.say(reply{Stored: b.Name(), Error: "invalid"})
+			}
+			return err
+		}
+		if n%10 == 0 || n == c.Items {
+			stored, err := b.Flush(ctx)
+			if err != nil {
+				return err
+			}
+			d.say(reply{Stored: b.Name(), Token: b.Token(), Next: driftproof.Seq(start + stored + 1)})
+		}
+	}
+	<-b.Draining().Done()
+	return nil
+}
+
 func (d *goDriver) handle(ctx context.Context, l *driftproof.Lease, c command) error {
 	if d.calls.Add(1) <= c.Fail {
-		return errors.New("this handler is meant to fail")
+		return errMeant
 	}
 	n, _ := strconv.Atoi(string(l.Cursor()))
 	for n < c.Items && l.Draining().Err() == nil {
@@ -186,5 +245,6 @@ func (d *goDriver) handle(ctx context.Context, l *driftproof.Lease, c command) e
 		}
 	}
 	<-l.Draining().Done()
+	time.Sleep(time.Duration(c.LingerMs) * time.Millisecond)
 	return nil
 }

@@ -32,7 +32,7 @@ func badAppendsTakeNoNumber(w *world) {
 	d.acquire("dock")
 	d.append("dock", "c", "a").succeeds()
 	for _, bad := range []call{
-		d.append("dock", "", "no cursor"), d.append("dock", "c"), d.append("dock", "c", largest+"x"),
+		d.append("dock", "", "no cursor"), d.append("dock", ""), d.append("dock", "c", largest+"x"),
 		d.append("dock", strings.Repeat("c", driftproof.MaxCursorBytes+1), "a"),
 		d.append("dock", "c", largest, largest, largest, largest, "x"),
 		d.append("dock", "c", make([]string, driftproof.MaxAppendEvents+1)...),
@@ -161,4 +161,22 @@ func aFloodKeepsItsLease(w *world) {
 		w.equal("the flush", d.do(command{Op: "flood", Shard: "dock", Items: items, Size: 20}).Next, next)
 		w.equal("the stream's end", w.describe("dock").Next, next)
 	}
+}
+
+// The clock is as slow as the drift bound allows. The lease must still have stopped within its real duration.
+func aSlowClockStopsInTime(w *world) {
+	d := w.driver(shortLease, "DRIVER_CLOCK_RATE=0.9")
+	d.acquire("dock")
+	d.hold(everything)
+	time.Sleep(shortLease)
+	w.equal("held a whole lease after the last renewal was sent", d.holds("dock"), false)
+}
+
+func aFastClockKeepsItsLease(w *world) {
+	d := w.driver(shortLease, "DRIVER_CLOCK_RATE=1.1")
+	token := d.acquire("dock").Token
+	for began := time.Now(); time.Since(began) < 2*shortLease; time.Sleep(shortLease / 20) {
+		d.append("dock", "", "scan").succeeds()
+	}
+	w.equal("the token", w.describe("dock").Token, token)
 }

@@ -46,6 +46,23 @@ func aFailingHandlerIsRunAgain(w *world) {
 	w.equal("the stream", w.text("scans/0"), "[scan 1 scan 2]")
 }
 
+// A stop gives up only after a whole lease with no renewal. Here the lease is suspended just as the stop's first lease ends.
+func aShortSuspensionDoesNotCutAStopShort(w *world) {
+	const lease = longLease / 2
+	w.pool(1, 1)
+	d := w.driver(lease)
+	working := d.start(command{Op: "work", Pool: "scans", Items: 1, LingerMs: (lease + time.Second).Milliseconds()})
+	w.await("the item is stored", func() bool { return len(d.confirmations()) > 0 })
+	d.do(command{Op: "stop"})
+	time.Sleep(lease - time.Second)
+	d.hold(everything)
+	d.stepClock(time.Minute)
+	time.Sleep(2 * time.Second)
+	d.hold(nothing)
+	working.succeeds()
+	w.equal("held after the stop", w.describe("scans/0").Held, false)
+}
+
 func aBlockIsHandedOverWithNoRevoke(w *world) {
 	const block = 4096
 	w.pool(2*block, block)
@@ -68,11 +85,10 @@ func aBlockIsHandedOverWithNoRevoke(w *world) {
 	w.equal("revokes", string(regexp.MustCompile(`(?m)^driftproof_revokes_total .*`).Find(metrics)), "driftproof_revokes_total 0")
 }
 
-func workStoresEachItemOnceThroughFaults(w *world) {
-	const shards = 8
-	w.pool(shards, 1)
-	work := command{Op: "work", Pool: "scans", Items: math.MaxInt32}
-	ada, bo, cy := w.driver(shortLease), w.driver(shortLease), w.driver(shortLease)
+// workThroughFaults has three drivers, each with one more variable, share the work through lost replies,
+// a pause, a stopped leader, a kill and a step of a clock.
+func (w *world) workThroughFaults(work command, shards int, env [3]string) []*driver {
+	ada, bo, cy := w.driver(shortLease, env[0]), w.driver(shortLease, env[1]), w.driver(shortLease, env[2])
 	adaWorks := ada.start(work)
 	ada.awaitProgress(shards)
 	bo.start(work)
@@ -99,6 +115,13 @@ func workStoresEachItemOnceThroughFaults(w *world) {
 	ada.stopWork(adaWorks)
 	cy.awaitProgress(shards)
 	cy.stopWork(cyWorks)
+	return []*driver{ada, bo, cy}
+}
+
+func workStoresEachItemOnceThroughFaults(w *world) {
+	const shards, right = 8, "DRIVER_CLOCK_RATE=1"
+	w.pool(shards, 1)
+	drivers := w.workThroughFaults(command{Op: "work", Pool: "scans", Items: math.MaxInt32}, shards, [3]string{right, right, right})
 
 	streams := map[string][]driftproof.Event{}
 	for i := range shards {
@@ -112,7 +135,7 @@ func workStoresEachItemOnceThroughFaults(w *world) {
 			token = e.Token
 		}
 	}
-	for _, d := range []*driver{ada, bo, cy} {
+	for _, d := range drivers {
 		for _, r := range d.confirmations() {
 			if events := streams[r.Stored]; int(r.Next) > len(events)+1 || events[r.Next-2].Token != r.Token {
 				w.Fatalf("token %d of %s was told that number %d is its own and is stored, and it is not", r.Token, r.Stored, r.Next-1)

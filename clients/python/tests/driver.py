@@ -29,6 +29,10 @@ def say(**fields: object) -> None:
     print(json.dumps(fields), flush=True)
 
 
+def describe(e: driftproof.Event) -> str:
+    return f"{e.shard} {e.seq} {e.data.decode()}"
+
+
 class Driver:
     def __init__(self) -> None:
         self.connecting: asyncio.Task[driftproof.Client] | None = None
@@ -38,18 +42,38 @@ class Driver:
 
     async def connect(self) -> driftproof.Client:
         lease = int(os.environ["DRIVER_LEASE_MS"]) / 1000
+        rate = float(os.environ.get("DRIVER_CLOCK_RATE", "1"))
         return await driftproof.Client(
-            discover=False, lease=lease, clock=lambda: time.monotonic() + self.offset
+            discover=False, lease=lease, clock=lambda: rate * time.monotonic() + self.offset
         ).connect()
 
     async def client(self) -> driftproof.Client:
         self.connecting = self.connecting or asyncio.create_task(self.connect())
         return await self.connecting
 
-    async def handle(self, lease: driftproof.Lease, items: int, fail: int) -> None:
+    def fail_at_first(self, fail: int) -> None:
         self.calls += 1
         if self.calls <= fail:
             raise RuntimeError("this handler is meant to fail")
+
+    async def handle_block(self, block: driftproof.Block, items: int, shift: int) -> None:
+        n = start = int(block.cursor or b"0")
+        while n < items and not block.draining:
+            n += 1
+            scans = [(block.shards[(n + i) % len(block.shards)] + shift, b"scan %d" % n) for i in range(n % 3)]
+            await block.send(*scans, cursor=b"%d" % n)
+            if n % 10 == 0 or n == items:
+                say(stored=block.name, token=block.token, next=start + await block.flush() + 1)
+        await block.wait_draining()
+
+    async def handle_share(self, share: driftproof.Share, fail: int, position: bytes) -> None:
+        async for page in share.pages(position=position):
+            self.fail_at_first(fail)
+            say(stored=share.name, token=share.token, events=[describe(e) for e in page.events])
+
+    async def handle(self, lease: driftproof.Lease, c: dict[str, Any]) -> None:
+        self.fail_at_first(c["fail"])
+        items = c["items"]
         n = int(lease.cursor or b"0")
         while n < items and not lease.draining:
             n += 1
@@ -57,6 +81,7 @@ class Driver:
             if n % 10 == 0 or n == items:
                 say(stored=lease.shard, token=lease.token, next=await lease.flush())
         await lease.wait_draining()
+        await asyncio.sleep(c["linger_ms"] / 1000)
 
     async def do(self, c: dict[str, Any]) -> dict[str, object]:
         shard = c.get("shard", "")
@@ -87,16 +112,28 @@ class Driver:
                 feed = (await self.client()).feed(c.get("prefix", ""), position=base64.b64decode(c.get("position", "")))
                 pages = [page async for page in feed]
                 return {
-                    "events": [f"{e.shard} {e.seq} {e.data.decode()}" for page in pages for e in page.events],
+                    "events": [describe(e) for page in pages for e in page.events],
                     "position": base64.b64encode(pages[-1].position).decode(),
                 }
             case "clock":
                 self.offset += c["step_ms"] / 1000
             case "work":
                 client = await self.client()
-                await client.work(
-                    c["pool"], lambda lease: self.handle(lease, c.get("items", 0), c.get("fail", 0)), stop=self.stop
-                )
+                await client.work(c["pool"], lambda lease: self.handle(lease, c), stop=self.stop)
+            case "work_blocks":
+
+                async def handle_block(block: driftproof.Block) -> None:
+                    try:
+                        await self.handle_block(block, c["items"], c["shift"])
+                    except driftproof.NotStoredError as error:
+                        if isinstance(error.reason, driftproof.InvalidError):
+                            say(stored=block.name, error="invalid")
+                        raise
+
+                await (await self.client()).work_blocks(c["pool"], handle_block, stop=self.stop)
+            case "consume":
+                client, position = await self.client(), base64.b64decode(c.get("position", ""))
+                await client.consume(c["pool"], lambda s: self.handle_share(s, c["fail"], position), stop=self.stop)
             case "stop":
                 self.stop.set()
         return {}

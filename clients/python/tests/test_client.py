@@ -8,9 +8,11 @@ import os
 import re
 import shutil
 import tempfile
+import time
 import unittest
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import driftproof
@@ -82,8 +84,12 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
 
     async def test_the_manual(self) -> None:
         manual = (Path(__file__).parents[3] / "docs/python.md").read_text()
-        worker, *snippets = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
+        worker, *snippets, blocks, group = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
         scope: dict[str, Any] = {"client": self.client}
+
+        async def run(snippet: str) -> None:
+            await eval(compile(snippet, "python.md", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT), scope)
+
         exec(worker.replace("asyncio.run(main())", ""), scope)
         working = asyncio.create_task(scope["main"]())
 
@@ -97,8 +103,43 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
 
         with contextlib.redirect_stdout(io.StringIO()) as printed:
             for snippet in snippets:
-                await eval(compile(snippet, "python.md", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT), scope)
+                await run(snippet)
         self.assertEqual(printed.getvalue(), "1 6\n4 b'b'\n5 b'c'\n" + "".join(f"dock-9 {n}\n" for n in range(1, 6)))
+
+        async def after(partition: int, cursor: bytes) -> AsyncIterator[SimpleNamespace]:
+            for n in range(int(cursor or b"0") + 1, 4):
+                yield SimpleNamespace(hash=n, data=b"%d of %d" % (n, partition), position=b"%d" % n)
+            await asyncio.Event().wait()
+
+        billed: asyncio.Queue[list[driftproof.Event]] = asyncio.Queue()
+        scope |= {"source": SimpleNamespace(after=after), "bill": billed.put}
+        running = [asyncio.create_task(run(snippet)) for snippet in (blocks, group)]
+        seen: set[tuple[str, int, bytes]] = set()
+        while len(seen) < 6:
+            seen |= {(e.shard, e.seq, e.data) for e in await billed.get()}
+        for task in running:
+            task.cancel()
+        await asyncio.wait(running)
+        self.assertEqual(seen, {(f"parcels/{4 * p + n}", 1, b"%d of %d" % (n, p)) for p in (0, 1) for n in (1, 2, 3)})
+
+    async def test_loops_that_never_have_to_wait_still_give_the_event_loop_its_turns(self) -> None:
+        lease = await self.client.acquire("turns of the loop")
+        await lease.append(*[b""] * 1000)
+        events = self.client.read(lease.shard)
+        await anext(events)
+        steps: dict[str, Callable[[], Awaitable[object]]] = {
+            "read": lambda: anext(events),
+            "flush": lease.flush,
+            "send": lambda: lease.send(b""),
+            "save": lambda: lease.send(cursor=b"c"),
+        }
+        for name, step in steps.items():
+            turned = asyncio.Event()
+            asyncio.get_running_loop().call_soon(turned.set)
+            for _ in range(20):
+                time.sleep(0.001)  # noqa: ASYNC251  # a millisecond of the caller's own work
+                await step()
+            self.assertTrue(turned.is_set(), name)
 
     async def test_cancelled_work_drains_a_handler_that_waits_on_its_source(self) -> None:
         waiting = asyncio.Event()

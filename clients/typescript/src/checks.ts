@@ -40,7 +40,7 @@ export function copyOf(what: string, data: Data, most: number): Buffer {
 
 export function copyEvents(events: Data | readonly Data[]): { copies: Buffer[]; bytes: number } {
   const list = (Array.isArray(events) ? events : [events]) as readonly Data[];
-  checkInteger("the number of events in an append", list.length, 1, limits.appendEvents);
+  checkInteger("the number of events in an append", list.length, 0, limits.appendEvents);
   const copies: Buffer[] = [];
   let bytes = 0;
   for (const event of list) {

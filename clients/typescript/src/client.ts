@@ -1,7 +1,10 @@
 import { checkName } from "./checks.js";
+import type { Takes } from "./commands.js";
+import { Block, Share } from "./dealt.js";
 import { findCluster, keepDiscovering } from "./discovery.js";
 import { Doors } from "./doors.js";
 import { closed, invalid, SessionEndedError } from "./errors.js";
+import type { Grant } from "./grant.js";
 import type { Lease } from "./lease.js";
 import * as reads from "./reads.js";
 import { Session, shutDown } from "./session.js";
@@ -62,11 +65,31 @@ export class Client implements AsyncDisposable {
    * shards on and resolves. It rejects if there is no such pool, if the key is refused, or if the cluster is out of
    * reach for a whole lease while it stops.
    */
-  async work(pool: string, handler: Handler, options: WorkOptions = {}): Promise<void> {
+  work(pool: string, handler: Handler, options: WorkOptions = {}): Promise<void> {
+    return this.#work(pool, "shards", (grant) => grant, handler, options);
+  }
+
+  /** Is `work` for a pool with partitions. The handler reads partition `block.index` from `block.cursor` on. */
+  workBlocks(pool: string, handler: (block: Block) => Promise<unknown>, options: WorkOptions = {}): Promise<void> {
+    return this.#work(pool, "blocks", (grant) => new Block(grant), handler, options);
+  }
+
+  /** Is `work` for a consumer group. It calls the handler for each share that the group grants. */
+  consume(group: string, handler: (share: Share) => Promise<unknown>, options: WorkOptions = {}): Promise<void> {
+    return this.#work(group, "shares", (grant) => new Share(grant, this.#doors, group), handler, options);
+  }
+
+  async #work<T>(
+    pool: string,
+    takes: Takes,
+    wrap: (grant: Grant) => T,
+    handler: (dealt: T) => Promise<unknown>,
+    options: WorkOptions,
+  ): Promise<void> {
     checkName(pool);
     if (typeof handler !== "function") throw invalid("a handler is needed");
     this.#closing.signal.throwIfAborted();
-    const worker = new Worker(this.#doors, this.#settings, pool, handler);
+    const worker = new Worker(this.#doors, this.#settings, pool, takes, (grant) => handler(wrap(grant)));
     this.#workers.add(worker);
     const stopListening = onAbort(options.signal, () => worker.stop());
     try {

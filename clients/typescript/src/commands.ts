@@ -14,12 +14,16 @@ export interface Claim {
   grant?: Grant;
 }
 
+/** What a worker takes of a pool. */
+export type Takes = "shards" | "blocks" | "shares";
+
 export interface Command {
   readonly kind: "acquire" | "try" | "release" | "join" | "leave";
   readonly pool: string;
   /** The shards to acquire, or in a release, those whose queues to leave. */
   readonly claims: Claim[];
   readonly grants: Grant[];
+  takes?: Takes;
   sent: boolean;
   refusal?: DriftproofError;
 }
@@ -42,7 +46,7 @@ export class Commands {
 }
 
 export function requestFor(
-  { kind, pool, claims, grants }: Command,
+  { kind, pool, takes, claims, grants }: Command,
   common: { session: Session; counter: bigint; have: bigint },
 ): Request<SessionUpdate> {
   const shards = claims.map((claim) => claim.shard);
@@ -54,7 +58,9 @@ export function requestFor(
     case "release":
       return (service, options) => service.release({ ...common, leases, withdraw: shards }, options);
     case "join":
-    case "leave":
-      return (service, options) => service.joinPool({ ...common, pool, leave: kind === "leave" }, options);
+    case "leave": {
+      const join = { pool, leave: kind === "leave", blocks: takes === "blocks", consumer: takes === "shares" };
+      return (service, options) => service.joinPool({ ...common, ...join }, options);
+    }
   }
 }

@@ -1,4 +1,4 @@
-import { copyEvents, copyOf, type Data, limits } from "./checks.js";
+import { checkInteger, copyEvents, copyOf, type Data, limits } from "./checks.js";
 import { AppendError, DriftproofError, invalid } from "./errors.js";
 import type { Change } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { AppendOptions, Lease } from "./lease.js";
@@ -27,12 +27,15 @@ export class Grant implements Lease {
   readonly index: number | undefined;
   readonly token: number;
   readonly cursor: Buffer;
+  readonly blockShards: number;
   readonly outbox: Outbox;
   releaseQueued = false;
   drainReason: DriftproofError | undefined;
   readonly #holder: Holder;
   readonly #changed = new Condition();
-  readonly #flushes: { end: number; answered: () => void }[] = [];
+  readonly #flushes: { made: number; answered: () => void }[] = [];
+  /** An append was answered, or it takes no more. */
+  readonly #moved = new Condition();
   #hasCursor: boolean;
   #controller: AbortController | undefined;
   /** Why it takes no more appends. */
@@ -45,6 +48,7 @@ export class Grant implements Lease {
     this.index = change.pool ? change.poolIndex : undefined;
     this.token = Number(change.token);
     this.cursor = Buffer.from(change.cursor);
+    this.blockShards = change.blockShards;
     const ref = { shardId: change.shardId, token: change.token };
     this.outbox = new Outbox(ref, Number(change.next), () => this.#answered());
     this.#holder = holder;
@@ -82,22 +86,32 @@ export class Grant implements Lease {
   }
 
   async send(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
-    const seq = this.#add(events, options?.cursor);
-    const { pipeline } = this.#holder;
-    while (!this.#refusal && !pipeline.hasRoom()) await pipeline.writable.wait();
-    const turn = turnIfDue();
-    if (turn) await turn;
+    const seq = this.add(events, options?.cursor);
+    const room = this.room();
+    if (room) await room;
     return seq;
   }
 
+  /** Returns a promise if a sender must wait before its next append. */
+  room(): Promise<void> | undefined {
+    return this.#refusal || this.#holder.pipeline.hasRoom(this.outbox) ? turnIfDue() : this.#waitForRoom();
+  }
+
+  async #waitForRoom(): Promise<void> {
+    const { pipeline } = this.#holder;
+    while (!this.#refusal && !pipeline.hasRoom(this.outbox)) {
+      await (pipeline.window.holdsBack(this.outbox) ? this.#moved : pipeline.writable).wait();
+    }
+  }
+
   async append(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
-    const seq = this.#add(events, options?.cursor);
-    await this.#outcome(seq);
+    const seq = this.add(events, options?.cursor);
+    await this.outcome(this.outbox.made);
     return seq;
   }
 
   flush(): Promise<number> {
-    return this.#outcome(0);
+    return this.outcome(1);
   }
 
   async release(): Promise<void> {
@@ -112,7 +126,7 @@ export class Grant implements Lease {
   }
 
   /** Gives the events their numbers before anything is awaited, so the order of appends is that of the calls. */
-  #add(events: Data | readonly Data[], cursor: Data | undefined): number {
+  add(events: Data | readonly Data[], cursor: Data | undefined, shards?: number[]): number {
     const seq = this.outbox.next;
     try {
       if (this.outbox.size > MOST_UNANSWERED_BYTES) {
@@ -124,28 +138,39 @@ export class Grant implements Lease {
       const mark = cursor === undefined ? NO_CURSOR : copyOf("a cursor", cursor, limits.cursorBytes);
       if (this.#hasCursor && mark.length === 0)
         throw invalid("the stream has a cursor, so every append must carry one");
+      if (shards) this.#checkBlock(shards, mark);
+      else if (copies.length + mark.length === 0) throw invalid("an append needs an event or a cursor");
       this.#hasCursor = mark.length > 0;
-      this.#holder.pipeline.add(this.outbox, copies, mark, bytes + EVENT_COST * copies.length);
+      const size = bytes + EVENT_COST * Math.max(copies.length, 1);
+      this.#holder.pipeline.add(this.outbox, { events: copies, shards, cursor: mark, size });
     } catch (error) {
       throw error instanceof DriftproofError ? new AppendError(this, "not_stored", 0, error) : error;
     }
     return seq;
   }
 
-  /** Waits for the outcome of the numbers from `seq` up to the next one, and returns that. */
-  async #outcome(seq: number): Promise<number> {
+  #checkBlock(shards: number[], cursor: Uint8Array): void {
+    if (cursor.length === 0) throw invalid("every batch of a block must carry a cursor");
+    const first = (this.index ?? 0) * this.blockShards;
+    for (const shard of shards)
+      checkInteger("the shard of this block's item", shard, first, first + this.blockShards - 1);
+  }
+
+  /** Waits for the outcome of the lease's appends from the one numbered `from` on, and returns the stream's next number. */
+  async outcome(from: number): Promise<number> {
     const { outbox } = this;
-    const end = outbox.next;
-    if (outbox.pending) await new Promise<void>((answered) => this.#flushes.push({ end, answered }));
+    const { next, made } = outbox;
+    if (outbox.pending) await new Promise<void>((answered) => this.#flushes.push({ made, answered }));
     else await turnIfDue();
-    if (outbox.stored >= end) return end;
-    const outcome = Math.max(seq, outbox.stored) < outbox.doubtEnd ? "unknown" : "not_stored";
+    if (outbox.confirmed >= made) return next;
+    const outcome = Math.max(from, outbox.confirmed + 1) <= outbox.doubted ? "unknown" : "not_stored";
     throw new AppendError(this, outcome, outbox.stored, this.#loss ?? RELEASED);
   }
 
   #answered(): void {
-    const { pending, stored } = this.outbox;
-    const open = pending ? this.#flushes.findIndex(({ end }) => end > stored) : -1;
+    const { pending, confirmed } = this.outbox;
+    this.#moved.notify();
+    const open = pending ? this.#flushes.findIndex(({ made }) => made > confirmed) : -1;
     for (const { answered } of this.#flushes.splice(0, open < 0 ? Infinity : open)) answered();
     if (this.#refusal && !pending && !this.releaseQueued && !this.#ended) {
       this.releaseQueued = true;

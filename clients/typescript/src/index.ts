@@ -3,6 +3,7 @@
 
 export { type Data, limits } from "./checks.js";
 export { type AcquireOptions, Client, type WorkOptions } from "./client.js";
+export type { Block, Item, PageOptions, Share } from "./dealt.js";
 export { AppendError, DriftproofError, type ErrorCode, TrimmedError } from "./errors.js";
 export type { AppendOptions, Lease } from "./lease.js";
 export type { Abortable, FeedOptions, FeedPage, ReadOptions, ShardInfo, StoredEvent } from "./reads.js";

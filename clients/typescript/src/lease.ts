@@ -37,6 +37,7 @@ export interface Lease extends AsyncDisposable {
    *
    * Appends are stored in the order of their calls, and if one is not stored, no later one is. Await each call: it
    * waits only while the lease is suspended or 4 MiB are unanswered. If it rejects, the events took no number.
+   * With an empty list of events, it saves the cursor alone.
    */
   send(events: Data | readonly Data[], options?: AppendOptions): Promise<number>;
 

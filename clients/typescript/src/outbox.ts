@@ -2,28 +2,44 @@
 export const EVENT_COST = 16;
 const JOINED_BYTES = 256 << 10;
 
-export interface Batch {
-  readonly seq: number;
+/** What one call appends. With no events, it saves the cursor. */
+export interface Append {
   readonly events: Uint8Array[];
+  /** In a block, the shard of each event. */
+  readonly shards?: number[] | undefined;
   cursor: Uint8Array;
   size: number;
+}
+
+export interface Batch extends Append {
+  readonly seq: number;
+  /** How many of the lease's appends are in this batch or before it. */
+  made: number;
+  /** Its number as a save, which it gets when it is first sent. */
+  save: number;
   /** Once it is sent, a batch is bound to its numbers and never changes. */
   sent: boolean;
 }
 
-export const endOf = (batch: Batch) => batch.seq + batch.events.length;
+const endOf = (batch: Batch) => (batch.shards ? batch.seq : batch.seq + batch.events.length);
 
 /** The appends of one lease that have no outcome yet. */
 export class Outbox {
   /** The numbers below `stored` are known to be stored, and those from there up to `next` are given to events. */
   stored: number;
   next: number;
-  /** The numbers from `stored` up to this were given up, and may be stored all the same. */
-  doubtEnd = 0;
+  /** These count appends, with or without events. Those after `confirmed` up to `doubted` were given up, and may be stored. */
+  made = 0;
+  confirmed = 0;
+  doubted = 0;
   size = 0;
+  /** Window keeps these two. */
+  parked = false;
+  answeredIn = 0;
   #batches: Batch[] = [];
   /** How many of the batches are on the current stream. */
   #flying = 0;
+  #saves = 0;
   readonly #answered: () => void;
 
   constructor(
@@ -44,31 +60,43 @@ export class Outbox {
   }
 
   /** Joins appends that gather before the next request into one batch, which costs far less than one each. */
-  add(events: Uint8Array[], cursor: Uint8Array, size: number): void {
+  add({ events, shards, cursor, size }: Append): void {
     const last = this.#batches.at(-1);
+    const made = ++this.made;
     if (last && !last.sent && last.size + size <= JOINED_BYTES) {
       for (const event of events) last.events.push(event);
+      if (shards) for (const shard of shards) last.shards?.push(shard);
       last.cursor = cursor;
       last.size += size;
+      last.made = made;
     } else {
-      this.#batches.push({ seq: this.next, events, cursor, size, sent: false });
+      this.#batches.push({ seq: this.next, events, shards, cursor, size, made, save: 0, sent: false });
     }
-    this.next += events.length;
+    if (!shards) this.next += events.length;
     this.size += size;
   }
 
+  /** A parked lease tries only its first batch. */
   get sendable(): boolean {
-    return this.#flying < this.#batches.length;
+    return this.#flying < this.#batches.length && !(this.parked && this.#flying > 0);
   }
 
   /** Returns the next batch to send. */
   take(): Batch | undefined {
-    const batch = this.#batches[this.#flying];
+    const batch = this.sendable ? this.#batches[this.#flying] : undefined;
     if (batch) {
+      if (!batch.sent && endOf(batch) === batch.seq) batch.save = ++this.#saves;
       batch.sent = true;
       this.#flying++;
     }
     return batch;
+  }
+
+  /** Returns a batch as a request has it. */
+  coded({ seq, events, shards, cursor, save }: Batch) {
+    const { shardId, token } = this.ref;
+    const parts = shards ? events.map((event, i) => ({ poolIndex: shards[i] as number, events: [event] })) : [];
+    return { shardId, token, seq: BigInt(seq), cursor, save: BigInt(save), events: shards ? [] : events, parts };
   }
 
   /** Has every unanswered batch sent again. */
@@ -76,21 +104,29 @@ export class Outbox {
     this.#flying = 0;
   }
 
-  /** Notes that the numbers below `end` are stored. */
-  confirm(end: number): void {
-    for (let first = this.#batches[0]; first?.sent && endOf(first) <= end; first = this.#batches[0]) {
+  /** Notes that the first so many appends are stored. */
+  confirm(made: number): void {
+    for (let first = this.#batches[0]; first && first.made <= made; first = this.#batches[0]) {
       this.#batches.shift();
       this.#flying = Math.max(this.#flying - 1, 0);
       this.stored = endOf(first);
+      this.confirmed = first.made;
       this.size -= first.size;
     }
     this.#answered();
   }
 
+  /** Takes how far the ended token got. A save that an append overtook counts, since that has a later cursor. */
+  settle(end: number, saves: number): void {
+    const within = (b: Batch) => (b.save > 0 ? b.save <= saves || b.seq < end : b.sent && endOf(b) <= end);
+    this.confirm(this.#batches.findLast(within)?.made ?? 0);
+    this.giveUp(true);
+  }
+
   /** Drops what is left. Unless the service has said where the token's numbers end, what was sent may be stored. */
   giveUp(settled: boolean): void {
     const lastSent = this.#batches.findLast((batch) => batch.sent);
-    if (lastSent && !settled) this.doubtEnd = endOf(lastSent);
+    if (lastSent && !settled) this.doubted = lastSent.made;
     this.#batches = [];
     this.#flying = this.size = 0;
     this.#answered();

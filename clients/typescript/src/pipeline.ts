@@ -2,11 +2,11 @@ import { setImmediate } from "node:timers/promises";
 import { type Doors, FIRST_PATIENCE_MS, LONGEST_PATIENCE_MS, LONGEST_PAUSE_MS } from "./doors.js";
 import { type DriftproofError, fromService, isTemporary, NoAnswerError } from "./errors.js";
 import { type AppendManyResponse, Code, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
-import { type Batch, endOf, type Outbox } from "./outbox.js";
+import type { Append, Batch, Outbox } from "./outbox.js";
 import type { Term } from "./term.js";
 import { Condition, jitter, onAbort, pause } from "./waiting.js";
+import { Window } from "./window.js";
 
-const WINDOW_BYTES = 4 << 20;
 // A request takes batches until it has this much. One more of the largest size keeps it within the door's 7 MiB.
 const REQUEST_BYTES = 512 << 10;
 const REQUEST_BATCHES = 2048;
@@ -14,6 +14,7 @@ const REQUESTS_IN_FLIGHT = 4;
 // The door would end the stream after a minute.
 const IDLE_MS = 30_000;
 const FIRST_PAUSE_MS = 8;
+const STOPPED_SET_PAUSE_MS = 500;
 
 /** The batches of one request. */
 type Flight = { outbox: Outbox; batch: Batch }[];
@@ -21,6 +22,7 @@ type Flight = { outbox: Outbox; batch: Batch }[];
 /** Sends a session's appends down one stream, and sends them again until they are answered. */
 export class Pipeline {
   readonly writable = new Condition();
+  readonly window = new Window();
   readonly #sendable = new Condition();
   readonly #doors: Doors;
   readonly #term: Term;
@@ -29,7 +31,8 @@ export class Pipeline {
   readonly #active = new Set<Outbox>();
   /** The outboxes that have batches to send, in turn. */
   readonly #ready = new Set<Outbox>();
-  #size = 0;
+  /** The outboxes that a stopped set has refused, until their pause ends. */
+  readonly #resting = new Set<Outbox>();
   /** A batch was pushed back, so what follows it would be out of order. */
   #stalled = false;
   #pauseMs = FIRST_PAUSE_MS;
@@ -41,14 +44,14 @@ export class Pipeline {
     this.#failed = failed;
   }
 
-  hasRoom(): boolean {
-    return this.#term.remaining() > 0 && this.#size < WINDOW_BYTES;
+  hasRoom(outbox: Outbox): boolean {
+    return this.#term.remaining() > 0 && this.window.hasRoom(outbox);
   }
 
-  add(outbox: Outbox, events: Uint8Array[], cursor: Uint8Array, size: number): void {
-    outbox.add(events, cursor, size);
-    this.#size += size;
-    if (this.#ready.has(outbox)) return;
+  add(outbox: Outbox, append: Append): void {
+    outbox.add(append);
+    this.window.count(outbox, append.size);
+    if (outbox.parked || this.#ready.has(outbox)) return;
     this.#ready.add(outbox);
     this.#active.add(outbox);
     this.#sendable.notify();
@@ -63,7 +66,8 @@ export class Pipeline {
   remove(outbox: Outbox): void {
     if (!this.#active.delete(outbox)) return;
     this.#ready.delete(outbox);
-    this.#size -= outbox.size;
+    this.#resting.delete(outbox);
+    this.window.count(outbox, -outbox.size);
     this.writable.notify();
   }
 
@@ -81,7 +85,7 @@ export class Pipeline {
       this.#stalled = false;
       for (const outbox of this.#active) {
         outbox.rewind();
-        this.#ready.add(outbox);
+        if (!this.#resting.has(outbox)) this.#ready.add(outbox);
       }
       await pause(jitter(this.#pauseMs), signal);
       this.#pauseMs = Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
@@ -114,10 +118,7 @@ export class Pipeline {
     const take = () => {
       const flight = this.#take();
       if (flights.push(flight) === 1) restartTimer();
-      const batches = flight.map(({ outbox, batch: { seq, events, cursor } }) => {
-        return { ...outbox.ref, seq: BigInt(seq), events, cursor };
-      });
-      return { session, batches };
+      return { session, batches: flight.map(({ outbox, batch }) => outbox.coded(batch)) };
     };
     // The first request is taken now, so that the timer also covers making the connection.
     const first = take();
@@ -173,18 +174,34 @@ export class Pipeline {
       const code = failure?.error?.code ?? Code.INTERNAL;
       // TRIMMED says that this token has stored the numbers, and the client gave them to this batch alone.
       if (!failure || code === Code.TRIMMED) {
-        const before = outbox.size;
-        outbox.confirm(endOf(batch));
-        this.#size -= before - outbox.size;
+        this.window.confirm(outbox, batch.made);
+        this.#resting.delete(outbox);
         if (!outbox.pending) this.remove(outbox);
-      } else if (isTemporary(code)) {
-        this.#stalled = true;
-      } else {
+        else if (outbox.sendable) this.#ready.add(outbox);
+      } else if (!isTemporary(code)) {
         this.#failed(outbox, fromService(failure.error));
+      } else if (failure.setStopped) {
+        this.#park(outbox);
+      } else if (!this.#resting.has(outbox)) {
+        this.#stalled = true;
       }
     }
     if (this.#stalled) return;
     this.#pauseMs = FIRST_PAUSE_MS;
     this.#patienceMs = FIRST_PATIENCE_MS;
+  }
+
+  #park(outbox: Outbox): void {
+    if (!outbox.parked) this.window.park(outbox);
+    outbox.rewind();
+    this.#ready.delete(outbox);
+    if (this.#resting.size === 0) setTimeout(() => this.#tryParked(), STOPPED_SET_PAUSE_MS).unref();
+    this.#resting.add(outbox);
+  }
+
+  #tryParked(): void {
+    for (const outbox of this.#resting) this.#ready.add(outbox);
+    this.#resting.clear();
+    this.#sendable.notify();
   }
 }

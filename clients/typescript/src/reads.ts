@@ -117,7 +117,11 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
 }
 
 /** @internal */
-export async function* feed(doors: Doors, options: FeedOptions): AsyncGenerator<FeedPage, void> {
+export async function* feed(
+  doors: Doors,
+  options: FeedOptions,
+  ofGroup?: { group: string; part: number },
+): AsyncGenerator<FeedPage, void> {
   const { signal, prefix = "", share = { index: 0, of: 1 }, follow } = options;
   const skipTrimmed = Boolean(options.skipTrimmed);
   if (prefix !== "") checkName(prefix);
@@ -128,7 +132,7 @@ export async function* feed(doors: Doors, options: FeedOptions): AsyncGenerator<
 
   for (let waitMs = 0; ; ) {
     const fromNow = Boolean(options.fromNow) && position.length === 0;
-    const request = { prefix, position, fromNow, part, parts, skipTrimmed, waitMs };
+    const request = { ...(ofGroup ?? { prefix, fromNow, part, parts }), position, skipTrimmed, waitMs };
     const page = await doors.call((service, call) => service.feed(request, call), { signal, waitMs, traffic: "reads" });
     position = Buffer.from(page.position);
     yield {

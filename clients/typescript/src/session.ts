@@ -191,13 +191,17 @@ export class Session {
 /** Bounds a shutdown, since appends wait out any outage. It throws if the cluster was out of reach for a whole lease. */
 export async function shutDown(sessions: readonly Session[], leaseMs: number, first?: Promise<unknown>): Promise<void> {
   const anyOpen = () => sessions.some((session) => !session.error);
+  const extensions = () => sessions.reduce((sum, { term }) => sum + term.extensions, 0);
   let wasOpen = anyOpen();
+  let before = extensions();
   let failure: DriftproofError | undefined;
   const timer = setInterval(() => {
     // If the cluster has ended the session within this lease, it may yet answer the appends.
     const justEnded = wasOpen && !anyOpen();
     wasOpen = anyOpen();
-    if (justEnded || sessions.some((session) => !session.error && session.term.remaining() > 0)) return;
+    const extended = extensions() !== before;
+    before = extensions();
+    if (justEnded || extended || sessions.some((session) => !session.error && session.term.remaining() > 0)) return;
     for (const session of sessions.filter(({ finished }) => !finished)) {
       const message = "the cluster is out of reach, so the shards are free only once their lease has run out";
       failure ??= new DriftproofError("unavailable", message);

@@ -46,12 +46,8 @@ export class Settling {
         const reply = await this.#doors.call((service, options) => service.settle({ leases }, options), { signal });
         for (const [index, outbox] of this.#outboxes.splice(0, leases.length).entries()) {
           const settlement = reply.settlements[index];
-          if (settlement?.ended) {
-            outbox.confirm(Number(settlement.end));
-            outbox.giveUp(true);
-          } else {
-            this.#outboxes.push(outbox);
-          }
+          if (settlement?.ended) outbox.settle(Number(settlement.end), Number(settlement.saves));
+          else this.#outboxes.push(outbox);
         }
         if (this.pending) await pause(ASK_AGAIN_MS, signal);
       }

@@ -29,6 +29,8 @@ export interface Sending {
 
 /** Says for how long a session's leases are held. It counts from each request, since a reply can take any time. */
 export class Term {
+  /** Counts the confirmations that came in time to be of use. */
+  extensions = 0;
   readonly #clock: Clock;
   readonly #lapsed: () => void;
   #now: number;
@@ -69,5 +71,6 @@ export class Term {
     if (sent.steps !== this.#steps) return;
     this.#deadline = Math.max(this.#deadline, sent.at + holdMs);
     this.#suspended = this.#deadline <= this.#now;
+    if (!this.#suspended) this.extensions++;
   }
 }

@@ -1,3 +1,4 @@
+import type { Takes } from "./commands.js";
 import type { Doors } from "./doors.js";
 import { DriftproofError, SessionEndedError } from "./errors.js";
 import type { Grant } from "./grant.js";
@@ -30,17 +31,23 @@ export class Worker {
   /** Resolves once the shards are handed on. */
   readonly done: Promise<void>;
   readonly #settings: Settings;
-  readonly #handler: Handler;
+  readonly #handler: (grant: Grant) => Promise<unknown>;
   readonly #running = new Set<Promise<void>>();
-  /** For the shards whose last handler here returned early. */
-  readonly #delays = new Map<string, number>();
+  /** The token and the delay for each shard whose last handler here returned early. */
+  readonly #delays = new Map<string, { token: number; ms: number }>();
   #stopping = false;
   #wake: (() => void) | undefined;
 
-  constructor(doors: Doors, settings: Settings, pool: string, handler: Handler) {
+  constructor(
+    doors: Doors,
+    settings: Settings,
+    pool: string,
+    takes: Takes,
+    handler: (grant: Grant) => Promise<unknown>,
+  ) {
     this.#settings = settings;
     this.#handler = handler;
-    this.done = this.#run(doors, pool);
+    this.done = this.#run(doors, pool, takes);
   }
 
   stop(): void {
@@ -48,13 +55,13 @@ export class Worker {
     this.#wake?.();
   }
 
-  async #run(doors: Doors, pool: string): Promise<void> {
+  async #run(doors: Doors, pool: string, takes: Takes): Promise<void> {
     let sessions: Session[] = [];
     let session: Session;
     do {
       session = new Session(doors, this.#settings, (grant) => this.#start(grant));
       sessions = [...sessions.filter(({ finished }) => !finished), session];
-      session.holdings.commands.open("join", pool);
+      session.holdings.commands.open("join", pool).takes = takes;
       await new Promise<void>((wake) => {
         this.#wake = wake;
         session.ended.then(wake);
@@ -64,7 +71,8 @@ export class Worker {
     } while (!this.#stopping);
 
     this.#stopping = true;
-    session.holdings.commands.open("leave", pool); // before any release, so that no shard that is handed on comes back
+    // It leaves before any release, so that no shard that is handed on comes back.
+    session.holdings.commands.open("leave", pool).takes = takes;
     for (const grant of session.holdings.grants()) grant.drain();
     await shutDown(sessions, this.#settings.leaseMs, Promise.all(this.#running));
     if (session.error && session.error.code !== "closed" && session.error.code !== "lost") throw session.error;
@@ -80,7 +88,9 @@ export class Worker {
   }
 
   async #handle(grant: Grant): Promise<void> {
-    const delay = this.#delays.get(grant.shard) ?? 0;
+    const { shard, token } = grant;
+    const failed = this.#delays.get(shard);
+    const delay = failed?.token === token - 1 ? failed.ms : 0; // or else another worker has had the shard since
     // Even with no delay, the handler starts only after the session has applied the rest of its changes.
     await (delay > 0 ? pause(jitter(delay), grant.signal) : undefined);
     const began = performance.now();
@@ -89,9 +99,9 @@ export class Worker {
     } catch (error) {
       this.#report(grant, error);
     }
-    if (isHandOver(grant.drainReason)) this.#delays.delete(grant.shard);
-    else if (performance.now() - began >= HEALTHY_RUN_MS) this.#delays.set(grant.shard, FIRST_DELAY_MS);
-    else this.#delays.set(grant.shard, Math.min(Math.max(2 * delay, FIRST_DELAY_MS), LONGEST_DELAY_MS));
+    if (isHandOver(grant.drainReason)) this.#delays.delete(shard);
+    else if (performance.now() - began >= HEALTHY_RUN_MS) this.#delays.set(shard, { token, ms: FIRST_DELAY_MS });
+    else this.#delays.set(shard, { token, ms: Math.min(Math.max(2 * delay, FIRST_DELAY_MS), LONGEST_DELAY_MS) });
     grant.startRelease();
     await grant.flush().catch((error: unknown) => this.#report(grant, error));
   }

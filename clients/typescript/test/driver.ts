@@ -1,7 +1,8 @@
 // Puts the package under the conformance suite. clients/conformance/README.md describes the protocol.
 
 import { createInterface } from "node:readline";
-import { AppendError, Client, DriftproofError, type Lease } from "driftproof";
+import { setTimeout } from "node:timers/promises";
+import { AppendError, type Block, Client, DriftproofError, type Lease, type Share } from "driftproof";
 
 interface Command {
   id: number;
@@ -17,6 +18,8 @@ interface Command {
   pool: string;
   items: number;
   size: number;
+  shift: number;
+  linger_ms: number;
   fail?: number;
 }
 
@@ -31,8 +34,8 @@ function say(fields: object): void {
 }
 
 function connect(): Promise<Client> {
-  const { DRIVER_LEASE_MS } = process.env;
-  const clock = () => performance.now() + offset;
+  const { DRIVER_LEASE_MS, DRIVER_CLOCK_RATE = "1" } = process.env;
+  const clock = () => Number(DRIVER_CLOCK_RATE) * performance.now() + offset;
   connecting ??= Client.connect({ discover: false, leaseMs: Number(DRIVER_LEASE_MS), clock });
   return connecting;
 }
@@ -43,13 +46,35 @@ function leaseOf({ shard }: Command): Lease {
   return lease;
 }
 
-async function handle(lease: Lease, { items, fail = 0 }: Command): Promise<void> {
+async function handle(lease: Lease, { items, fail = 0, linger_ms }: Command): Promise<void> {
   if (++calls <= fail) throw new Error("this handler is meant to fail");
   for (let n = Number(lease.cursor.toString()) + 1; n <= items && !lease.draining; n++) {
     await lease.send(`scan ${n}`, { cursor: String(n) });
     if (n % 10 === 0 || n === items) say({ stored: lease.shard, token: lease.token, next: await lease.flush() });
   }
   await lease.untilDraining();
+  if (linger_ms > 0) await setTimeout(linger_ms);
+}
+
+async function handleBlock(block: Block, { items, shift }: Command): Promise<void> {
+  const { name: stored, token, first, length } = block;
+  const start = Number(block.cursor.toString());
+  for (let n = start + 1; n <= items && !block.draining; n++) {
+    const scan = (_: unknown, i: number) => ({ shard: first + ((n + i) % length) + shift, data: `scan ${n}` });
+    await block.send(Array.from({ length: n % 3 }, scan), { cursor: String(n) }).catch((error: AppendError) => {
+      if (error.code === "invalid") say({ stored, error: error.code });
+      throw error;
+    });
+    if (n % 10 === 0 || n === items) say({ stored, token, next: start + (await block.flush()) + 1 });
+  }
+  await block.untilDraining();
+}
+
+async function handleShare(share: Share, { fail = 0, position = "" }: Command): Promise<void> {
+  for await (const page of share.pages({ position: Buffer.from(position, "base64") })) {
+    if (++calls <= fail) throw new Error("this handler is meant to fail");
+    say({ stored: share.name, token: share.token, events: page.events.map((e) => `${e.shard} ${e.seq} ${e.data}`) });
+  }
 }
 
 const operations: Record<string, (c: Command) => Promise<object | undefined>> = {
@@ -91,6 +116,12 @@ const operations: Record<string, (c: Command) => Promise<object | undefined>> = 
   },
   async work(c): Promise<undefined> {
     await (await connect()).work(c.pool, (lease) => handle(lease, c), { signal: stop.signal });
+  },
+  async work_blocks(c): Promise<undefined> {
+    await (await connect()).workBlocks(c.pool, (block) => handleBlock(block, c), { signal: stop.signal });
+  },
+  async consume(c): Promise<undefined> {
+    await (await connect()).consume(c.pool, (share) => handleShare(share, c), { signal: stop.signal });
   },
   async stop(): Promise<undefined> {
     stop.abort();

@@ -4,7 +4,8 @@ import { Outbox } from "../src/outbox.js";
 
 function filled(): { outbox: Outbox; add: (event: string) => void; take: () => string } {
   const outbox = new Outbox({ shardId: 0, token: 1n }, 5, () => {});
-  const add = (event: string) => outbox.add([Buffer.from(event)], Buffer.from(`after ${event}`), 1);
+  const add = (event: string) =>
+    outbox.add({ events: [Buffer.from(event)], cursor: Buffer.from(`after ${event}`), size: 1 });
   const take = () => {
     const batch = outbox.take();
     return `${batch?.seq} ${batch?.events} ${batch?.cursor}`;
@@ -27,5 +28,5 @@ test("only what was sent is in doubt", () => {
   take();
   add("c");
   outbox.giveUp(false);
-  assert.deepEqual([outbox.stored, outbox.doubtEnd, outbox.next], [5, 7, 8]);
+  assert.deepEqual([outbox.confirmed, outbox.doubted, outbox.made], [0, 2, 3]);
 });

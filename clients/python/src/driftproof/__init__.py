@@ -1,6 +1,7 @@
 """The client of Driftproof, which grants fenced leases on shards and numbers the events appended to each."""
 
 from ._client import Client
+from ._dealt import Block, Share
 from ._errors import (
     AppendError,
     BusyError,
@@ -25,6 +26,7 @@ from ._work import stop_on_signals
 
 __all__ = [
     "AppendError",
+    "Block",
     "BusyError",
     "Client",
     "ClosedError",
@@ -42,6 +44,7 @@ __all__ = [
     "OutcomeUnknownError",
     "ReleasedError",
     "ShardInfo",
+    "Share",
     "TrimmedError",
     "UnauthenticatedError",
     "UnavailableError",

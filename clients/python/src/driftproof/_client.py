@@ -3,16 +3,17 @@
 import asyncio
 import os
 import socket
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from datetime import datetime
 from typing import Self
 
 from . import _reads
+from ._dealt import Block, Share
 from ._doors import Doors
 from ._errors import ClosedError, InvalidError, SessionEndedError
 from ._lease import Lease
 from ._reads import Event, FeedPage, ShardInfo
-from ._session import Session, SessionSettings, giving_up_if_cut_off
+from ._session import Session, SessionSettings, Takes, giving_up_if_cut_off
 from ._settings import Access, boot_clock, check_name
 from ._work import Handler, Worker
 from .v1 import driftproof_pb2 as pb
@@ -124,9 +125,24 @@ class Client:
         When `stop` is set, the client is closed or the call is cancelled, it drains every lease, waits for the
         handlers and hands the shards on. Cancelling it again cancels the handlers.
         """
+        await self._work(pool, "shards", handler, stop)
+
+    async def work_blocks(
+        self, pool: str, handler: Callable[[Block], Awaitable[object]], *, stop: asyncio.Event | None = None
+    ) -> None:
+        """Like `work`, for a pool with partitions. The handler reads partition `block.index` from `block.cursor` on."""
+        await self._work(pool, "blocks", lambda lease: handler(Block(lease)), stop)
+
+    async def consume(
+        self, group: str, handler: Callable[[Share], Awaitable[object]], *, stop: asyncio.Event | None = None
+    ) -> None:
+        """Like `work`, for a consumer group. It runs `handler` for each share that the group grants."""
+        await self._work(group, "shares", lambda lease: handler(Share(lease, self._doors, group)), stop)
+
+    async def _work(self, pool: str, takes: Takes, handler: Handler, stop: asyncio.Event | None) -> None:
         check_name(pool)
         self._check_open()
-        worker = Worker(self._doors, self._settings, pool, handler)
+        worker = Worker(self._doors, self._settings, pool, takes, handler)
         running = asyncio.create_task(worker.run(self._closing, stop or self._closing))
         self._workers.add(running)
         running.add_done_callback(self._workers.discard)

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Self
 
 from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError, OutcomeUnknownError, ReleasedError
 from ._outbox import EVENT_COST, Outbox
+from ._tasks import Signal
 from .v1 import driftproof_pb2 as pb
 
 if TYPE_CHECKING:
@@ -32,7 +33,8 @@ class Lease:
         self.shard, self.token, self.cursor = grant.shard, grant.token, grant.cursor
         self.index = grant.pool_index if grant.pool else None
         self._session, self._outbox = session, Outbox(grant.shard_id, grant.token, grant.next, self._answered)
-        self._has_cursor = bool(grant.cursor)
+        self._has_cursor, self._block_shards = bool(grant.cursor), grant.block_shards
+        self._moved = Signal()  # an append was answered, or it takes no more
         self._refusal: DriftproofError | None = None  # why it takes no more appends
         self._loss: DriftproofError | None = None
         self._draining, self._done = asyncio.Event(), asyncio.Event()
@@ -89,25 +91,36 @@ class Lease:
 
         Appends are stored in the order of their calls, and if one is not stored, no later one is. It waits only
         while the lease is suspended or 4 MiB are unanswered. If it raises or is cancelled, nothing was sent.
+        With no events, it saves the cursor alone.
         """
         size = self._check(events, cursor)
+        if not self._may_add():
+            await self._wait_for_room()
+        return self._add(events, None, cursor, size)
+
+    def _may_add(self) -> bool:
         pipeline = self._session.pipeline
-        if self._waiting or not pipeline.takes_at_once():
-            self._waiting += 1
-            try:
-                async with self._turn:
-                    await asyncio.sleep(0)
-                    while not self._refusal and not pipeline.has_room():
-                        await pipeline.writable.wait()
-            finally:
-                self._waiting -= 1
+        return not self._waiting and pipeline.has_room(self._outbox) and not pipeline.slice.is_over()
+
+    async def _wait_for_room(self) -> None:
+        pipeline = self._session.pipeline
+        self._waiting += 1
+        try:
+            async with self._turn:
+                await asyncio.sleep(0)
+                while not self._refusal and not pipeline.has_room(self._outbox):
+                    await (self._moved if pipeline.window.holds_back(self._outbox) else pipeline.writable).wait()
+        finally:
+            self._waiting -= 1
+
+    def _add(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         if self._refusal:
             raise NotStoredError(self.shard, self.token, 0, self._refusal)
         if cursor:
             self._has_cursor = True
         elif self._has_cursor:
             raise self._invalid("the stream has a cursor, so every append must carry one")
-        return pipeline.add(self._outbox, events, cursor, size)
+        return self._session.pipeline.add(self._outbox, events, shards, cursor, size)
 
     def _check(self, events: tuple[bytes, ...], cursor: bytes) -> int:
         """Return what the events count for in the window."""
@@ -118,15 +131,17 @@ class Lease:
             if len(event) > MAX_EVENT_BYTES:
                 raise self._invalid(f"an event is at most {MAX_EVENT_BYTES} bytes, and this one has {len(event)}")
             size += len(event)
-        if not 0 < len(events) <= MAX_APPEND_EVENTS:
-            raise self._invalid(f"an append has 1 to {MAX_APPEND_EVENTS} events, and this one has {len(events)}")
+        if not events and not cursor:
+            raise self._invalid("an append needs an event or a cursor")
+        if len(events) > MAX_APPEND_EVENTS:
+            raise self._invalid(f"an append has at most {MAX_APPEND_EVENTS} events, and this one has {len(events)}")
         if size > MAX_APPEND_BYTES:
             raise self._invalid(f"an append is at most {MAX_APPEND_BYTES} bytes, and this one has {size}")
         if not isinstance(cursor, bytes):
             raise self._invalid(f"a cursor must be bytes, not {type(cursor).__name__}")
         if len(cursor) > MAX_CURSOR_BYTES:
             raise self._invalid(f"a cursor is at most {MAX_CURSOR_BYTES} bytes, and this one has {len(cursor)}")
-        return size + EVENT_COST * len(events)
+        return size + EVENT_COST * (len(events) or 1)
 
     def _invalid(self, message: str) -> AppendError:
         return NotStoredError(self.shard, self.token, 0, InvalidError(message))
@@ -143,12 +158,14 @@ class Lease:
     async def flush(self) -> int:
         """Wait for every append made so far. Return the next number, or raise AppendError unless all are stored."""
         outbox = self._outbox
-        end = outbox.next
+        end, made = outbox.next, outbox.made
         if outbox.pending:
             answered = asyncio.get_running_loop().create_future()
-            self._flushes.append((end, answered))
+            self._flushes.append((made, answered))
             await answered
-        if outbox.stored < end:
+        elif self._session.pipeline.slice.is_over():
+            await asyncio.sleep(0)
+        if outbox.confirmed < made:
             assert self._loss
             failure = OutcomeUnknownError if outbox.in_doubt else NotStoredError
             raise failure(self.shard, self.token, outbox.stored, self._loss)
@@ -184,6 +201,7 @@ class Lease:
         self._refusal = self._refusal or reason
         self._drain()
         if self._waiting:
+            self._moved.fire()
             self._session.pipeline.writable.fire()
 
     def _start_release(self) -> None:
@@ -198,7 +216,9 @@ class Lease:
 
     def _answered(self) -> None:
         outbox = self._outbox
-        while self._flushes and (self._flushes[0][0] <= outbox.stored or not outbox.pending):
+        if self._waiting:
+            self._moved.fire()
+        while self._flushes and (self._flushes[0][0] <= outbox.confirmed or not outbox.pending):
             if not (answered := self._flushes.popleft()[1]).done():
                 answered.set_result(None)
         if self._refusal and not (outbox.pending or self._release_queued or self._done.is_set()):

@@ -8,55 +8,41 @@ from collections.abc import Callable
 from ._doors import FIRST_PATIENCE, LONGEST_PATIENCE, AppendStream, Doors, NoAnswerError
 from ._errors import DriftproofError, exception_for
 from ._outbox import Batch, Outbox
-from ._tasks import Signal, wait_up_to
+from ._tasks import Signal, Slice, wait_up_to
 from ._term import Term
+from ._window import Window
 from .v1 import driftproof_pb2 as pb
 
-_WINDOW_BYTES = 4 << 20
 # A request takes batches until it has this much. One more of the largest size keeps it within the door's 7 MiB.
 _REQUEST_BYTES, _REQUEST_BATCHES = 512 << 10, 2048
 _REQUESTS_IN_FLIGHT = 4
 _IDLE = 30.0  # the door would end the stream after a minute
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.008, 0.5
-# Senders give the event loop back after this long, so that it can renew the session.
-_SLICE = 0.002
+_STOPPED_SET_PAUSE = 0.5
 
 Request = list[tuple[Outbox, Batch]]
 
 
 class Pipeline:
     def __init__(self, doors: Doors, term: Term, failed: Callable[[Outbox, DriftproofError], None]) -> None:
-        self.writable = Signal()
+        self.writable, self.window, self.slice = Signal(), Window(), Slice()
         self._doors, self._term, self._failed = doors, term, failed
-        self._size = 0
         self._active: set[Outbox] = set()  # those with appends pending
         self._ready: dict[Outbox, None] = {}  # those with batches to send, in turn
         self._flights: deque[Request] = deque()
         self._sendable, self._sent = Signal(), Signal()
         self._stalled = False  # a batch was pushed back, so what follows it would be out of order
-        self._slice_end: float | None = None
+        self._resting: set[Outbox] = set()  # those that a stopped set has refused, until their pause ends
         self._pause, self._patience = _FIRST_PAUSE, FIRST_PATIENCE
 
-    def has_room(self) -> bool:
-        return self._term.remaining() > 0 and self._size < _WINDOW_BYTES
+    def has_room(self, outbox: Outbox) -> bool:
+        return self._term.remaining() > 0 and self.window.has_room(outbox)
 
-    def takes_at_once(self) -> bool:
-        """Say whether a sender may go on without giving the event loop a turn."""
-        if not self.has_room():
-            return False
-        if self._slice_end is None:
-            self._slice_end = self._term.now + _SLICE
-            asyncio.get_running_loop().call_soon(self._end_slice)
-        return self._term.now < self._slice_end
-
-    def _end_slice(self) -> None:
-        self._slice_end = None
-
-    def add(self, outbox: Outbox, events: tuple[bytes, ...], cursor: bytes, size: int) -> int:
+    def add(self, outbox: Outbox, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         seq = outbox.next
-        outbox.add(events, cursor, size)
-        self._size += size
-        if outbox not in self._ready:
+        outbox.add(events, shards, cursor, size)
+        self.window.count(outbox, size)
+        if outbox not in self._ready and not outbox.parked:
             self._ready[outbox] = None
             self._active.add(outbox)
             self._sendable.fire()
@@ -71,8 +57,9 @@ class Pipeline:
         if outbox in self._active:
             self._active.remove(outbox)
             self._ready.pop(outbox, None)
+            self._resting.discard(outbox)
             outbox.rewind()
-            self._size -= sum(batch.size for batch in outbox.waiting)
+            self.window.count(outbox, -outbox.size)
             self.writable.fire()
 
     async def run(self, session: pb.Session) -> None:
@@ -96,7 +83,8 @@ class Pipeline:
             self._stalled = False
             for outbox in self._active:
                 outbox.rewind()
-                self._ready[outbox] = None
+                if outbox not in self._resting:
+                    self._ready[outbox] = None
             await asyncio.sleep(random.uniform(self._pause / 2, self._pause))
             self._pause = min(2 * self._pause, _LONGEST_PAUSE)
 
@@ -105,34 +93,23 @@ class Pipeline:
             if not self._ready or len(self._flights) >= _REQUESTS_IN_FLIGHT or not self._term.remaining():
                 await self._sendable.wait()
                 continue
-            flight, request = self._take(), pb.AppendManyRequest(session=session)
-            add = request.batches.add
-            for outbox, batch in flight:
-                add(
-                    shard_id=outbox.shard_id,
-                    token=outbox.token,
-                    seq=batch.seq,
-                    events=batch.events,
-                    cursor=batch.cursor,
-                )
-            self._flights.append(flight)
+            request = pb.AppendManyRequest(session=session)
+            self._flights.append(self._take(request))
             self._sent.fire()
             await stream.send(request)
 
-    def _take(self) -> Request:
+    def _take(self, request: pb.AppendManyRequest) -> Request:
         flight: Request = []
         size = 0
         while self._ready and size < _REQUEST_BYTES and len(flight) < _REQUEST_BATCHES:
             outbox = next(iter(self._ready))
             del self._ready[outbox]
-            if not outbox.waiting:
+            if not outbox.sendable:
                 continue
-            batch = outbox.waiting.popleft()
-            batch.sent = True
-            outbox.flying.append(batch)
+            batch = outbox.take(request)
             flight.append((outbox, batch))
             size += batch.size
-            if outbox.waiting:
+            if outbox.sendable:
                 self._ready[outbox] = None
         return flight
 
@@ -147,7 +124,7 @@ class Pipeline:
             flight = self._flights.popleft()
             if reply.stored + len(reply.failures) != len(flight):
                 raise NoAnswerError("a reply does not match its request")
-            failures = {failure.index: failure.error for failure in reply.failures}
+            failures = {failure.index: failure for failure in reply.failures}
             for index, (outbox, batch) in enumerate(flight):
                 if outbox in self._active:
                     self._answer(outbox, batch, failures.get(index))
@@ -155,14 +132,33 @@ class Pipeline:
                 self._pause, self._patience = _FIRST_PAUSE, FIRST_PATIENCE
             self.resume()
 
-    def _answer(self, outbox: Outbox, batch: Batch, error: pb.Error | None) -> None:
+    def _answer(self, outbox: Outbox, batch: Batch, failure: pb.BatchFailure | None) -> None:
         # TRIMMED says that this token has stored the numbers, and the client gave them to this batch alone.
-        if error is None or error.code == pb.CODE_TRIMMED:
-            self._size -= outbox.confirm(batch.end)
+        if failure is None or failure.error.code == pb.CODE_TRIMMED:
+            self.window.confirm(outbox, batch.made)
+            self._resting.discard(outbox)
             if not outbox.pending:
                 self._active.remove(outbox)
                 self._ready.pop(outbox, None)
-        elif error.code in (pb.CODE_UNAVAILABLE, pb.CODE_OUT_OF_ORDER, pb.CODE_INTERNAL):
+            elif outbox.sendable:
+                self._ready[outbox] = None
+        elif failure.error.code not in (pb.CODE_UNAVAILABLE, pb.CODE_OUT_OF_ORDER, pb.CODE_INTERNAL):
+            self._failed(outbox, exception_for(failure.error))
+        elif failure.set_stopped:
+            self._park(outbox)
+        elif outbox not in self._resting:
             self._stalled = True
-        else:
-            self._failed(outbox, exception_for(error))
+
+    def _park(self, outbox: Outbox) -> None:
+        if not outbox.parked:
+            self.window.park(outbox)
+        outbox.rewind()
+        self._ready.pop(outbox, None)
+        if not self._resting:
+            asyncio.get_running_loop().call_later(_STOPPED_SET_PAUSE, self._try_parked)
+        self._resting.add(outbox)
+
+    def _try_parked(self) -> None:
+        self._ready.update(dict.fromkeys(self._resting))
+        self._resting.clear()
+        self._sendable.fire()

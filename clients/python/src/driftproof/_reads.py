@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from typing import NamedTuple
 
 from ._doors import POLL_MS, Doors
+from ._tasks import Slice
 from .v1 import driftproof_pb2 as pb
 
 _POLL_GAP = 0.003  # lets events gather between the polls of a reader that has caught up
@@ -64,6 +65,7 @@ class ShardInfo:
 
 async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIterator[Event]:
     shard, since, end = request.shard, request.since_unix_ms, 0
+    turn = Slice()
     while True:
         page = await doors.call("Read", request, pb.ReadResponse, request.wait_ms)
         end = end or page.end
@@ -72,6 +74,8 @@ async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIter
                 return
             if not since or e.time_unix_ms >= since:
                 since = 0
+                if turn.is_over():
+                    await asyncio.sleep(0)
                 yield Event(shard, e.seq, e.token, e.time_unix_ms, e.data)
         if not follow and page.next >= end:
             return

@@ -34,6 +34,7 @@ _RENEWALS_IN_FLIGHT = 8
 _REVOKED = "the service has ended the lease's token"
 
 Kind = Literal["acquire", "try", "release", "join", "leave"]
+Takes = Literal["shards", "blocks", "shares"]
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,7 @@ class Session:
         self._queued = asyncio.Event()
         self._settling, self._tasks = Settling(doors), Tasks()
         self._closing = False
+        self._takes: Takes = "shards"
         self._start(self._open())
 
     @property
@@ -265,6 +267,7 @@ class Session:
                 refs = [pb.LeaseRef(shard_id=lease._outbox.shard_id, token=lease.token) for lease in command.leases]
                 return "Release", pb.ReleaseRequest(**common, leases=refs, withdraw=shards)
             case "join" | "leave":
+                common |= {"blocks": self._takes == "blocks", "consumer": self._takes == "shares"}
                 return "JoinPool", pb.JoinPoolRequest(**common, pool=command.pool, leave=command.kind == "leave")
 
     async def acquire(self, shard: str, wait: bool) -> Lease:
@@ -288,8 +291,9 @@ class Session:
             raise outcome
         return outcome
 
-    def join(self, pool: str) -> None:
+    def join(self, pool: str, takes: Takes) -> None:
         """Ask the pool to deal to the session. A refusal ends the session."""
+        self._takes = takes
         command = self._command("join", pool)
 
         async def check() -> None:
@@ -351,7 +355,10 @@ def giving_up_if_cut_off(sessions: list[Session], lease: float) -> Iterator[None
         nonlocal gave_up
         while True:
             was_open = any(not s.error for s in sessions)
+            extensions = sum(s.term.extensions for s in sessions)
             await asyncio.sleep(lease)
+            if sum(s.term.extensions for s in sessions) != extensions:
+                continue
             if was_open and all(s.error for s in sessions):
                 continue  # the cluster said so within this lease, and may yet answer the appends
             if not any(not s.error and s.term.remaining() for s in sessions):

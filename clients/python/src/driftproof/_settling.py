@@ -48,8 +48,7 @@ class Settling:
             del self._outboxes[: len(asked)]
             for outbox, settlement in zip(asked, reply.settlements, strict=True):
                 if settlement.ended:
-                    outbox.confirm(settlement.end)
-                    outbox.give_up(settled=True)
+                    outbox.settle(settlement)
                 else:
                     self._outboxes.append(outbox)
             if self._outboxes:

@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Coroutine
 from typing import Any
 
 log = logging.getLogger("driftproof")
+_SLICE = 0.002
 
 
 class Tasks:
@@ -57,3 +59,21 @@ async def wait_for_either(*events: asyncio.Event) -> None:
     finally:
         for wait in waits:
             wait.cancel()
+
+
+class Slice:
+    """A loop whose awaits never have to wait keeps the event loop to itself, and then no session is renewed."""
+
+    def __init__(self) -> None:
+        self._end: float | None = None
+
+    def is_over(self) -> bool:
+        """Say whether the caller should give the event loop a turn."""
+        now = time.monotonic()
+        if self._end is None:
+            self._end = now + _SLICE
+            asyncio.get_running_loop().call_soon(self._reset)
+        return now >= self._end
+
+    def _reset(self) -> None:
+        self._end = None

@@ -21,6 +21,7 @@ class Term:
         self._clock = clock
         self.now = self._deadline = clock()
         self._steps, self._suspended = 0, True
+        self.extensions = 0  # confirmations that came in time to be of use
 
     def remaining(self) -> float:
         """Read the clock into `now`, and return the seconds left."""
@@ -45,3 +46,4 @@ class Term:
         if sent.steps == self._steps:
             self._deadline = max(self._deadline, sent.at + hold)
             self._suspended = self._deadline <= self.now
+            self.extensions += not self._suspended

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from ._doors import Doors
 from ._errors import AppendError, ClosedError, LostError, SessionEndedError
 from ._lease import Lease
-from ._session import Session, SessionSettings, giving_up_if_cut_off
+from ._session import Session, SessionSettings, Takes, giving_up_if_cut_off
 from ._tasks import Tasks, log, wait_for_either, wait_up_to
 
 _FIRST_DELAY, _LONGEST_DELAY = 0.1, 30.0
@@ -33,11 +33,12 @@ def stop_on_signals() -> asyncio.Event:
 
 
 class Worker:
-    def __init__(self, doors: Doors, settings: SessionSettings, pool: str, handler: Handler) -> None:
+    def __init__(self, doors: Doors, settings: SessionSettings, pool: str, takes: Takes, handler: Handler) -> None:
         self.stop = asyncio.Event()
         self._doors, self._settings, self._pool, self._handler = doors, settings, pool, handler
-        self._handlers = Tasks()
-        self._delays: dict[str, float] = {}  # for the shards whose last handler here returned early
+        self._takes, self._handlers = takes, Tasks()
+        # The token and the delay for each shard whose last handler here returned early.
+        self._delays: dict[str, tuple[int, float]] = {}
         self._sessions: list[Session] = []
 
     async def run(self, *stops: asyncio.Event) -> None:
@@ -45,7 +46,7 @@ class Worker:
             while True:
                 session = Session(self._doors, self._settings, self._start)
                 self._sessions = [*(s for s in self._sessions if not s.finished), session]
-                session.join(self._pool)
+                session.join(self._pool, self._takes)
                 await wait_for_either(session.ended, self.stop, *stops)
                 if not isinstance(session.error, SessionEndedError):
                     break
@@ -72,7 +73,10 @@ class Worker:
             self._handlers.start(self._handle(lease))
 
     async def _handle(self, lease: Lease) -> None:
-        loop, delay = asyncio.get_running_loop(), self._delays.get(lease.shard, 0.0)
+        loop = asyncio.get_running_loop()
+        failed, delay = self._delays.get(lease.shard, (0, 0.0))
+        if lease.token != failed + 1:  # another worker has had the shard since
+            delay = 0.0
         began = loop.time() + delay
         try:
             if delay:
@@ -86,7 +90,7 @@ class Worker:
             if lease.draining:
                 self._delays.pop(lease.shard, None)
             elif loop.time() - began >= _HEALTHY_RUN:
-                self._delays[lease.shard] = _FIRST_DELAY
+                self._delays[lease.shard] = lease.token, _FIRST_DELAY
             else:
-                self._delays[lease.shard] = min(max(2 * delay, _FIRST_DELAY), _LONGEST_DELAY)
+                self._delays[lease.shard] = lease.token, min(max(2 * delay, _FIRST_DELAY), _LONGEST_DELAY)
             lease._start_release()

@@ -1,0 +1,118 @@
+"""What a pool with partitions and a consumer group deal: blocks and shares. Each has one lease under it."""
+
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager
+
+from . import _reads
+from ._doors import Doors
+from ._lease import Lease
+from ._reads import FeedPage
+from .v1 import driftproof_pb2 as pb
+
+
+class _Dealt:
+    name: str
+    """`Client.describe` shows the holder and the position under this name."""
+    index: int
+    """Its number in its pool or group, from 0. A block's is that of its partition."""
+    token: int
+    """The fencing token. Give it to any other store that must refuse a stale holder."""
+
+    def __init__(self, lease: Lease) -> None:
+        self._lease, self.name, self.index, self.token = lease, lease.shard, lease.index or 0, lease.token
+
+    @property
+    def held(self) -> bool:
+        """As for a lease."""
+        return self._lease.held
+
+    @property
+    def draining(self) -> bool:
+        """As for a lease."""
+        return self._lease.draining
+
+    async def wait_draining(self) -> None:
+        await self._lease.wait_draining()
+
+    def until_draining(self) -> AbstractAsyncContextManager[None]:
+        """As for a lease."""
+        return self._lease.until_draining()
+
+
+class Block(_Dealt):
+    """One grant of adjacent shards of a pool, with one token and one cursor for them all."""
+
+    shards: range
+    """The pool's indexes of its shards."""
+    cursor: bytes
+    """The cursor of the last batch that was stored before this grant. It is empty if there was none."""
+
+    def __init__(self, lease: Lease) -> None:
+        super().__init__(lease)
+        self.shards = range(self.index * lease._block_shards, (self.index + 1) * lease._block_shards)
+        self.cursor = lease.cursor
+
+    @property
+    def stored(self) -> int:
+        """How many of this grant's batches are known to be stored. They are the earliest."""
+        return self._lease._outbox.confirmed
+
+    async def send(self, *items: tuple[int, bytes], cursor: bytes) -> None:
+        """Send pairs of a shard and an event, and the cursor, as one batch: all of it is stored, or none.
+
+        With no items it saves the cursor alone. The order, the waiting and the errors are those of `Lease.send`.
+        """
+        lease = self._lease
+        for item in items:
+            if not isinstance(item, tuple) or len(item) != 2 or type(item[0]) is not int:
+                raise lease._invalid("an item must be a tuple of a shard's index and an event")
+            if item[0] not in self.shards:
+                ends = f"{self.shards[0]} to {self.shards[-1]}"
+                raise lease._invalid(f"the block has the shards {ends}, and an item is for shard {item[0]}")
+        if not cursor:
+            raise lease._invalid("every batch of a block must carry a cursor")
+        events = tuple([item[1] for item in items])
+        size = lease._check(events, cursor)
+        if not lease._may_add():
+            await lease._wait_for_room()
+        lease._add(events, [item[0] for item in items], cursor, size)
+
+    async def append(self, *items: tuple[int, bytes], cursor: bytes) -> None:
+        """Send a batch, and return once it is durable."""
+        await self.send(*items, cursor=cursor)
+        await self.flush()
+
+    async def flush(self) -> int:
+        """Wait for every batch so far. Return how many there are, or raise AppendError unless all are stored."""
+        made = self._lease._outbox.made
+        await self._lease.flush()
+        return made
+
+
+class Share(_Dealt):
+    """One grant of a part of a consumer group's streams. A stream always belongs to the same share."""
+
+    def __init__(self, lease: Lease, doors: Doors, group: str) -> None:
+        super().__init__(lease)
+        self._doors, self._group, self._saved = doors, group, lease.cursor
+
+    async def pages(self, *, position: bytes | None = None, skip_trimmed: bool = False) -> AsyncIterator[FeedPage]:
+        """Yield the share's events, page by page, until it is draining.
+
+        When the loop's body has finished with a page, the page's position is saved under the token. If the body
+        breaks or raises, it is not. A `position` replaces the saved one, for a consumer that stores each page's
+        position in one transaction with the page's effects. `skip_trimmed` is as for a feed.
+        """
+        request = pb.FeedRequest(
+            group=self._group, part=self.index, position=position or self._saved, skip_trimmed=skip_trimmed
+        )
+        feed = _reads.feed(self._doors, request, follow=True)
+        while not self.draining:
+            async with self.until_draining():
+                page = await anext(feed)
+            if self._lease.draining:
+                return
+            if page.events or page.missed:
+                yield page
+            await self._lease.append(cursor=page.position)
+            self._saved = page.position

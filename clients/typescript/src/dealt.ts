@@ -1,0 +1,142 @@
+import type { Data } from "./checks.js";
+import type { Doors } from "./doors.js";
+import type { Grant } from "./grant.js";
+import { type FeedPage, feed } from "./reads.js";
+
+/** What blocks and shares have in common. Each has one lease under it, and these are as for a Lease. */
+export class Dealt {
+  /** `Client.describe` shows the holder and the position under this name. */
+  readonly name: string;
+  /** Its number in its pool or group, from 0. A block's is that of its partition. */
+  readonly index: number;
+  readonly token: number;
+  readonly #grant: Grant;
+
+  /** @internal */
+  constructor(grant: Grant) {
+    this.name = grant.shard;
+    this.index = grant.index ?? 0;
+    this.token = grant.token;
+    this.#grant = grant;
+  }
+
+  get held(): boolean {
+    return this.#grant.held;
+  }
+
+  get draining(): boolean {
+    return this.#grant.draining;
+  }
+
+  get signal(): AbortSignal {
+    return this.#grant.signal;
+  }
+
+  untilDraining(): Promise<void> {
+    return this.#grant.untilDraining();
+  }
+}
+
+/** An event for one shard of a block. `shard` is the shard's index in the pool. */
+export interface Item {
+  readonly shard: number;
+  readonly data: Data;
+}
+
+/** One grant of adjacent shards of a pool, with one token and one cursor for them all. */
+export class Block extends Dealt {
+  /** The pool's index of its first shard. */
+  readonly first: number;
+  /** How many shards it has. */
+  readonly length: number;
+  /** The cursor of the last batch that was stored before this grant. It is empty if there was none. */
+  readonly cursor: Buffer;
+  readonly #grant: Grant;
+
+  /** @internal */
+  constructor(grant: Grant) {
+    super(grant);
+    this.length = grant.blockShards;
+    this.first = this.index * this.length;
+    this.cursor = grant.cursor;
+    this.#grant = grant;
+  }
+
+  /** How many of this grant's batches are known to be stored. They are the earliest. */
+  get stored(): number {
+    return this.#grant.outbox.confirmed;
+  }
+
+  /**
+   * Sends the items and the cursor as one batch: all of it is stored, or none. With no items it saves the cursor
+   * alone. The order, the waiting and the errors are those of `Lease.send`.
+   */
+  async send(items: Item | readonly Item[], options: { cursor: Data }): Promise<void> {
+    this.#add(items, options?.cursor);
+    await this.#grant.room();
+  }
+
+  /** Is like `send`, but resolves once the batch is durable. */
+  async append(items: Item | readonly Item[], options: { cursor: Data }): Promise<void> {
+    this.#add(items, options?.cursor);
+    await this.#grant.outcome(this.#grant.outbox.made);
+  }
+
+  /** Waits for every batch so far. It resolves with how many there are, or rejects with AppendError. */
+  async flush(): Promise<number> {
+    const { made } = this.#grant.outbox;
+    await this.#grant.flush();
+    return made;
+  }
+
+  #add(items: Item | readonly Item[], cursor: Data): void {
+    const list = (Array.isArray(items) ? items : [items]) as readonly Item[];
+    const events = list.map((item) => item?.data);
+    const shards = list.map((item) => item?.shard);
+    this.#grant.add(events, cursor, shards);
+  }
+}
+
+export interface PageOptions {
+  /** Replaces the saved position, for a consumer that stores each page's in one transaction with the page's effects. */
+  position?: Uint8Array | undefined;
+  /** Is as for a feed. */
+  skipTrimmed?: boolean | undefined;
+}
+
+/** One grant of a part of a consumer group's streams. A stream always belongs to the same share. */
+export class Share extends Dealt {
+  readonly #grant: Grant;
+  readonly #doors: Doors;
+  readonly #group: string;
+  #saved: Uint8Array;
+
+  /** @internal */
+  constructor(grant: Grant, doors: Doors, group: string) {
+    super(grant);
+    this.#grant = grant;
+    this.#doors = doors;
+    this.#group = group;
+    this.#saved = grant.cursor;
+  }
+
+  /**
+   * Yields the share's events, page by page, until it is draining. When the loop's body has finished with a page,
+   * the page's position is saved under the token. If the body breaks, returns or throws, it is not.
+   */
+  async *pages({ position, skipTrimmed }: PageOptions = {}): AsyncGenerator<FeedPage, void> {
+    const start = position?.length ? position : this.#saved;
+    const options = { position: start, skipTrimmed, follow: true, signal: this.signal };
+    const pages = feed(this.#doors, options, { group: this.#group, part: this.index });
+    while (!this.draining) {
+      const next = await pages.next().catch((error: unknown) => {
+        if (!this.draining) throw error;
+      });
+      if (this.draining || !next || next.done) return;
+      const cursor = Buffer.from(next.value.position); // the caller owns the page's copy
+      if (next.value.events.length + next.value.missed.length > 0) yield next.value;
+      await this.#grant.append([], { cursor });
+      this.#saved = cursor;
+    }
+  }
+}
