@@ -1,4 +1,4 @@
-// Package catalog keeps a server's folder of runs.
+// Package catalog keeps a storage node's folder of runs for one set.
 //
 // There is no manifest: a run's name says what it covers. A run is written under a temporary name,
 // synced and renamed, and only then are the runs that it replaces removed. After a crash at any
@@ -35,9 +35,6 @@ type Catalog struct {
 
 	installing sync.Mutex
 	runs       atomic.Pointer[Runs] // a published slice never changes
-
-	marking sync.Mutex
-	marks   atomic.Pointer[[]Mark]
 }
 
 // Open lists the runs, and removes what a crash left behind. It opens no file.
@@ -55,12 +52,9 @@ func Open(fsys disk.FS) (*Catalog, error) {
 	}
 	var found, runs Runs
 	var leftovers []string
-	var marks []Mark
 	for _, name := range names {
 		if r, ok := ParseFile(name); ok {
 			found = append(found, r)
-		} else if m, ok := parseMark(name); ok {
-			marks = append(marks, m)
 		} else if strings.HasSuffix(name, draftExt) {
 			leftovers = append(leftovers, name)
 		}
@@ -84,7 +78,6 @@ func Open(fsys disk.FS) (*Catalog, error) {
 	}
 	c := &Catalog{fs: fsys, open: newHandles()}
 	c.runs.Store(&runs)
-	c.marks.Store(&marks)
 	return c, nil
 }
 

@@ -6,17 +6,13 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// FuzzFileName wants each run and mark to have one name, since peers send names and files are opened by them.
+// FuzzFileName wants each run to have one name, since peers send names and files are opened by them.
 func FuzzFileName(f *testing.F) {
 	f.Add(Run{Info: run.Info{Extent: run.Extent{After: 1, Through: 9}, Bytes: 100}}.File())
 	f.Add(Run{Info: run.Info{Extent: run.Extent{After: 9, Through: 20, AfterDigest: 1, Digest: 2, Level: 1}, Bytes: 100}, Archived: true}.File())
-	f.Add(Mark{Doubt, 9, 2}.file())
 	f.Fuzz(func(t *testing.T, name string) {
 		if r, ok := ParseFile(name); ok && (r.File() != name || r.Through <= r.After || r.Bytes < 0) {
 			t.Fatalf("%q was read as %+v", name, r)
-		}
-		if m, ok := parseMark(name); ok && m.file() != name {
-			t.Fatalf("%q was read as %+v", name, m)
 		}
 	})
 }
