@@ -49,7 +49,7 @@ func startLink(d *Door, m *pb.Member) *link {
 	l := &link{door: d, id: m.GetId(), addr: m.GetPeerAddr(), stop: stop}
 	d.tasks.Go(func() {
 		var last string
-		for {
+		transport.Redial(ctx, d.cfg.Clock, redialPause, redialPause, func() time.Duration {
 			if err := l.connect(ctx); ctx.Err() == nil && err.Error() != last {
 				last = err.Error()
 				level := slog.LevelDebug
@@ -58,10 +58,8 @@ func startLink(d *Door, m *pb.Member) *link {
 				}
 				d.cfg.Logger.Log(ctx, level, "the door has no link to a server", "server", l.id, "error", err)
 			}
-			if clock.Sleep(ctx, d.cfg.Clock, redialPause) != nil {
-				return
-			}
-		}
+			return 0 // the pause never grows
+		})
 	})
 	return l
 }

@@ -105,21 +105,18 @@ func NewLink(network *transport.Network, clk clock.Clock, to *pb.SetMember, even
 
 // redial gives use one connection after another, until the context ends.
 func redial(ctx context.Context, network *transport.Network, clk clock.Clock, to *pb.Member, svc transport.Service, use func(net.Conn)) {
-	for pause := firstRedial; ; pause = min(2*pause, lastRedial) {
+	transport.Redial(ctx, clk, firstRedial, lastRedial, func() time.Duration {
 		dialing, cancel := clock.WithTimeout(ctx, clk, linkPatience)
 		conn, err := network.Dial(dialing, to, svc)
-		if cancel(); err == nil {
-			began, unwatch := clk.Now(), context.AfterFunc(ctx, func() { _ = conn.Close() })
-			use(conn)
-			unwatch()
-			if _ = conn.Close(); clk.Now().Sub(began) > lastRedial {
-				pause = firstRedial
-			}
+		if cancel(); err != nil {
+			return 0
 		}
-		if clock.Sleep(ctx, clk, pause) != nil {
-			return
-		}
-	}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		began := clk.Now()
+		use(conn)
+		return clk.Now().Sub(began)
+	})
 }
 
 // progress counts the present connection's frames: those sent, those answered, and those of typeArriving.
