@@ -1,5 +1,5 @@
-// Package disk is the file system as the log and the store see it, so that a test can pass in
-// one that loses unsynced writes, stalls or fills up.
+// Package disk is the file system as servers and storage nodes see it, so that a test can pass
+// in one that loses unsynced writes, stalls or fills up.
 package disk
 
 import (

@@ -3,7 +3,6 @@ package door
 import (
 	"errors"
 	"io"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -17,7 +16,7 @@ import (
 
 // roundPeriod is how often a door reads while thousands of connections send a packet now and then.
 // Bundles are this far apart anyway, so it adds little to an append's wait.
-const roundPeriod = 750 * time.Microsecond
+const roundPeriod = leastSpacing
 
 // phase is how far reading a connection has come.
 type phase uint8

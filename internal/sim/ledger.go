@@ -30,7 +30,7 @@ type ledger struct {
 	outcome   state.Outcome
 	streams   map[string]*stream
 	byID      []*stream
-	// ended has the ends of the ranges that the state machine has handed to the store, by shard and token.
+	// ended has the ends of the ranges that the state machine has handed to the storage nodes, by shard and token.
 	ended map[wire.Range]wire.Seq
 }
 

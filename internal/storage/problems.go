@@ -51,7 +51,7 @@ type problems struct {
 
 // report notes how an activity went, and returns err.
 func (p *problems) report(j activity, err error) error {
-	// Shutting down or losing the leadership is nothing that is wrong with the store.
+	// Shutting down or losing the leadership is nothing that is wrong with the storage node.
 	if errors.Is(err, context.Canceled) || pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE {
 		return err
 	}

@@ -1,5 +1,5 @@
-// Package check judges a run from the outside: it holds what clients sent and got back against the
-// seven promises, and works out the report's figures from the same records.
+// Package check judges a run from the outside: it holds what clients sent and got back against
+// promises 1 to 7, and works out the report's figures from the same records.
 //
 // The source fixes what each stream must hold, so no payload is kept or even digested: each event
 // is made again and compared as it is read back. What remains of a stream is one range of numbers

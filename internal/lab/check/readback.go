@@ -31,7 +31,7 @@ const (
 	// mostAttempts is how often servers are read if the count then moves after all.
 	mostAttempts = 5
 
-	// Streams are also read one by one, which takes another path through the store than the feed.
+	// Streams are also read one by one, which takes another path through a storage node than the feed.
 	sampledStreams, sampledEvents = 300, 500
 )
 
