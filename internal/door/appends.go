@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -14,8 +15,8 @@ import (
 // large enough to cost little for each event.
 const (
 	largeBundle = 256 << 10
-	// No bundle goes while this much is on its way. It is well below what a link to a storage node queues.
-	mostFlying = 8 << 20
+	// No bundle goes while this much is on its way. A link to a storage node that keeps up thus never fills.
+	mostFlying = storage.LinkBacklog / 2
 	// So many large bundles are compressed at once. One core packs about 300 MB/s.
 	mostPacking = 4
 	// An append that arrives ends a rest. A timer does so only this much later.

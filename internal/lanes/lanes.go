@@ -12,8 +12,8 @@ import (
 const (
 	// TickEvery is the least time between ticks.
 	TickEvery = 50 * time.Millisecond
-	// With no session to run out, ticks are as rare as leaves a late one under wire.TickCap.
-	idleTickEvery = 180 * time.Millisecond
+	// With no session to run out, ticks are rare. One that comes 70 ms late still counts in full.
+	idleTickEvery = wire.TickCap - 70*time.Millisecond
 	// appendWindow bounds the bytes of appends between proposal and apply. A renewal waits behind no more.
 	appendWindow = 16 << 20
 	// One step of dealing follows another at once when that is applied. If commits are slow, a few go

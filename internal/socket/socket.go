@@ -1,4 +1,5 @@
-// Package socket makes small reads and writes of TCP connections cheaper.
+// Package socket makes small reads and writes of TCP connections cheaper, with or without TLS. Its Poller
+// reads thousands of connections in rounds, and it also has the UDP sockets that carry renewals.
 //
 // The standard library tells the runtime of every system call, in case it blocks. That wakes the
 // runtime's monitor thread, which then polls every 20 µs, and on a virtual machine those wake-ups

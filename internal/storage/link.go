@@ -25,8 +25,8 @@ const (
 )
 
 const (
-	// linkBacklog bytes may wait for one node. A slower one gets its bundles from its peers.
-	linkBacklog = 16 << 20
+	// LinkBacklog bytes may wait for one node. A slower one gets its bundles from its peers.
+	LinkBacklog = 16 << 20
 	// A connection is given up when it has owed an answer, and shown no progress, at two looks this far apart.
 	linkPatience = 2 * time.Second
 
@@ -42,7 +42,7 @@ func (n *Node) framesOf(conn net.Conn, out *wire.Outbox) *wire.Reader {
 
 // serveDoor stores a door's bundles, and sends a receipt for each once it is synced.
 func (n *Node) serveDoor(conn net.Conn, _ uint64) {
-	out := wire.NewOutbox(conn, linkBacklog)
+	out := wire.NewOutbox(conn, LinkBacklog)
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
 	for frames := n.framesOf(conn, out); ; {
@@ -139,7 +139,7 @@ func (p *progress) closeIfSilent(conn net.Conn, clk clock.Clock) (stop func()) {
 
 func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvents) {
 	defer l.closeIfSilent(conn, clk)()
-	l.out.Store(wire.NewOutbox(conn, 2*linkBacklog))
+	l.out.Store(wire.NewOutbox(conn, 2*LinkBacklog))
 	defer l.out.Store(nil)
 	if events.Up != nil {
 		events.Up()
@@ -175,7 +175,7 @@ func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvent
 // A bundle that is sent again just gets another receipt.
 func (l *Link) Send(set wire.SetID, name wire.BundleName, body []byte) bool {
 	out := l.out.Load()
-	if out == nil || out.Queued() >= linkBacklog {
+	if out == nil || out.Queued() >= LinkBacklog {
 		return false
 	}
 	l.sent.Add(1)

@@ -26,7 +26,7 @@ const frameBytes = 512 << 10
 func (n *Node) serveFeeder(conn net.Conn, _ uint64) {
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
-	out := wire.NewOutbox(conn, linkBacklog)
+	out := wire.NewOutbox(conn, LinkBacklog)
 	frames := n.framesOf(conn, out)
 	frames.Limit = feedBacklog
 	var taken atomic.Uint64
