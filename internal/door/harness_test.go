@@ -32,6 +32,7 @@ type rig struct {
 // fakeServer answers probes and queries by itself, and leaves bundles to the test.
 type fakeServer struct {
 	member  *pb.Member
+	network *transport.Network
 	linked  chan struct{} // closed once out is set
 	out     *wire.Outbox
 	bundles chan wire.Entry
@@ -58,7 +59,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t}
 	for i := range r.servers {
 		l, n := must(net.Listen("tcp", "127.0.0.1:0")), network(uint64(i+1))
-		s := &fakeServer{member: &pb.Member{Id: uint64(i + 1), PeerAddr: l.Addr().String()},
+		s := &fakeServer{member: &pb.Member{Id: uint64(i + 1), PeerAddr: l.Addr().String()}, network: n,
 			linked: make(chan struct{}), bundles: make(chan wire.Entry, 4096)}
 		n.Handle(transport.Link, s.serveLink)
 		n.Handle(transport.Query, s.serveQueries)

@@ -42,6 +42,7 @@ type link struct {
 	bundles, queries, renewals *wire.Outbox
 	hangUp                     context.CancelFunc
 	topology                   *pb.Topology
+	dialledIn                  uint64 // upstream.term before the connections were made
 }
 
 func startLink(d *Door, m *pb.Member) *link {
@@ -105,6 +106,10 @@ func (l *link) connect(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	readers, ctx := errgroup.WithContext(ctx)
+	d, u := l.door, l.door.upstream
+	u.mu.Lock()
+	l.dialledIn = u.term
+	u.mu.Unlock()
 	bundleConn, err := l.dial(ctx, transport.Link)
 	if err != nil {
 		return err
@@ -117,7 +122,6 @@ func (l *link) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d, u := l.door, l.door.upstream
 	var hello pb.LinkHello
 	if d.cfg.Server == 0 {
 		hello.GatewayAddr = d.cfg.Addr
@@ -171,6 +175,7 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 				d.passes.Learn(topology.GetPassSecret(), topology.GetLeading())
 				d.sets.onTopology(topology)
 				d.upstream.onTopology(l, topology)
+				d.followRollback()
 				d.queries.reroute(nil)
 				if topology.GetLagging() {
 					d.queries.relieve(l)
