@@ -91,7 +91,7 @@ func (l *Lease) send(ctx context.Context, b *batch, f *flush) error {
 			l.unlock()
 			return l.refuse(err)
 		}
-		writable, changed := l.session.writable.wait(), l.needWaits().changed.wait()
+		writable, changed := l.session.writable.Wait(), l.needWaits().changed.Wait()
 		l.unlock()
 		select {
 		case <-writable:

@@ -60,9 +60,9 @@ func (h host) Happened(e holder.Event) {
 		h.hooks.add(s.hooks.Resumed)
 	case holder.Writable:
 		if e.Lease == nil {
-			s.writable.fire()
+			s.writable.Fire()
 		} else if w := e.Lease.Owner.(*Lease).waits; w != nil {
-			w.changed.fire()
+			w.changed.Fire()
 		}
 		h.hooks.add(s.hooks.Writable)
 	case holder.Ended:
@@ -163,21 +163,4 @@ func (c *Client) runHooks() {
 	}
 	q.running = false
 	c.mu.Unlock()
-}
-
-// signal is a channel that is made only when someone waits, and is closed to wake them all.
-type signal struct{ ch chan struct{} }
-
-func (s *signal) wait() <-chan struct{} {
-	if s.ch == nil {
-		s.ch = make(chan struct{})
-	}
-	return s.ch
-}
-
-func (s *signal) fire() {
-	if s.ch != nil {
-		close(s.ch)
-		s.ch = nil
-	}
 }

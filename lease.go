@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 // State is where a lease stands. It goes back and forth between Held and Suspended, and otherwise
@@ -41,7 +42,7 @@ type Lease struct {
 }
 
 type leaseWaits struct {
-	changed, done signal
+	changed, done wake.GuardedSignal
 	draining      context.Context
 	cancel        context.CancelCauseFunc
 	drainCause    error
@@ -102,7 +103,7 @@ func (l *Lease) Remaining() time.Duration {
 func (l *Lease) State() (State, <-chan struct{}) {
 	l.lock()
 	defer l.unlock()
-	changed := l.needWaits().changed.wait()
+	changed := l.needWaits().changed.Wait()
 	switch l.core.Phase() {
 	case holder.PhaseReleasing:
 		return Releasing, changed
@@ -161,7 +162,7 @@ func (l *Lease) Done() <-chan struct{} {
 	if l.ended() {
 		return closedChannel
 	}
-	return l.needWaits().done.wait()
+	return l.needWaits().done.Wait()
 }
 
 // Err returns nil until Done is closed, and then an error that matches ErrReleased or ErrLost.
@@ -181,10 +182,10 @@ func (l *Lease) phaseChanged() {
 		return
 	}
 	l.drain(public(l.core.Err()))
-	l.waits.changed.fire()
+	l.waits.changed.Fire()
 	delete(l.session.watched, l)
 	if l.ended() {
-		l.waits.done.fire()
+		l.waits.done.Fire()
 	}
 }
 

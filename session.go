@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -29,7 +30,7 @@ type Session struct {
 	hooks        Hooks
 	opened, done chan struct{}
 
-	writable signal
+	writable wake.GuardedSignal
 	watched  map[*Lease]struct{} // the leases whose State someone waits on
 }
 
@@ -271,7 +272,7 @@ func (s *Session) Err() error {
 
 func (s *Session) leasesChanged() {
 	for l := range s.watched {
-		l.waits.changed.fire()
+		l.waits.changed.Fire()
 	}
 	s.watched = nil
 }
