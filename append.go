@@ -82,7 +82,7 @@ func (l *Lease) send(ctx context.Context, b *batch, f *flush) error {
 	}
 	for ctx.Err() == nil {
 		l.session.client.lockToAppend()
-		l.session.client.link.mayWrite = true
+		l.session.client.connection.mayWrite = true
 		err := b.bind(&l.core, 0)
 		if !errors.Is(err, holder.ErrSuspended) && !errors.Is(err, holder.ErrWindowFull) {
 			if err == nil && f != nil {

@@ -37,9 +37,9 @@ type Client struct {
 
 	// mu guards the core, and the changing fields of this client and its sessions and leases.
 	// Take it with lock.
-	mu   sync.Mutex
-	core *holder.Core
-	link link
+	mu         sync.Mutex
+	core       *holder.Core
+	connection connection
 	// These call Advance: see holder.Core.Wakes.
 	watchAlarm, alarm alarm
 	// burstAt is the monotonic time at which an append last read the boot clock.
@@ -95,10 +95,10 @@ func (c *Client) Cluster() string { return c.finder.Cluster() }
 func (c *Client) Door() string {
 	c.lock()
 	defer c.unlock()
-	if c.link.conn == nil {
+	if c.connection.conn == nil {
 		return ""
 	}
-	return c.link.conn.Addr
+	return c.connection.conn.Addr
 }
 
 // Shutdown hands every shard on and disconnects. It drains each call of Work and waits for its
@@ -247,8 +247,8 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 	switch {
 	case call.Setback() != nil:
 		return nil, fmt.Errorf("%w: %w", context.Cause(ctx), public(call.Setback()))
-	case c.link.search != "":
-		return nil, c.withObstacles(fmt.Errorf("%w: %w: %s", context.Cause(ctx), ErrUnavailable, c.link.search))
+	case c.connection.search != "":
+		return nil, c.withObstacles(fmt.Errorf("%w: %w: %s", context.Cause(ctx), ErrUnavailable, c.connection.search))
 	}
 	return nil, context.Cause(ctx)
 }
@@ -256,7 +256,7 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 // withObstacles adds to the error of a wait what keeps the client from the other doors, such as a
 // certificate that fails its check. The lock is held.
 func (c *Client) withObstacles(err error) error {
-	if err == nil || c.link.search == "" {
+	if err == nil || c.connection.search == "" {
 		return err
 	}
 	if obstacles := c.finder.Obstacles(); obstacles != "" {

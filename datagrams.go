@@ -13,7 +13,7 @@ func (c *Client) takePass(pass *pb.Pass) {
 	if pass == nil {
 		return
 	}
-	if c.link.datagrams == nil {
+	if c.connection.datagrams == nil {
 		dial := c.config.DatagramDialer
 		if dial == nil && c.config.Dialer != nil {
 			return // plain UDP would go around the caller's proxy or tunnel
@@ -21,10 +21,10 @@ func (c *Client) takePass(pass *pb.Pass) {
 		if dial == nil {
 			dial = dialUDP
 		}
-		c.link.datagrams = datagram.NewSender(datagram.Config{Dial: dial, Doors: c.finder.Known, Answered: c.onDatagram, Clock: c.clock})
+		c.connection.datagrams = datagram.NewSender(datagram.Config{Dial: dial, Doors: c.finder.Known, Answered: c.onDatagram, Clock: c.clock})
 	}
-	if c.link.datagrams.SetPass(pass) {
-		c.core.UseDatagrams(c.link.datagrams.Send)
+	if c.connection.datagrams.SetPass(pass) {
+		c.core.UseDatagrams(c.connection.datagrams.Send)
 	}
 }
 

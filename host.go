@@ -12,26 +12,26 @@ type host struct{ *Client }
 // SendAppend leaves the write to a goroutine, so that a burst shares one. But a caller who can
 // spare the time writes a lone append itself, which is quicker than waking a thread.
 func (h host) SendAppend(item []byte) {
-	out, add := h.link.conn.Out, func(b []byte) []byte { return append(b, item...) }
-	if !h.link.mayWrite || h.core.InFlight() > len(item) {
+	out, add := h.connection.conn.Out, func(b []byte) []byte { return append(b, item...) }
+	if !h.connection.mayWrite || h.core.InFlight() > len(item) {
 		out.Extend(wire.TypeAppends, add)
 		return
 	}
 	out.StageMore(wire.TypeAppends, add)
-	h.link.staged = out
+	h.connection.staged = out
 }
 
 func (h host) SendRequest(id uint64, r *pb.Request) {
-	out := h.link.conn.Out
-	if !h.link.mayWrite {
+	out := h.connection.conn.Out
+	if !h.connection.mayWrite {
 		out.SendCall(wire.TypeRequest, id, r)
 		return
 	}
 	out.Stage(wire.TypeRequest, func(b []byte) []byte { return wire.AppendMessage(wire.AppendID(b, id), r) })
-	h.link.staged = out
+	h.connection.staged = out
 }
 
-func (h host) SendProbe() { h.link.conn.Probe() }
+func (h host) SendProbe() { h.connection.conn.Probe() }
 
 func (h host) NewLease(s *holder.Session) *holder.Lease {
 	l := &Lease{session: s.Owner.(*Session)}

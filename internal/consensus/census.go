@@ -136,7 +136,7 @@ func (s *census) otherSource(c *Core) (id uint64) {
 	}
 	best := c.log.last()
 	for _, from := range slices.Sorted(maps.Keys(s.reports)) {
-		if r := s.reports[from]; !r.Sick && r.position().fresherThan(best) {
+		if r := s.reports[from]; !r.Unfit && r.position().fresherThan(best) {
 			id, best = from, r.position()
 		}
 	}

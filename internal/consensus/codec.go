@@ -33,7 +33,7 @@ func (m *Message) numbers() [12]*uint64 {
 	return [...]*uint64{&m.To, &m.Nonce, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint, &m.Echo, &m.Round, &m.Beat, &m.Matched, &m.Snapshot}
 }
 
-func (m *Message) flags() [4]*bool { return [...]*bool{&m.Sick, &m.Lost, &m.Reject, &m.Frozen} }
+func (m *Message) flags() [4]*bool { return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen} }
 
 // A roster is its Self, and unless that is zero the count of incarnations and each one's four fields.
 func (r Roster) appendTo(b []byte) []byte {

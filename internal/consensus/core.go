@@ -95,7 +95,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	c.time.borrow(c, &m, now)
 	if m.Kind != KindHello {
 		p := c.peer(m.From)
-		p.heardAt, p.unsure, p.sick = c.time.age, m.Nonce != 0, m.Sick
+		p.heardAt, p.unsure, p.unfit = c.time.age, m.Nonce != 0, m.Unfit
 		if c.churn.heard(m.From, c.state.Term, c.time.age) {
 			c.logger.Warn("leaders keep falling silent and coming back: the servers or their network may be overloaded",
 				"tolerated", c.churn.tolerate(silenceLimit, c.time.age))
@@ -174,7 +174,7 @@ func (c *Core) send(m Message) {
 	if m.To == dummyID {
 		return
 	}
-	m.From, m.Sick, m.Lost, m.Frozen = c.id, c.sick(), c.state.Lost, c.time.frozen
+	m.From, m.Unfit, m.Lost, m.Frozen = c.id, c.unfit(), c.state.Lost, c.time.frozen
 	m.Roster = c.lineage.Roster
 	if m.Kind != KindHeartbeat {
 		m.Snapshot = c.snapshot.index
@@ -344,9 +344,9 @@ func (c *Core) contradicts(m *Message) bool {
 // peer is what a server remembers of another.
 type peer struct {
 	member *pb.Member // by its own word or a third server's, for when the log does not name it
-	// heardAt, unsure and sick are as of its last message.
-	heardAt      time.Duration
-	unsure, sick bool
+	// heardAt, unsure and unfit are as of its last message.
+	heardAt       time.Duration
+	unsure, unfit bool
 	follower
 }
 

@@ -133,7 +133,7 @@ func (e *election) await(c *Core) {
 func (e *election) turn(c *Core) time.Duration {
 	var ahead time.Duration
 	for _, m := range c.members.GetMembers() {
-		if !m.Learner && m.Id != c.id && m.Id != e.lastLeader && (m.Id < c.id || c.sick()) {
+		if !m.Learner && m.Id != c.id && m.Id != e.lastLeader && (m.Id < c.id || c.unfit()) {
 			ahead++
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	firstBackoff = 500 * time.Millisecond
 	maxBackoff   = 30 * time.Second
 	// With more than this to apply, a server would keep clients waiting if it led.
-	sickBacklog = 64 << 20
+	unfitBacklog = 64 << 20
 	// A new leader answers nobody until it has applied what earlier ones committed. With more than this
 	// to go, a handover is quicker.
 	inheritedBacklog = 8 << 20
@@ -44,9 +44,9 @@ func (a *applier) backlog(c *Core) uint64 {
 	return c.log.end(max(c.settled, a.applied)) - c.log.end(a.applied)
 }
 
-// sick reports whether others should rather lead.
-func (c *Core) sick() bool {
-	return c.mustHandOver() || c.handover.retiring || c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > sickBacklog
+// unfit reports whether others should rather lead.
+func (c *Core) unfit() bool {
+	return c.mustHandOver() || c.handover.retiring || c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > unfitBacklog
 }
 
 func (h *handover) tick(c *Core) {
@@ -81,9 +81,9 @@ func (c *Core) successor() (best uint64) {
 	return best
 }
 
-// eligible reports whether another member is present, sure and not sick, and so could lead or be promoted.
+// eligible reports whether another member is present, sure and not unfit, and so could lead or be promoted.
 func (c *Core) eligible(id uint64) bool {
-	return id != c.id && c.present(id) && !c.peer(id).unsure && !c.peer(id).sick
+	return id != c.id && c.present(id) && !c.peer(id).unsure && !c.peer(id).unfit
 }
 
 func (h *handover) start(c *Core, to uint64) {

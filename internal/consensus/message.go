@@ -75,8 +75,8 @@ type Message struct {
 	Roster Roster
 	// Nonce is the sender's boot nonce while it is unsure, and zero once it is sure.
 	Nonce uint64
-	// Sick says that the sender would make a poor leader.
-	Sick bool
+	// Unfit says that the sender would make a poor leader.
+	Unfit bool
 	// Lost says that the sender knows that its disk has lost writes.
 	Lost bool
 	// Frozen says that the sender runs on borrowed time, which it cannot lend on.

@@ -21,51 +21,51 @@ func (inj *Injector) FS(data disk.FS) disk.FS {
 	if dir, ok := data.(disk.Dir); ok && inj.undo != nil {
 		data = &loggedFS{Dir: dir, log: inj.undo}
 	}
-	return &sickFS{FS: data, switches: inj.switches}
+	return &faultyFS{FS: data, switches: inj.switches}
 }
 
-// sickFS is a disk that can be slow, full or failing.
-type sickFS struct {
+// faultyFS is a disk that can be slow, full or failing.
+type faultyFS struct {
 	disk.FS
 	*switches
 }
 
-func (s *sickFS) Create(name string) (disk.File, error) {
+func (s *faultyFS) Create(name string) (disk.File, error) {
 	if s.full.Load() {
 		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
 	}
 	return s.wrap(name, s.FS.Create)
 }
 
-func (s *sickFS) Open(name string) (disk.File, error) { return s.wrap(name, s.FS.Open) }
+func (s *faultyFS) Open(name string) (disk.File, error) { return s.wrap(name, s.FS.Open) }
 
-func (s *sickFS) wrap(name string, open func(string) (disk.File, error)) (disk.File, error) {
+func (s *faultyFS) wrap(name string, open func(string) (disk.File, error)) (disk.File, error) {
 	f, err := open(name)
 	if err != nil {
 		return nil, err
 	}
-	return &sickFile{File: f, switches: s.switches, name: name}, nil
+	return &faultyFile{File: f, switches: s.switches, name: name}, nil
 }
 
-func (s *sickFS) SyncDir(dir string) error {
+func (s *faultyFS) SyncDir(dir string) error {
 	sleep(time.Duration(s.syncDelay.Load()))
 	return s.FS.SyncDir(dir)
 }
 
-func (s *sickFS) Free() (uint64, error) {
+func (s *faultyFS) Free() (uint64, error) {
 	if s.full.Load() {
 		return 0, nil
 	}
 	return s.FS.Free()
 }
 
-type sickFile struct {
+type faultyFile struct {
 	disk.File
 	*switches
 	name string
 }
 
-func (f *sickFile) WriteAt(p []byte, offset int64) (int, error) {
+func (f *faultyFile) WriteAt(p []byte, offset int64) (int, error) {
 	if f.full.Load() {
 		if size, err := f.Size(); err != nil || offset+int64(len(p)) > size {
 			return 0, errors.Join(err, &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC})
@@ -74,7 +74,7 @@ func (f *sickFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-func (f *sickFile) Sync() error {
+func (f *faultyFile) Sync() error {
 	sleep(time.Duration(f.syncDelay.Load()))
 	if f.failSyncs.Load() {
 		return f.fail()
@@ -85,7 +85,7 @@ func (f *sickFile) Sync() error {
 // delayedBytes take as long to write back as one sync takes.
 const delayedBytes = 1 << 20
 
-func (f *sickFile) WriteBack(offset, length int64) error {
+func (f *faultyFile) WriteBack(offset, length int64) error {
 	sleep(time.Duration(float64(f.syncDelay.Load()) * float64(length) / delayedBytes))
 	if f.failSyncs.Load() {
 		return f.fail()
@@ -95,7 +95,7 @@ func (f *sickFile) WriteBack(offset, length int64) error {
 
 // fail does as Linux does: the pages that could not be written count as clean, so a later sync
 // succeeds without them.
-func (f *sickFile) fail() (err error) {
+func (f *faultyFile) fail() (err error) {
 	if logged, ok := f.File.(*loggedFile); ok {
 		err = logged.dropUnsynced()
 	}

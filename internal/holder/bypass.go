@@ -10,7 +10,7 @@ import (
 )
 
 // A renewal that the connection does not confirm promptly is also sent as a datagram, to one door after
-// another. A copy is the same renewal, with the same number and time, so the rules of term.go hold for
+// another. A copy is the same renewal, with the same number and time, so the rules of validity.go hold for
 // it unchanged. Its confirmation says nothing about the connection, which is watched as before.
 
 const (
@@ -42,7 +42,7 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 	if s == nil {
 		return
 	}
-	copied := s.term.bypass.copied
+	copied := s.validity.bypass.copied
 	i := slices.IndexFunc(copied, func(r renewal) bool { return r.number == number })
 	switch err := response.GetError(); {
 	case i < 0:
@@ -54,12 +54,12 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 }
 
 func (s *Session) mayBypass() bool {
-	return s.core.calls.sendDatagram != nil && s.core.now.Sub(s.term.bypass.connectedAt) < max(longestBypass, 3*s.duration)
+	return s.core.calls.sendDatagram != nil && s.core.now.Sub(s.validity.bypass.connectedAt) < max(longestBypass, 3*s.duration)
 }
 
 // copyIfLate has a new renewal copied until it is confirmed, and at once if the connection is already late.
 func (s *Session) copyIfLate(r renewal, request *pb.RenewRequest, late bool) {
-	c, b := s.core, &s.term.bypass
+	c, b := s.core, &s.validity.bypass
 	b.copied, b.request = c.keepRenewal(b.copied, r), request
 	switch {
 	case b.timer.isSet():
@@ -71,7 +71,7 @@ func (s *Session) copyIfLate(r renewal, request *pb.RenewRequest, late bool) {
 }
 
 func (s *Session) sendCopy() {
-	c, b := s.core, &s.term.bypass
+	c, b := s.core, &s.validity.bypass
 	if !s.mayBypass() {
 		return
 	}
@@ -85,7 +85,7 @@ func (s *Session) sendCopy() {
 
 // stopCopies follows the confirmation of a renewal.
 func (s *Session) stopCopies(through uint64) {
-	b := &s.term.bypass
+	b := &s.validity.bypass
 	b.copied, b.tries = slices.DeleteFunc(b.copied, func(r renewal) bool { return r.number <= through }), 0
 	if len(b.copied) == 0 {
 		b.request = nil

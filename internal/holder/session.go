@@ -30,7 +30,7 @@ type Session struct {
 	fetch        *Call
 	hinted       bool // a notice came during the fetch, whose reply may be older
 
-	term       term
+	validity   validity
 	extensions uint64
 
 	leases  map[wire.ShardID]*Lease // those that are not lost, and whose release is not yet queued
@@ -65,8 +65,8 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		s.phase, s.err = ended, c.aborted
 		return s
 	}
-	s.term.renewal.fire, s.term.expiry.fire, s.commandTimer.fire = s.renew, s.suspend, s.sendCommand
-	s.term.bypass.timer.fire = s.sendCopy
+	s.validity.renewal.fire, s.validity.expiry.fire, s.commandTimer.fire = s.renew, s.suspend, s.sendCommand
+	s.validity.bypass.timer.fire = s.sendCopy
 	c.sessions, c.bySecret[secret] = append(c.sessions, s), s
 
 	sent := s.stamp(0)
@@ -158,9 +158,9 @@ func (s *Session) stopCalls() {
 	s.core.Cancel(s.command)
 	s.core.Cancel(s.fetch)
 	s.dropRenewals()
-	s.stopCopies(s.term.number)
-	s.core.stop(&s.term.renewal)
-	s.core.stop(&s.term.expiry)
+	s.stopCopies(s.validity.number)
+	s.core.stop(&s.validity.renewal)
+	s.core.stop(&s.validity.expiry)
 }
 
 func (s *Session) end(cause error) {

@@ -23,7 +23,8 @@ const (
 	keptRenewals = 8
 )
 
-type term struct {
+// validity says until when a session holds its leases, and has the renewals that may extend that.
+type validity struct {
 	// deadline only rises, except that a backward step of the clock cuts it to now.
 	deadline  clock.Instant
 	suspended bool // the host was told that the deadline has passed
@@ -55,31 +56,31 @@ func (s *Session) Remaining() time.Duration {
 	if s.phase == opening || s.phase == ended {
 		return 0
 	}
-	return max(s.term.deadline.Sub(s.core.now), 0)
+	return max(s.validity.deadline.Sub(s.core.now), 0)
 }
 
 func (s *Session) stamp(number uint64) renewal {
 	if number == 0 {
-		s.term.deadline = s.core.now
+		s.validity.deadline = s.core.now
 	}
-	return renewal{number: number, steps: s.term.steps, sentAt: s.core.now}
+	return renewal{number: number, steps: s.validity.steps, sentAt: s.core.now}
 }
 
 // renew sends a renewal. Each try has a new number, so that its confirmation counts from this try.
 func (s *Session) renew() {
-	c, t := s.core, &s.term
+	c, v := s.core, &s.validity
 	if s.phase != open && s.phase != flushing || !c.connected && !s.mayBypass() {
 		return // Connected renews
 	}
-	c.set(&t.renewal, c.now.Add(c.jitter(min(max(min(s.duration/6, longestRenewalRetry), 4*c.strain()), s.duration/3))))
-	late := !c.connected || len(t.unanswered) > 0
+	c.set(&v.renewal, c.now.Add(c.jitter(min(max(min(s.duration/6, longestRenewalRetry), 4*c.strain()), s.duration/3))))
+	late := !c.connected || len(v.unanswered) > 0
 	blocked := !c.connected || late && c.isCrowded()
 	if blocked && !s.mayBypass() {
 		return
 	}
-	t.number++
-	r := s.stamp(t.number)
-	request := &pb.RenewRequest{Session: s.id, Number: t.number, Heard: t.heard, Have: s.have, ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
+	v.number++
+	r := s.stamp(v.number)
+	request := &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have, ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
 	if s.mayBypass() {
 		s.copyIfLate(r, request, late)
 	}
@@ -91,7 +92,7 @@ func (s *Session) renew() {
 		return false
 	})
 	r.call.resendAfter = 0
-	t.unanswered = c.keepRenewal(t.unanswered, r)
+	v.unanswered = c.keepRenewal(v.unanswered, r)
 }
 
 // keepRenewal adds to a list that awaits replies. A full one keeps the oldest, which a slow service
@@ -106,57 +107,57 @@ func (c *Core) keepRenewal(list []renewal, r renewal) []renewal {
 
 // confirmConnected takes the connection's reply to a renewal, or to the open, which is renewal 0.
 func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
-	c, t := s.core, &s.term
-	t.bypass.connectedAt, c.watch.leaderless = c.now, false
-	for len(t.unanswered) > 0 && t.unanswered[0].number <= r.number {
-		c.Cancel(t.unanswered[0].call)
-		t.unanswered = slices.Delete(t.unanswered, 0, 1)
+	c, v := s.core, &s.validity
+	v.bypass.connectedAt, c.watch.leaderless = c.now, false
+	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {
+		c.Cancel(v.unanswered[0].call)
+		v.unanswered = slices.Delete(v.unanswered, 0, 1)
 	}
 	s.confirm(r, u)
 }
 
 // confirm takes a confirmation, whichever way it came.
 func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
-	c, t := s.core, &s.term
-	t.heard = max(t.heard, r.number)
+	c, v := s.core, &s.validity
+	v.heard = max(v.heard, r.number)
 	s.stopCopies(r.number)
 	hold := min(time.Duration(u.GetHoldMs())*time.Millisecond, s.duration)
 	next := c.now.Add(firstRetry)
-	if hold > 0 && r.steps == t.steps {
-		if len(t.waiting) == keptRenewals {
-			t.waiting = t.waiting[:keptRenewals-1]
+	if hold > 0 && r.steps == v.steps {
+		if len(v.waiting) == keptRenewals {
+			v.waiting = v.waiting[:keptRenewals-1]
 		}
-		t.waiting = append(t.waiting, confirmation{version: u.GetVersion(), until: r.sentAt.Add(hold)})
+		v.waiting = append(v.waiting, confirmation{version: u.GetVersion(), until: r.sentAt.Add(hold)})
 		next = c.onGrid(r.sentAt.Add(c.jitter(min(s.duration/3, hold/2))), s.duration/renewalSlots)
 	}
 	// A later try may still be on its way, and then its timer stands. But after an outage that try
 	// is old too, so its reply brings the next one at once.
-	if r.number == t.number {
-		c.set(&t.renewal, next)
+	if r.number == v.number {
+		c.set(&v.renewal, next)
 	}
 	s.update(u)
 }
 
 // extend uses the confirmations whose versions are applied.
 func (s *Session) extend() {
-	c, t := s.core, &s.term
-	before := t.deadline
-	t.waiting = slices.DeleteFunc(t.waiting, func(conf confirmation) bool {
+	c, v := s.core, &s.validity
+	before := v.deadline
+	v.waiting = slices.DeleteFunc(v.waiting, func(conf confirmation) bool {
 		if conf.version <= s.have {
-			t.deadline = max(t.deadline, conf.until)
+			v.deadline = max(v.deadline, conf.until)
 		}
 		return conf.version <= s.have
 	})
-	if t.deadline <= c.now {
+	if v.deadline <= c.now {
 		s.suspend()
 		return
 	}
-	if t.deadline > before {
+	if v.deadline > before {
 		s.extensions++
 	}
-	c.set(&t.expiry, t.deadline)
-	if t.suspended {
-		t.suspended = false
+	c.set(&v.expiry, v.deadline)
+	if v.suspended {
+		v.suspended = false
 		s.tell(Event{Kind: Resumed})
 		s.tell(Event{Kind: Writable})
 		c.sendWaiting()
@@ -167,17 +168,17 @@ func (s *Session) extend() {
 func (s *Session) Extensions() uint64 { return s.extensions }
 
 func (s *Session) suspend() {
-	if !s.term.suspended {
-		s.term.suspended = true
+	if !s.validity.suspended {
+		s.validity.suspended = true
 		s.tell(Event{Kind: Suspended})
 	}
 }
 
 // distrustClock follows a backward step, after which nothing says how much time has really passed.
 func (s *Session) distrustClock() {
-	t := &s.term
-	t.steps++
-	t.deadline, t.waiting = s.core.now, nil
+	v := &s.validity
+	v.steps++
+	v.deadline, v.waiting = s.core.now, nil
 	if s.phase == open || s.phase == flushing {
 		s.suspend()
 		s.renew()
@@ -185,8 +186,8 @@ func (s *Session) distrustClock() {
 }
 
 func (s *Session) dropRenewals() {
-	for _, r := range s.term.unanswered {
+	for _, r := range s.validity.unanswered {
 		s.core.Cancel(r.call)
 	}
-	s.term.unanswered = nil
+	s.validity.unanswered = nil
 }

@@ -18,7 +18,8 @@ import (
 
 const burst = 20 * time.Microsecond
 
-type link struct {
+// connection is the client's way to the cluster: the present door, or the search for another.
+type connection struct {
 	conn  *dial.Conn  // nil while there is none
 	addr  string      // of the latest connection
 	leave dial.Reason // what the door's latest Welcome amounts to
@@ -68,11 +69,11 @@ func (c *Client) release() bool {
 	watch, rest := c.core.Wakes()
 	c.watchAlarm.follow(c.core, watch)
 	c.alarm.follow(c.core, rest)
-	if why := c.reasonToMove(); why != c.link.search {
+	if why := c.reasonToMove(); why != c.connection.search {
 		c.search(why)
 	}
-	run, staged := c.hooks.claim(), c.link.staged
-	c.link.mayWrite, c.link.staged = false, nil
+	run, staged := c.hooks.claim(), c.connection.staged
+	c.connection.mayWrite, c.connection.staged = false, nil
 	c.mu.Unlock()
 	if staged != nil {
 		staged.Flush()
@@ -105,7 +106,7 @@ func (a *alarm) close() {
 
 func (c *Client) wake(by *alarm) {
 	c.mu.Lock()
-	c.link.mayWrite, by.due = true, holder.Due{}
+	c.connection.mayWrite, by.due = true, holder.Due{}
 	c.core.Advance(c.clock.Boot())
 	c.unlockAndRunHooks()
 }
@@ -114,29 +115,29 @@ func (c *Client) reasonToMove() dial.Reason {
 	switch {
 	case c.core.Err() != nil:
 		return ""
-	case c.link.conn == nil:
+	case c.connection.conn == nil:
 		return dial.Dead
 	case c.core.Door() == holder.DoorSilent:
 		return dial.Silent
 	case c.core.Door() == holder.DoorCutOff:
 		return dial.CutOff
-	case c.link.leave != "" && c.core.Backlogged():
+	case c.connection.leave != "" && c.core.Backlogged():
 		return ""
 	}
-	return c.link.leave
+	return c.connection.leave
 }
 
 // search replaces the search that is under way with one for this reason, or with none.
 func (c *Client) search(why dial.Reason) {
-	if c.link.search != "" {
-		c.link.stopSearch()
+	if c.connection.search != "" {
+		c.connection.stopSearch()
 	}
-	if c.link.search = why; why == "" {
+	if c.connection.search = why; why == "" {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	c.link.stopSearch = cancel
-	from := c.link.addr
+	c.connection.stopSearch = cancel
+	from := c.connection.addr
 	go func() {
 		conn, err := c.finder.Another(ctx, from, why)
 		c.lock()
@@ -159,15 +160,15 @@ func (c *Client) search(why dial.Reason) {
 
 func (c *Client) adopt(conn *dial.Conn) {
 	c.disconnect()
-	c.link.conn, c.link.addr, c.link.leave = conn, conn.Addr, c.finder.Adopt(conn)
+	c.connection.conn, c.connection.addr, c.connection.leave = conn, conn.Addr, c.finder.Adopt(conn)
 	c.core.Connected()
 	go c.receive(conn)
 }
 
 func (c *Client) disconnect() {
-	if c.link.conn != nil {
-		c.link.conn.Close()
-		c.link.conn = nil
+	if c.connection.conn != nil {
+		c.connection.conn.Close()
+		c.connection.conn = nil
 		c.core.Disconnected()
 	}
 }
@@ -176,13 +177,13 @@ func (c *Client) disconnect() {
 func (c *Client) abort(cause error) {
 	c.beginClosing()
 	c.core.Abort(cause)
-	if c.link.datagrams != nil {
-		c.link.datagrams.Close()
+	if c.connection.datagrams != nil {
+		c.connection.datagrams.Close()
 	}
 	c.watchAlarm.close()
 	c.alarm.close()
-	if conn := c.link.conn; conn != nil {
-		c.link.conn = nil
+	if conn := c.connection.conn; conn != nil {
+		c.connection.conn = nil
 		conn.Out.Close() // a session's close may still be queued
 		c.clock.AfterFunc(closePatience, conn.Close)
 	}
@@ -198,7 +199,7 @@ func (c *Client) receive(conn *dial.Conn) {
 		}
 
 		c.lock()
-		switch current = c.link.conn == conn; {
+		switch current = c.connection.conn == conn; {
 		case !current || err != nil:
 		case reply != nil:
 			c.takePass(reply.GetPass())
@@ -206,7 +207,7 @@ func (c *Client) receive(conn *dial.Conn) {
 		case t == wire.TypeWelcome:
 			welcome := &pb.Welcome{}
 			if err = wire.ParseMessage(body, welcome); err == nil {
-				c.link.leave = c.finder.Learn(welcome)
+				c.connection.leave = c.finder.Learn(welcome)
 			}
 		default:
 			err = c.core.Frame(t, body)
