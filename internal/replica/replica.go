@@ -128,7 +128,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.blobs = blob.New(cfg.Net, cfg.Clock)
 	context.AfterFunc(r.ctx, r.blobs.Close)
 	r.storage, err = storage.Open(storage.Config{ID: cfg.ID, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Blobs: r.blobs,
-		Cores: cfg.Limits.Cores, Options: cfg.Store})
+		Cores: cfg.Limits.Cores, StreamEnds: r.streamEnds, Options: cfg.Store})
 	if err != nil {
 		r.fail(err)
 		return nil, err

@@ -80,6 +80,9 @@ func (m *Machine) Bounds(id wire.ShardID) (first, next wire.Seq) {
 // Token returns a shard's latest token.
 func (m *Machine) Token(id wire.ShardID) wire.Token { return m.shard(id).token }
 
+// TokenFirst returns the number of the first event that a shard's latest token has stored, or will.
+func (m *Machine) TokenFirst(id wire.ShardID) wire.Seq { return m.shard(id).before + 1 }
+
 // Cursor returns the cursor of a stream's last append. It is valid until the next entry is applied.
 func (m *Machine) Cursor(id wire.ShardID) []byte { return m.cursors.get(m.shard(id)) }
 

@@ -97,7 +97,8 @@ func (v *voter) add(fs disk.FS, options Options) *node {
 
 func (n *node) open() {
 	n.t.Helper()
-	opened, err := Open(Config{ID: n.member.GetId(), FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net, Cores: 16, Options: n.options})
+	opened, err := Open(Config{ID: n.member.GetId(), FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net, Cores: 16,
+		StreamEnds: n.streamEnds, Options: n.options})
 	must(n.t, err)
 	n.down, n.fed = false, 0
 	n.feedTo(opened)

@@ -68,16 +68,16 @@ func (s *set) feed(u *pb.LedgerUpdate) bool {
 		s.restart(state)
 	}
 	s.term, s.fedAt = u.GetTerm(), now
+	undigested := s.chain.Undigested
 	for _, v := range u.GetVerdicts() {
 		if v.GetIndex() > s.chain.Known {
 			s.add(v, now)
 			changed = changed || v.GetCut()
 		}
 	}
-	if s.chain.Known, s.serviceMilli = max(s.chain.Known, u.GetThrough()), u.GetServiceMs(); s.digest == 0 {
+	if s.chain.Known, s.serviceMilli = max(s.chain.Known, u.GetThrough()), u.GetServiceMs(); s.chain.Undigested > undigested {
 		// Released runs become known to be of this history as the log is replayed.
-		changed = changed || len(s.catalog.Runs().From(s.chain.Undigested)) > len(s.catalog.Runs().From(s.chain.Known))
-		s.chain.Undigested = s.chain.Known
+		changed = changed || len(s.catalog.Runs().From(undigested)) > len(s.catalog.Runs().From(s.chain.Undigested))
 	}
 	if state != nil {
 		s.state, s.chain.Sealed, s.chain.Cuts[state.GetSealed()] = state, state.GetSealed(), state.GetSealedDigest()
@@ -124,8 +124,8 @@ func (s *set) add(v *pb.Verdict, now clock.Instant) {
 	if s.passed = append(s.passed, At{v.GetIndex(), v.GetDigest()}); len(s.passed) == 2*passedVerdicts {
 		s.passed = slices.Delete(s.passed, 0, passedVerdicts)
 	}
-	if s.digest == 0 {
-		s.chain.Undigested = v.GetIndex() - 1
+	if v.GetDigest() == 0 {
+		s.chain.Undigested = v.GetIndex()
 	}
 	if s.digest = v.GetDigest(); v.GetCut() {
 		open.cutAt, s.chain.Cuts[v.GetIndex()] = now, s.digest

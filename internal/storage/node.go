@@ -41,6 +41,8 @@ type Config struct {
 	Blobs *blob.Exchange
 	// Cores is how many cores the node sizes its work for. It defaults to all.
 	Cores int
+	// StreamEnds is set on a server. It returns the index of set 0's latest verdict, and where each stream then stood.
+	StreamEnds func() (latest uint64, byStream []StreamEnd)
 	Options
 }
 

@@ -211,6 +211,9 @@ func (j job) abandon(r catalog.Run) error {
 }
 
 func (j job) sharedParts(r catalog.Run, h *catalog.Handle) (drafts []*catalog.Draft, _ error) {
+	if r.Digest == 0 {
+		return j.releasedStart(r, h)
+	}
 	var shared uint64
 	j.mu.Lock()
 	for _, c := range slices.Backward(h.Cuts()) {

@@ -14,7 +14,7 @@ import (
 type Chain struct {
 	// Cuts has digests by log index: those of the ledger's cuts from Sealed on, and maybe earlier ones.
 	Cuts map[uint64]uint64
-	// Known is how far the ledger goes, and Undigested how far its digest is known to be zero.
+	// Known is how far the ledger goes, and Undigested its latest verdict of format version 1, which has no digest.
 	Sealed, Known, Undigested uint64
 	// Current says that the ledger shows this node's incarnation, and so is no older than anything on its disk.
 	Current bool

@@ -2,6 +2,7 @@ package run
 
 import (
 	"io"
+	"iter"
 	"slices"
 	"sort"
 
@@ -34,19 +35,30 @@ func (r *Reader) Parts(after, through uint64) (parts []Header) {
 func (r *Reader) Part(blocks io.ReaderAt, h Header) Contents {
 	within := func(index uint64) bool { return h.After < index && index <= h.Through }
 	return Contents{Header: h, Spans: &part{Cursor: r.Seek(blocks, 0, 0), extent: h.Extent},
-		Cuts: slices.DeleteFunc(slices.Clone(r.cuts), func(c Cut) bool { return !within(c.Index) || c.Index == h.Through }),
-		Ended: func(yield func(wire.Range, error) bool) {
-			for e, err := range r.Ended() {
-				if (err != nil || within(e.Index)) && !yield(e, err) {
-					return
-				}
-			}
-		}}
+		Cuts:  slices.DeleteFunc(slices.Clone(r.cuts), func(c Cut) bool { return !within(c.Index) || c.Index == h.Through }),
+		Ended: r.endedThat(func(e wire.Range) bool { return within(e.Index) })}
 }
 
-// part is a cursor over the events of one stretch of the log. A trimmed span counts where it ends.
+// Start is Part for the start of a run of version 1, which lacks the indexes of ended ranges and of most trimmed events.
+// next gives a stream's next number at h.Through, and ended says whether a range had ended by then.
+func (r *Reader) Start(blocks io.ReaderAt, h Header, next func(wire.ShardID) wire.Seq, ended func(wire.Range) bool) Contents {
+	return Contents{Header: h, Spans: &part{Cursor: r.Seek(blocks, 0, 0), extent: h.Extent, next: next}, Ended: r.endedThat(ended)}
+}
+
+func (r *Reader) endedThat(want func(wire.Range) bool) iter.Seq2[wire.Range, error] {
+	return func(yield func(wire.Range, error) bool) {
+		for e, err := range r.Ended() {
+			if (err != nil || want(e)) && !yield(e, err) {
+				return
+			}
+		}
+	}
+}
+
+// part is a cursor over the events of one stretch of the log. A trimmed span counts where it ends, unless next can cut it.
 type part struct {
 	Cursor
+	next   func(wire.ShardID) wire.Seq // or nil
 	extent Extent
 	span   Span
 	events []Event
@@ -60,6 +72,10 @@ func (p *part) Next() bool {
 		}
 		if p.span.Trimmed {
 			if p.span.LastIndex <= p.extent.Through {
+				return true
+			}
+			if p.next != nil && p.span.First < p.next(p.span.Shard) {
+				p.span.End, p.span.LastIndex = min(p.span.End, p.next(p.span.Shard)), p.extent.Through
 				return true
 			}
 			continue
