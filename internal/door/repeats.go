@@ -17,7 +17,12 @@ func (d *Door) compare(ctx context.Context, key *pb.Key, a *wire.Append, events 
 		question.Sums[i] = xxhash.Sum64(e)
 	}
 	req := &pb.Request{KeyId: key.GetId(), Body: &pb.Request_Compare{Compare: question}}
-	resp, err := d.await(ctx, func(reply replyFunc) { d.queries.add(req, route{}, reply) })
+	// It counts as one of its connection's reads, so it takes none of the room that is kept for sessions.
+	from := d.callerOf(ctx)
+	resp, err := d.await(ctx, func(reply replyFunc) { d.queries.read(from, req, reply) })
+	if err != nil {
+		d.queries.withdraw(from)
+	}
 	if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE && ctx.Err() == nil {
 		return wire.Busy, nil
 	}

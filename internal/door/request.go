@@ -62,10 +62,15 @@ func WithConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connInContext{}, conn)
 }
 
+// callerOf numbers a new call of the connection that ctx names.
+func (d *Door) callerOf(ctx context.Context) caller {
+	conn, _ := ctx.Value(connInContext{}).(net.Conn)
+	return caller{conn: conn, call: d.queries.lastCall.Add(1), done: ctx.Done()}
+}
+
 // Call handles a request as if a client with this key had sent it. An error in the response is returned as a *pb.Error.
 func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Response, error) {
-	from := caller{call: d.queries.lastCall.Add(1), done: ctx.Done()}
-	from.conn, _ = ctx.Value(connInContext{}).(net.Conn)
+	from := d.callerOf(ctx)
 	resp, err := d.await(ctx, func(reply replyFunc) { d.handle(from, key, req, reply) })
 	if err != nil && isReading(req) {
 		d.queries.withdraw(from)

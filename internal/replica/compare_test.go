@@ -117,3 +117,31 @@ func TestARepeatThatIsAlwaysSlowToReadIsCompared(t *testing.T) {
 		t.Errorf("%v and %v", same, other)
 	}
 }
+
+// Otherwise callers who give up and try again would fill the door's queries, which sessions need too.
+func TestAComparisonEndsWhenItsCallerGivesUp(t *testing.T) {
+	r := startAlone(t)
+	var hanging atomic.Int64
+	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error {
+		hanging.Add(1)
+		defer hanging.Add(-1)
+		<-ctx.Done()
+		return ctx.Err()
+	}})
+	l := r.acquire("a")
+	r.append(l, 1, "x")
+	a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: 1}
+	for range 32 {
+		ctx, giveUp := context.WithCancel(r.ctx)
+		var caller sync.WaitGroup
+		caller.Go(func() {
+			if status, err := r.door.Append(ctx, r.root, &door.Batch{Append: a, Events: [][]byte{[]byte("x")}}); err == nil && status != wire.Busy {
+				t.Errorf("a repeat that was never compared got %v", status)
+			}
+		})
+		r.until("the repeat is being compared", func() bool { return hanging.Load() > 0 })
+		giveUp()
+		caller.Wait()
+		r.until("its read has ended", func() bool { return hanging.Load() == 0 })
+	}
+}
