@@ -49,3 +49,26 @@ not use their files. The old boundaries cannot be worked out from the run. It th
 - Events that the lost entries trimmed stay gone if their run was written again. A read says that they were trimmed.
 - If vouched servers with empty disks use a term again, the terms prove nothing, as in Raft itself.
 - A peer that has not applied the asker's term gives no runs until it has, even sound ones.
+
+## With storage sets
+
+Runs now carry digests and list their cuts, which [replaces the terms](storage-node.md). Two cases needed more.
+
+**A run of version 1 has neither.** It was set aside whole, so its start was lost unless a peer had it. The ledger has every event after the snapshot, since
+old entries ride. So the run is written again through the ledger's start. Its ended ranges have no index, and the events alone cannot say whether a stream's
+last token had ended. Keeping that range would record it twice, and dropping it would tell a worker that a stored append was not. So the server's state gives
+each stream's numbers, and the ledger takes them back to its start. The same numbers cut a trimmed span, so a read of what only the lost entries trimmed says so.
+
+The test found a second fault. A run without a digest was trusted up to the first verdict that had one, and an idle log has no verdicts. Ticks alone could
+thus vouch for a lost run. It is now trusted only through the last verdict of version 1.
+
+**The lost entries may have trimmed events that the log still counts.** No disk has those, and a node cannot tell that from a bundle whose disks are only away.
+An empty bundle would let the set seal, and a feed would pass the gap in silence. So this is [a loss for the operator to accept](accepting-a-loss.md), and a test on
+three servers takes it that far. That command looked only for missing bundles and runs, so it did not see a stream whose hole lay in a run that was written again, and reads of it
+failed for good. It now also trims a stream in which both surveys find the same hole.
+
+What is left:
+
+- A feed passes such a hole without a word if no whole bundle is missing with it. The events had been trimmed on purpose, by entries that were then lost.
+- A lost run of version 1 that ends within an entry or two of the log's end is still trusted, since the last cut of that version is at the first new entry.
+- Servers that shorten a run at different snapshots go on with different boundaries, as above, and no longer take a peer's runs first.

@@ -47,6 +47,5 @@ a live follower's lag, or tiny events. A start does not depend on the amount sto
 
 ## What is left
 
-- A run of format version 1 knows no cuts. If it reaches past the end of a log that has lost entries, it is set aside whole, and only a peer can give back its start.
-- If the lost entries trimmed all of a verdict's events, and the run was written again, that bundle cannot be made again, and the set cannot seal.
+- Events that only lost entries trimmed need an operator: see [runs of a history that was given up](abandoned-runs.md#with-storage-sets).
 - Erasure must cover `runs`, `abandoned`, `bundles` and the spares. A reused segment keeps old bytes behind its new ones until it is dropped too.

@@ -48,6 +48,9 @@ type survey struct {
 	ends    []wire.Seq // by stream
 	held    [][]heldStretch
 	lost    []lostPiece
+	// holes has, for each stream of which no node holds some kept event, the number from which it is whole. That takes
+	// no lost piece: entries that the log has since lost may have trimmed the events.
+	holes map[wire.ShardID]wire.Seq
 }
 
 // acceptLoss returns the streams that have lost events. With dryRun it changes nothing.
@@ -59,7 +62,7 @@ func (r *Replica) acceptLoss(s *standing, dryRun bool) (*pb.StorageSet, error) {
 	}
 	answer, trims := new(pb.StorageSet), new(pb.TrimMany)
 	for id := range wire.ShardID(len(found.ends)) {
-		before := r.markGap(ctx, found, id)
+		before := max(r.markGap(ctx, found, id), found.holes[id])
 		if before <= r.firstKept(id) {
 			continue
 		}
@@ -106,7 +109,7 @@ func (r *Replica) onEachNode(src source, do func(storage.Salvager) error) error 
 
 func (r *Replica) surveyTwice(ctx context.Context, s *standing) (*survey, error) {
 	first, err := r.survey(ctx, s)
-	if err != nil || len(first.lost) == 0 {
+	if err != nil || len(first.lost)+len(first.holes) == 0 {
 		return new(survey), err
 	}
 	if clock.Sleep(ctx, r.cfg.Clock, surveyPause) != nil {
@@ -115,6 +118,9 @@ func (r *Replica) surveyTwice(ctx context.Context, s *standing) (*survey, error)
 	second, err := r.survey(ctx, s)
 	if err == nil && !slices.EqualFunc(first.lost, second.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
 		return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the nodes are still finding events: try again")
+	}
+	if err == nil {
+		maps.DeleteFunc(second.holes, func(id wire.ShardID, before wire.Seq) bool { return first.holes[id] != before })
 	}
 	return second, err
 }
@@ -157,7 +163,21 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 			}
 		}
 	}
+	v.holes = map[wire.ShardID]wire.Seq{}
+	for id := range wire.ShardID(len(v.ends)) {
+		if whole, _ := v.lastStretch(id); whole.first > r.firstKept(id) {
+			v.holes[id] = whole.first
+		}
+	}
 	return v, nil
+}
+
+// lastStretch returns the held events with which a stream ends, if any, and a log index at or after the first of them.
+func (v *survey) lastStretch(id wire.ShardID) (_ heldStretch, index uint64) {
+	if i := slices.IndexFunc(v.held[id], func(s heldStretch) bool { return s.end >= v.ends[id] }); i >= 0 {
+		return v.held[id][i], v.held[id][i].in.Through
+	}
+	return heldStretch{first: v.ends[id]}, math.MaxUint64
 }
 
 // add joins a piece's stretches with those that they touch.
@@ -207,10 +227,7 @@ func (v *survey) findLost(src source, runs []run.Extent, bundles map[uint64]bool
 // markGap returns the number from which a stream is whole, or 0 if no lost piece can have held any of it. In each set that may
 // have held it, it marks the last lost piece before that event, so that a feed learns of the gap before it goes on.
 func (r *Replica) markGap(ctx context.Context, v *survey, id wire.ShardID) (before wire.Seq) {
-	whole, index := heldStretch{first: v.ends[id]}, uint64(math.MaxUint64)
-	if i := slices.IndexFunc(v.held[id], func(s heldStretch) bool { return s.end >= v.ends[id] }); i >= 0 {
-		whole, index = v.held[id][i], v.held[id][i].in.Through
-	}
+	whole, index := v.lastStretch(id)
 	if whole.first <= 1 {
 		return 0
 	}

@@ -337,3 +337,32 @@ func TestABackupOfVersion1IsRestored(t *testing.T) {
 	c.wantSettings(c.client)
 	c.wantAgreement()
 }
+
+// The one disk that is left has a log that ends inside a merged run, and a snapshot that lies in that run too.
+func TestAVouchDuringTheUpgradeKeepsTheStartOfARun(t *testing.T) {
+	t.Parallel()
+	c := openOldCluster(t, 0)
+	segment, err := c.disks[0].Open("log/00000001.seg")
+	c.check(err)
+	c.check(errors.Join(segment.Truncate(310<<10), segment.Close(), c.disks[0].Remove("log/00000002.seg")))
+	c.disks[1], c.disks[2], c.witnesses = c.newDisk(), c.newDisk(), []*disk.Mem{c.newDisk(), c.newDisk(), c.newDisk()}
+	c.check(c.startAll())
+	c.client = c.door(0, c.Admin)
+	c.until("the cluster is healthy", func() bool {
+		status, err := c.client.Admin().Status(c.ctx)
+		return err == nil && status.Health == driftproof.Healthy
+	})
+	if aside, _ := c.disks[0].List(catalog.AbandonedDir); !slices.ContainsFunc(aside, func(name string) bool { return strings.Contains(name, "-L2-") }) {
+		t.Fatalf("the runs that were set aside are %v", aside)
+	}
+	for shard, s := range c.Streams {
+		info, err := c.client.Describe(c.ctx, shard)
+		c.check(err)
+		s.First, s.Next = info.First, info.Next
+	}
+	c.Position = nil
+	for i := range c.Doors {
+		c.wantEvents(c.door(i, c.Admin))
+	}
+	c.wantAgreement()
+}

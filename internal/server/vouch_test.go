@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,11 +17,7 @@ func TestAppendsAfterALossOfTheLogAreNotTakenForOldRuns(t *testing.T) {
 		c.check(l.Release(c.ctx))
 	}
 	saved := t.TempDir()
-	for _, n := range c.layout.Servers {
-		c.stop(n)
-		c.check(os.CopyFS(filepath.Join(saved, n.Name), os.DirFS(filepath.Join(n.Dir, "log"))))
-		c.start(n)
-	}
+	c.saveLogs(saved)
 	lost, err := c.client.Acquire(c.ctx, "lost")
 	c.check(err)
 	for range 60 {
@@ -49,6 +46,118 @@ func TestAppendsAfterALossOfTheLogAreNotTakenForOldRuns(t *testing.T) {
 	if info, err := c.client.Describe(c.ctx, "lost"); err == nil && info.Next > 1 {
 		t.Fatalf("the log did not go back: %+v", info)
 	}
+	c.readBack()
+	c.wantAgreement()
+}
+
+func (c *historyCluster) saveLogs(dir string) {
+	for _, n := range c.layout.Servers {
+		c.stop(n)
+		c.check(os.CopyFS(filepath.Join(dir, n.Name), os.DirFS(filepath.Join(n.Dir, "log"))))
+		c.start(n)
+	}
+}
+
+// loseTrims takes every log back to before two streams were written to again, trimmed, and had their space freed.
+func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[string]driftproof.Seq) {
+	for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{}) {
+		c.check(err)
+		position = page.Position
+	}
+	// Bundles of this size do not ride, and these do not fill a window.
+	ends, saved := map[string]driftproof.Seq{}, c.t.TempDir()
+	for _, l := range c.leases[:2] {
+		var batch [][]byte
+		for k := range driftproof.Seq(100) {
+			batch = append(batch, scan(l.Shard(), l.Next()+k))
+		}
+		_, err := l.Append(nil, batch...)
+		c.check(err)
+		ends[l.Shard()] = l.Next()
+	}
+	for _, l := range c.leases {
+		c.check(l.Release(c.ctx))
+	}
+	if sealed {
+		c.check(c.client.Admin().Erase(c.ctx))
+	}
+	c.saveLogs(saved)
+	for shard := range ends {
+		l, err := c.client.Acquire(c.ctx, shard)
+		c.check(err)
+		_, err = l.Append(nil, []byte("lost"))
+		c.check(err)
+	}
+	lost, err := c.client.Acquire(c.ctx, "lost")
+	c.check(err)
+	for range 20 {
+		_, err := lost.Append(nil, make([]byte, 16<<10))
+		c.check(err)
+	}
+	for _, n := range c.layout.Servers {
+		c.until("the events are in merged runs", func() bool { return len(c.files(n, "*-L2-*")) > 0 })
+	}
+	for shard, end := range ends {
+		_, err = c.client.Admin().Trim(c.ctx, shard, end+1)
+		c.check(err)
+	}
+	_, err = c.client.Admin().Trim(c.ctx, "lost", lost.Next())
+	c.check(err)
+	c.until("the space is freed", func() bool { return c.sealedEvents() == 0 })
+	c.check(c.client.Close())
+	for _, n := range c.layout.Servers {
+		c.stop(n)
+	}
+	for _, n := range c.layout.Servers {
+		for _, dir := range []string{n.WitnessDir, filepath.Join(n.Dir, "log"), filepath.Join(n.Dir, "bundles")} {
+			c.check(os.RemoveAll(dir))
+		}
+		c.check(os.CopyFS(filepath.Join(n.Dir, "log"), os.DirFS(filepath.Join(saved, n.Name))))
+		c.start(n)
+	}
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	return position, ends
+}
+
+// The log says that the events exist, and no disk has them. The set must neither skip them nor stop for good.
+func TestEventsThatOnlyLostEntriesTrimmedCanBeGivenUp(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	position, ends := c.loseTrims(false)
+	c.acceptLoss(ends)
+	missed := map[string]driftproof.Seq{}
+	for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{Position: position, SkipTrimmed: true}) {
+		c.check(err)
+		for _, m := range page.Missed {
+			missed[m.Shard] = m.Before
+		}
+	}
+	if !maps.Equal(missed, ends) {
+		t.Errorf("the feed was told of %v, not of %v", missed, ends)
+	}
+}
+
+// No bundle or run is missing then, and yet the streams have holes.
+func TestSealedEventsThatOnlyLostEntriesTrimmedCanBeGivenUp(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	_, ends := c.loseTrims(true)
+	c.acceptLoss(ends)
+}
+
+// acceptLoss gives up the events below the ends and no others, and sees the cluster go on.
+func (c *historyCluster) acceptLoss(ends map[string]driftproof.Seq) {
+	c.until("the loss is accepted", func() bool {
+		_, err := c.client.Admin().AcceptLoss(c.ctx)
+		return err == nil
+	})
+	for i := range c.leases {
+		var err error
+		c.leases[i], err = c.client.Acquire(c.ctx, streamName(i))
+		if c.check(err); c.first(i) != max(ends[streamName(i)], 1) {
+			c.t.Fatalf("%s starts at %d, and %v were lost", streamName(i), c.first(i), ends)
+		}
+	}
+	c.check(c.write(100))
+	c.until("the set seals", func() bool { return c.sealedEvents() >= 400 })
 	c.readBack()
 	c.wantAgreement()
 }
