@@ -28,10 +28,16 @@ The fixture's cuts come from backups, since a cut by size takes 64 MiB. So the u
 
 The tests of 59b2783's command line and Python example were also run against today's program. Two failed, on exact text: `pool describe --json` has
 a new field, and one refusal says "node" for "server". Every old flag and variable is still there, and `buf breaking` finds nothing.
-Of its tests of backups and metrics, eight failed and one hung. They expect the old backup and run formats, the old rules of a restore, the old list of
-metrics and count of runs, or a damaged run that nothing repairs.
+Of its tests of backups and metrics, nine failed. Where an edit could get a test past its first failure, it was run again to see what lay behind:
+
+| Tests | Why they fail | Outcome |
+| --- | --- | --- |
+| Bare folders | A refusal said "node" for "server", which gained nothing | It says "server" again |
+| A secured cluster; restoring again | A restore revokes the keys, and asks for `--above` where it could repeat a token | Meant. The first passes with `--keep-keys all` |
+| Backups while servers fail; a damaged backup; a later run | Backups and runs have version 2, which the old program cannot read | Meant. The last two pass with the versions raised |
+| A damaged run; metrics that follow what happens | Their clusters are founded in version 1, so the upgrade's cut makes one more run, with no events. The first test damaged that one | The first passes on the run that has the events. The second passes with two runs, though once, at a load average of 1,100, the leader changed under it |
+| Every named metric | It wants no metric that the old manual lacks | Meant. Only the two of bundle copies are gone |
 
 ## What is not covered
 
-Runs of version 1 do not say where their parts met. If a server is vouched for during the upgrade, with a log that ends inside a merged run, that run is set
-aside whole, and its start must come from a peer. So upgrade a cluster that is healthy.
+A vouch during the upgrade is tested with one disk left. [What remains](abandoned-runs.md#with-storage-sets) concerns several that each lost the end of their log.

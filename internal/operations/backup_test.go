@@ -374,7 +374,7 @@ func TestRestoreOfBareFolders(t *testing.T) {
 		t.Errorf("it made a CA: %v", err)
 	}
 	args := []string{"server", "--dir", filepath.Join(dir, "data", "server-7"), "--id", "7", "--member", member, "--witness-dir", t.TempDir(), "--cluster"}
-	fails(t, command(nil, append(args, old.ID)...), "belongs to node 7 of cluster "+id)
+	fails(t, command(nil, append(args, old.ID)...), "belongs to server 7 of cluster "+id)
 	background(t, command(nil, append(args, id)...))
 	if info := readAll(t, dial(t, driftproof.Config{Addrs: []string{door}}), "s"); info.Next != 11 {
 		t.Errorf("the stream is %+v", info)

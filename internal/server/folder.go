@@ -83,13 +83,17 @@ func (f *folder) check() error {
 // checkLabel requires that the folder has our label and no other.
 func (f *folder) checkLabel(names []string) error {
 	var owners []string
+	kind := "node"
+	if slices.Contains(names, "snapshot") {
+		kind = "server"
+	}
 	for _, name := range names {
 		switch parts := strings.Split(name, "."); {
 		case !strings.HasPrefix(name, labelPrefix) || len(parts) != 4:
 		case parts[1] != folderFormat:
 			return fmt.Errorf("the data folder %s has format %s, and this program reads %s: use a newer Driftproof", f.dir, parts[1], folderFormat)
 		default:
-			owners = append(owners, fmt.Sprintf("node %s of cluster %s", parts[3], parts[2]))
+			owners = append(owners, fmt.Sprintf("%s %s of cluster %s", kind, parts[3], parts[2]))
 		}
 	}
 	switch {
