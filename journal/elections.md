@@ -18,7 +18,7 @@ for 50 election timeouts and more.
 - A real election gets 200 ms, doubled after each failure, so that slow disks and long links still elect.
 - A leader whose write has taken 300 ms, or whose disk is full, hands over, but only to a healthy voter that has
   synced what it has not. When all disks are slow alike, nothing happens.
-- Timers run on the sum of ticks, each capped at 20 ms. A paused or starved server does not blame the leader.
+- Timers run on the sum of ticks, each capped at 20 ms. An idle server sleeps through up to five, so a pause counts for at most 70 ms. A paused or starved server does not blame the leader.
 - A server whose clock stands still borrows time from its peers' timed messages. Without that, a frozen follower
   refuses every vote for a leader long dead. A frozen leader keeps committing, and hands over.
 - After repeated needless elections the limits on silence double, up to 2 s: see [mayhem](mayhem.md).

@@ -63,7 +63,7 @@ func (w *world) eraseAndSearch(d dice, c *driftproof.Client) {
 }
 
 // label is how each event begins.
-var label = regexp.MustCompile(`(named/[a-z]|pool/\d) \d+ (\d+) `)
+var label = regexp.MustCompile(`(named/[a-z]|pool/\d|blocks/\d) \d+ (\d+) `)
 
 // checkErased takes a file whose first so many bytes are a run's blocks, which follow decompressed. A block joins pieces of
 // labels, which can spell another. So there an event counts only with its noise.

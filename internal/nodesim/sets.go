@@ -2,8 +2,10 @@ package nodesim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/driftproof/driftproof"
 )
@@ -109,7 +111,13 @@ func (o operator) replaceNode(s *set) {
 
 func (o operator) removeSet(s *set) {
 	c := o.w.cluster
-	o.insist(fmt.Sprint("remove set ", s.id), func(ctx context.Context) error { return o.c.Admin().RemoveSet(ctx, s.id) }, driftproof.ErrRefused)
+	o.insist(fmt.Sprint("remove set ", s.id), func(ctx context.Context) error {
+		err := o.c.Admin().RemoveSet(ctx, s.id)
+		if errors.Is(err, driftproof.ErrRefused) && !strings.Contains(err.Error(), "has no room") {
+			o.w.failf("removing set %d was refused, and not for want of room: %v", s.id, err)
+		}
+		return err
+	}, driftproof.ErrRefused)
 	o.awaitSet(s, func(now driftproof.StorageSet) bool { return now.State == driftproof.SetRemoved })
 	for _, n := range c.nodesOf(s) {
 		n.retire()

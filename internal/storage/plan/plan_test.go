@@ -166,7 +166,7 @@ func TestEveryNodeGetsEveryRunAndASeedReplaysExactly(t *testing.T) {
 		}
 		return w.trace
 	}
-	for seed := range uint64(6) {
+	for seed := range uint64(20) {
 		if !slices.Equal(story(seed), story(seed)) {
 			t.Fatalf("seed %d gave two stories", seed)
 		}
