@@ -31,7 +31,7 @@ A session's secret is 8 of a head's 14 bytes, and cannot be compressed.
 
 ## Bundles that ride
 
-Bundles of set 0 up to 8 KiB stay in the log entry, so an idle append still takes one sync. A released log replays by the same path. The threshold is a guess, not a measurement.
+Bundles of set 0 up to 8 KiB stay in the log entry, so an idle append still takes one sync. A released log replays by the same path. That threshold was a guess, and [is now 32 KiB](rounds.md#the-riding-threshold).
 
 ## Cuts
 
