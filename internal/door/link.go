@@ -67,7 +67,7 @@ func startLink(d *Door, m *pb.Member) *link {
 
 func (l *link) alive() bool { return l.topology != nil && l.silent.Load() <= quietBeats }
 
-func (l *link) prompt() bool { return l.alive() && l.topology.GetServing() && !l.topology.GetLagging() }
+func (l *link) ready() bool { return l.alive() && l.topology.GetServing() && !l.topology.GetLagging() }
 
 // outboxFor returns the connection that an entry takes.
 func (l *link) outboxFor(entry []byte) *wire.Outbox {

@@ -245,7 +245,7 @@ func (u *upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 // doorToSpare returns the leader's door if the followers can do without it, and otherwise "".
 func (u *upstream) doorToSpare() string {
 	defer u.mu.leave(u.mu.enter())
-	if u.leader == nil || len(u.links) < 3 || slices.ContainsFunc(u.links, func(l *link) bool { return !l.prompt() }) {
+	if u.leader == nil || len(u.links) < 3 || slices.ContainsFunc(u.links, func(l *link) bool { return !l.ready() }) {
 		return ""
 	}
 	for _, m := range u.members {
@@ -260,5 +260,5 @@ func (u *upstream) doorToSpare() string {
 func (u *upstream) hasPromptServer() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return slices.ContainsFunc(u.links, (*link).prompt)
+	return slices.ContainsFunc(u.links, (*link).ready)
 }

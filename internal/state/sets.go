@@ -6,8 +6,6 @@ import (
 	"net"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -196,85 +194,6 @@ func (m *Machine) checkMembers(own *ledger, nodes []*pb.SetMember) error {
 	return nil
 }
 
-// balanceSlots shares the slots among the sets that are not drained, from the next entry on.
-func (m *Machine) balanceSlots() {
-	var among []wire.SetID
-	for set, l := range m.ledgers {
-		if !l.Drained {
-			among = append(among, wire.SetID(set))
-		}
-	}
-	next := &pb.SlotOwners{Index: m.index, Shards: uint32(m.shardCount)}
-	for _, set := range sets.Balance(sets.Owners(m.slotOwners()), among) {
-		next.Sets = append(next.Sets, byte(set))
-	}
-	if !slices.Equal(next.Sets, m.slotOwners()) {
-		m.owners, m.out.Sets = append(m.owners, next), true
-	}
-}
-
-// slotOwners is nil while there has only ever been one set.
-func (m *Machine) slotOwners() []byte {
-	if len(m.owners) == 0 {
-		return nil
-	}
-	return m.owners[len(m.owners)-1].Sets
-}
-
-func (e *extent) placed() sets.Extent {
-	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.named().number), ShardsABlock: e.pool.block}
-}
-
-func (m *Machine) slotOf(id wire.ShardID) int { return m.slotNear(new(sets.Extent), id) }
-
-// slotNear keeps the extent that it found in near, which spares the search for the next shard of the same one.
-func (m *Machine) slotNear(near *sets.Extent, id wire.ShardID) int {
-	if uint32(id-near.First) >= near.Count {
-		e := m.extentOf(id)
-		if e == nil {
-			return sets.NamedSlot(id)
-		}
-		*near = e.placed()
-	}
-	return near.Slot(id)
-}
-
-func (m *Machine) setOf(id wire.ShardID) wire.SetID {
-	if len(m.owners) == 0 {
-		return 0
-	}
-	return wire.SetID(m.slotOwners()[m.slotOf(id)])
-}
-
-// Holders returns the sets that may hold some of a stream's history, the present one first.
-func (m *Machine) Holders(id wire.ShardID) (holders []wire.SetID) {
-	add := func(set wire.SetID) []wire.SetID {
-		if !slices.Contains(holders, set) {
-			holders = append(holders, set)
-		}
-		return holders
-	}
-	slot, e := m.slotOf(id), m.extentOf(id)
-	for _, o := range slices.Backward(m.owners) {
-		if e != nil && o.Index <= e.adopted {
-			add(wire.SetID(o.Sets[slot]))
-			slot, e = sets.NamedSlot(id), nil
-		}
-		if add(wire.SetID(o.Sets[slot])); uint32(id) >= o.Shards {
-			return holders
-		}
-	}
-	return add(0)
-}
-
-// Moves returns the indexes at which slots moved, ascending.
-func (m *Machine) Moves() (indexes []uint64) {
-	for _, o := range m.owners {
-		indexes = append(indexes, o.Index)
-	}
-	return indexes
-}
-
 // SetCount returns the number of sets. Their ids are the numbers below it.
 func (m *Machine) SetCount() int { return len(m.ledgers) }
 
@@ -324,71 +243,6 @@ func (m *Machine) Layout() *pb.Layout {
 		layout.Extents = append(layout.Extents, &pb.Layout_Extent{First: uint32(e.First), Count: e.Count, Index: e.Index, Pool: e.Pool, Block: e.ShardsABlock})
 	}
 	return layout
-}
-
-// setsMessages returns the sets' items of a snapshot. A backup's has no verdicts, since its runs hold them all.
-func (m *Machine) setsMessages(backup bool) []proto.Message {
-	all := &pb.SetsRecord{Owners: slices.Clip(m.owners), WindowBytes: m.windowWeight, Released: proto.CloneOf(m.released)}
-	if !backup {
-		all.Erasure = m.erasure
-	}
-	messages := []proto.Message{all}
-	for _, l := range m.ledgers {
-		if backup {
-			l = l.sealedAt(l.latest())
-		}
-		record := proto.CloneOf(l.SetRecord)
-		record.Verdicts = uint64(len(l.verdicts))
-		all.Sets, messages = append(all.Sets, record), appendMessages(messages, l.verdicts)
-	}
-	return messages
-}
-
-// sealedAt returns the set as a cluster begins with it whose servers have its runs through a cut.
-func (l *ledger) sealedAt(cut sets.Mark) *ledger {
-	sealed := newLedger(l.Added, nil)
-	sealed.State.Sealed, sealed.State.SealedDigest, sealed.OnServers, sealed.Drained = cut.Index, cut.Digest, true, l.Drained
-	return sealed
-}
-
-// loadSets reads what setsMessages gave. A snapshot of version 1 was taken at a cut, once its runs were synced.
-func (m *Machine) loadSets(d *decoder) {
-	if d.version == 1 {
-		m.ledgers[0], m.released = m.ledgers[0].sealedAt(sets.Mark{Index: max(m.index, Origin)}), new(pb.SetsRecord_ReleasedWindow)
-		return
-	}
-	records := readMessages[pb.SetsRecord](d, 1)
-	if !d.ok() || !d.require(len(records[0].Sets) > 0 && len(records[0].Sets) <= sets.Max, "the count of sets is out of range") {
-		return
-	}
-	all := records[0]
-	m.ledgers, m.owners, m.windowWeight, m.released, m.erasure = nil, all.Owners, all.WindowBytes, all.Released, all.Erasure
-	for _, o := range m.owners {
-		d.require(len(o.Sets) == sets.Slots && int(slices.Max(o.Sets)) < len(all.Sets), "a slot belongs to no set")
-	}
-	for _, record := range all.Sets {
-		l := &ledger{SetRecord: record, verdicts: readMessages[pb.Verdict](d, record.Verdicts), quorum: sets.QuorumOf(record.State)}
-		if d.require(l.wellFormed(), "a set's ledger is not valid") {
-			m.ledgers = append(m.ledgers, l)
-		}
-	}
-}
-
-func (l *ledger) wellFormed() bool {
-	return l.State != nil && len(l.Windows) > 0 && l.open().Cut == 0 &&
-		ascending(l.verdicts, func(a, b *pb.Verdict) int { return cmp.Compare(a.Index, b.Index) }) &&
-		!slices.ContainsFunc(l.Windows[:len(l.Windows)-1], func(w *pb.SetRecord_Window) bool { return w.Cut == 0 || len(l.after(w.Cut-1)) == 0 })
-}
-
-// restoreSets puts every set on the new cluster's servers, and gives set 0 all the slots.
-func (m *Machine) restoreSets() {
-	for set, l := range m.ledgers {
-		m.ledgers[set] = l.sealedAt(l.latest())
-		m.ledgers[set].Drained = set > 0
-	}
-	if m.released, m.erasure = nil, nil; len(m.owners) > 0 {
-		m.balanceSlots()
-	}
 }
 
 // Incarnation returns a storage node's, or 0.

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+)
+
+// setsMessages returns the sets' items of a snapshot. A backup's has no verdicts, since its runs hold them all.
+func (m *Machine) setsMessages(backup bool) []proto.Message {
+	all := &pb.SetsRecord{Owners: slices.Clip(m.owners), WindowBytes: m.windowWeight, Released: proto.CloneOf(m.released)}
+	if !backup {
+		all.Erasure = m.erasure
+	}
+	messages := []proto.Message{all}
+	for _, l := range m.ledgers {
+		if backup {
+			l = l.sealedAt(l.latest())
+		}
+		record := proto.CloneOf(l.SetRecord)
+		record.Verdicts = uint64(len(l.verdicts))
+		all.Sets, messages = append(all.Sets, record), appendMessages(messages, l.verdicts)
+	}
+	return messages
+}
+
+// sealedAt returns the set as a cluster begins with it whose servers have its runs through a cut.
+func (l *ledger) sealedAt(cut sets.Mark) *ledger {
+	sealed := newLedger(l.Added, nil)
+	sealed.State.Sealed, sealed.State.SealedDigest, sealed.OnServers, sealed.Drained = cut.Index, cut.Digest, true, l.Drained
+	return sealed
+}
+
+// loadSets reads what setsMessages gave. A snapshot of version 1 was taken at a cut, once its runs were synced.
+func (m *Machine) loadSets(d *decoder) {
+	if d.version == 1 {
+		m.ledgers[0], m.released = m.ledgers[0].sealedAt(sets.Mark{Index: max(m.index, Origin)}), new(pb.SetsRecord_ReleasedWindow)
+		return
+	}
+	records := readMessages[pb.SetsRecord](d, 1)
+	if !d.ok() || !d.require(len(records[0].Sets) > 0 && len(records[0].Sets) <= sets.Max, "the count of sets is out of range") {
+		return
+	}
+	all := records[0]
+	m.ledgers, m.owners, m.windowWeight, m.released, m.erasure = nil, all.Owners, all.WindowBytes, all.Released, all.Erasure
+	for _, o := range m.owners {
+		d.require(len(o.Sets) == sets.Slots && int(slices.Max(o.Sets)) < len(all.Sets), "a slot belongs to no set")
+	}
+	for _, record := range all.Sets {
+		l := &ledger{SetRecord: record, verdicts: readMessages[pb.Verdict](d, record.Verdicts), quorum: sets.QuorumOf(record.State)}
+		if d.require(l.wellFormed(), "a set's ledger is not valid") {
+			m.ledgers = append(m.ledgers, l)
+		}
+	}
+}
+
+func (l *ledger) wellFormed() bool {
+	return l.State != nil && len(l.Windows) > 0 && l.open().Cut == 0 &&
+		ascending(l.verdicts, func(a, b *pb.Verdict) int { return cmp.Compare(a.Index, b.Index) }) &&
+		!slices.ContainsFunc(l.Windows[:len(l.Windows)-1], func(w *pb.SetRecord_Window) bool { return w.Cut == 0 || len(l.after(w.Cut-1)) == 0 })
+}
+
+// restoreSets puts every set on the new cluster's servers, and gives set 0 all the slots.
+func (m *Machine) restoreSets() {
+	for set, l := range m.ledgers {
+		m.ledgers[set] = l.sealedAt(l.latest())
+		m.ledgers[set].Drained = set > 0
+	}
+	if m.released, m.erasure = nil, nil; len(m.owners) > 0 {
+		m.balanceSlots()
+	}
+}
