@@ -13,7 +13,7 @@ type archiveFlags struct {
 	ArchiveAfter age    `env:"DRIFTPROOF_ARCHIVE_AFTER" default:"1h" placeholder:"AGE" help:"Keep history on the local disk for this long, such as 6h or 2d. The default is 1h."`
 }
 
-func (f archiveFlags) storeOptions(cluster string) (o storage.Options, err error) {
+func (f archiveFlags) storageOptions(cluster string) (o storage.Options, err error) {
 	if f.Archive != "" {
 		o.KeepLocal = time.Duration(f.ArchiveAfter)
 		o.Bucket, err = archive.OpenBucket(f.Archive, cluster)

@@ -119,12 +119,12 @@ func (c serverCmd) Run(a *app) error {
 		return err
 	}
 	node.Listen, node.PeerListen = c.Listen, c.PeerListen
-	history, err := c.storeOptions(c.Cluster)
+	history, err := c.storageOptions(c.Cluster)
 	if err != nil {
 		return err
 	}
 	history.FanIn = c.shape.FanIn
-	s, err := server.Start(server.Config{Store: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
+	s, err := server.Start(server.Config{Storage: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err
 	}

@@ -30,12 +30,12 @@ func (c storageCmd) Run(a *app) error {
 		return err
 	}
 	node.Listen, node.PeerListen = c.Listen, c.PeerListen
-	history, err := c.storeOptions(c.Cluster)
+	history, err := c.storageOptions(c.Cluster)
 	if err != nil {
 		return err
 	}
 	history.FanIn = c.shape.FanIn
-	s, err := server.StartStorage(server.StorageConfig{Node: node, ID: c.ID, PeerAddr: c.PeerAddr, Dir: c.Dir, Store: history})
+	s, err := server.StartStorage(server.StorageConfig{Node: node, ID: c.ID, PeerAddr: c.PeerAddr, Dir: c.Dir, Storage: history})
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ import (
 // A door times things by counting beats, not by subtracting clock readings. A pause of its own
 // process or a jump of its clock thus counts for one beat, and blames nobody else.
 const (
-	beat           = 100 * time.Millisecond
+	beat           = wire.Beat
 	beatsPerSecond = int64(time.Second / beat)
 )
 

@@ -154,10 +154,10 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 		store.Bucket, store.KeepLocal = archive.Folder{FS: mount{p: p, drive: w.archive}, Dir: n.c.id}, time.Second
 	}
 	if n.isStorage() {
-		running, err := server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Store: store})
+		running, err := server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Storage: store})
 		return running.Stop, nil, err
 	}
-	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Store: store,
+	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Storage: store,
 		Limits: replica.Limits{WindowBytes: s.WindowBytes, SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
 			Log: consensus.Limits{TailBytes: 8 << 10, ApplyBytes: s.ApplyBytes, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
 	running, err := server.Start(config)

@@ -153,7 +153,7 @@ func (c cluster) startWith(windowBytes int, options storage.Options) (stop func(
 	}
 	c.t.Cleanup(stop)
 	for _, n := range c.Servers {
-		s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Store: options, Limits: replica.Limits{WindowBytes: windowBytes}})
+		s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: options, Limits: replica.Limits{WindowBytes: windowBytes}})
 		check(c.t, err)
 		servers = append(servers, s)
 	}

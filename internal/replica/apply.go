@@ -23,7 +23,7 @@ func (a app) Apply(entries []consensus.Entry) {
 	case <-a.ctx.Done():
 	}
 	a.applying.Store(true)
-	a.strain.begin(a.cfg.Clock.Now())
+	a.applyLoad.begin(a.cfg.Clock.Now())
 	grew := false
 	for len(entries) > 0 {
 		n := min(len(entries), stretchEntries)
@@ -35,11 +35,11 @@ func (a app) Apply(entries []consensus.Entry) {
 	}
 	if grew {
 		a.feedLedgers(false)
-		a.grew.fire()
+		a.grew.Fire()
 	}
 	a.applying.Store(false)
-	a.applied.fire()
-	a.strain.end(a.cfg.Clock.Now())
+	a.applied.Fire()
+	a.applyLoad.end(a.cfg.Clock.Now())
 }
 
 // applyStretch applies the first of the entries that wait, and reports whether a ledger grew.
@@ -88,7 +88,7 @@ func (r *Replica) apply(e consensus.Entry, behind bool) error {
 
 	if out.Sets && r.standing.Load().Leading {
 		r.announce()
-		r.pulse.fire()
+		r.pulse.Fire()
 	}
 	if mine {
 		r.answer(e, out, behind)
@@ -113,8 +113,8 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	a.mu.Unlock()
 	a.feedLedgers(false)
 	a.followers.wakeAll()
-	a.grew.fire()
-	a.applied.fire()
+	a.grew.Fire()
+	a.applied.Fire()
 	a.watchers.wakeAll()
 	return nil
 }

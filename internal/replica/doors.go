@@ -186,7 +186,7 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			if stood++; r.beats.Load() != beats {
 				beats, stood = r.beats.Load(), 0
 			} else if stood%stoppedProbes == 0 {
-				r.pulse.fire()
+				r.pulse.Fire()
 			}
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
 		case wire.TypeBundle:

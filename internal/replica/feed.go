@@ -7,6 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 	defer a.feeds.Add(-1)
 	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
-		grew := a.grew.wait()
+		grew := a.grew.Wait()
 		f := &feedPage{asked: a, missed: map[wire.ShardID]wire.Seq{}}
 		if err := f.begin(req, group); err != nil {
 			return err
@@ -45,7 +46,7 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 			if rest, err = f.fill(ctx, p, query); err != nil {
 				return false, err
 			}
-			outdated := first && fired(grew) // by the wait for its turn
+			outdated := first && wake.Fired(grew) // by the wait for its turn
 			over := behind == emptyTurns || rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || patience.Err() != nil)
 			if len(p.body) == 0 && len(rest.GetMissed()) == 0 && !over {
 				return false, nil

@@ -66,7 +66,7 @@ func (a app) Changed(v consensus.View) {
 		old.end()
 	}
 	a.announce()
-	a.pulse.fire()
+	a.pulse.Fire()
 }
 
 // Propose implements consensus.App.
@@ -92,7 +92,7 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 		r.cfg.Logger.Warn("refused a bundle from a door of an earlier release: upgrade that node")
 		return fmt.Errorf("%w %d in a door's bundle", wire.ErrVersion, e.Version)
 	}
-	if e.Kind == wire.KindHeads && (!r.strain.swamped.Load() || r.leader.unapplied() < vouchBelow) {
+	if e.Kind == wire.KindHeads && (!r.applyLoad.swamped.Load() || r.leader.unapplied() < vouchBelow) {
 		entry = r.withoutSecrets(entry, e.Body)
 	}
 	entry = bytes.Clone(entry)

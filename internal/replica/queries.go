@@ -246,7 +246,7 @@ func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
 	ctx, cancel := clock.WithTimeout(ctx, r.cfg.Clock, catchUpTimeout)
 	defer cancel()
 	for {
-		rose := r.applied.wait()
+		rose := r.applied.Wait()
 		if reached() {
 			return nil
 		}

@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/blob"
 	"github.com/driftproof/driftproof/internal/clock"
@@ -23,10 +22,11 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/turns"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const beat = 100 * time.Millisecond
+const beat = wire.Beat
 
 // Config sets up a replica.
 type Config struct {
@@ -38,7 +38,7 @@ type Config struct {
 	Net         *transport.Network
 	Clock       clock.Clock
 	Logger      *slog.Logger
-	Store       storage.Options
+	Storage     storage.Options
 	Limits      Limits
 
 	wrap func(storage.Host) storage.Host // lets a test come between the replica and its storage nodes
@@ -71,8 +71,8 @@ type Replica struct {
 	changingMembers chan struct{} // one slot, so that member requests are acted on in the order of their turns
 
 	// vouching comes before mu. It lets the checks of secrets in together, between stretches of entries.
-	vouching sync.RWMutex
-	strain   strain
+	vouching  sync.RWMutex
+	applyLoad applyLoad
 
 	// mu guards the state machine. Only the apply goroutine and snapshots take it to write, and
 	// readers hold it briefly, since every append waits for them.
@@ -80,12 +80,12 @@ type Replica struct {
 	machine *state.Machine // nil until a snapshot is loaded, which a wiped server must first fetch
 	index   uint64         // the last entry applied to machine
 	sample  sample
-	taking  *taking // nil unless a backup is under way
-	applied signal  // index rose
-	grew    signal  // a ledger did
+	taking  *taking     // nil unless a backup is under way
+	applied wake.Signal // index rose
+	grew    wake.Signal // a ledger did
 	// pulse fires at each beat and when the sets change. news rings when a node has reported.
-	pulse     signal
-	news      chan struct{}
+	pulse     wake.Signal
+	news      wake.Bell
 	followers followers
 	layout    atomic.Pointer[pb.Layout]  // the machine's
 	health    atomic.Pointer[setsHealth] // nil unless it leads
@@ -122,13 +122,13 @@ func Start(cfg Config) (*Replica, error) {
 	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes
 	r.doors.passSecret = datagram.NewSecret()
-	r.space.recheck, r.news = make(chan struct{}, 1), make(chan struct{}, 1)
+	r.space.recheck, r.news = wake.NewBell(), wake.NewBell()
 
 	var err error
 	r.blobs = blob.New(cfg.Net, cfg.Clock)
 	context.AfterFunc(r.ctx, r.blobs.Close)
 	r.storage, err = storage.Open(storage.Config{ID: cfg.ID, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Blobs: r.blobs,
-		Cores: cfg.Limits.Cores, StreamEnds: r.streamEnds, Options: cfg.Store})
+		Cores: cfg.Limits.Cores, StreamEnds: r.streamEnds, Options: cfg.Storage})
 	if err != nil {
 		r.fail(err)
 		return nil, err
@@ -154,8 +154,8 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() {
 		clock.Every(r.ctx, cfg.Clock, beat, func() {
 			r.beats.Add(1)
-			ring(r.space.recheck)
-			r.pulse.fire()
+			r.space.recheck.Ring()
+			r.pulse.Fire()
 			r.feedLedgers(true)
 			r.dropSilentDoors()
 		})

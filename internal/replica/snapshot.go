@@ -103,7 +103,7 @@ func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err
 // a busy server would fall behind. But one that is never idle must still get its snapshot.
 // It returns how many pieces to take.
 func (r *Replica) giveWay() int {
-	applied := r.applied.wait()
+	applied := r.applied.Wait()
 	if !r.applying.Load() {
 		return 1
 	}

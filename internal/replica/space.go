@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 
 // space is what a replica knows of the use of its disk.
 type space struct {
-	recheck  chan struct{}
+	recheck  wake.Bell
 	appended atomic.Int64 // bytes of appends in the log since the last snapshot
 	stored   int          // the apply goroutine's count toward recheckBytes
 	freeLog  atomic.Bool  // a snapshot is wanted before it is due
@@ -37,7 +38,7 @@ func (s *space) noteAppends(logged, weight int) {
 	s.appended.Add(int64(logged))
 	if s.stored += logged + weight; s.stored >= recheckBytes {
 		s.stored = 0
-		ring(s.recheck)
+		s.recheck.Ring()
 	}
 }
 

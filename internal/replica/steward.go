@@ -19,7 +19,7 @@ const reportTimeout = time.Second
 
 func (r *Replica) steward() {
 	for {
-		pulse := r.pulse.wait()
+		pulse := r.pulse.Wait()
 		r.tendSets(r.standing.Load())
 		select {
 		case <-pulse:
@@ -98,7 +98,7 @@ func (r *Replica) watchNode(s *standing, n *storageNode, isServer bool) {
 		defer cancel()
 		defer stop()
 		for ctx.Err() == nil {
-			pulse := r.pulse.wait()
+			pulse := r.pulse.Wait()
 			r.poll(ctx, s, n)
 			select {
 			case <-pulse:
@@ -121,14 +121,14 @@ func (r *Replica) poll(leading context.Context, s *standing, n *storageNode) {
 	report.NodeReport, _ = n.Report(ctx) // status says that it does not answer
 	if leading.Err() == nil {
 		n.report.Store(&report)
-		ring(r.news)
+		r.news.Ring()
 	}
 }
 
 // awaitLeaving waits until no set lists a server that has been removed, so that its disk is no longer needed.
 func (r *Replica) awaitLeaving(ctx context.Context, id uint64) error {
 	for {
-		pulse := r.pulse.wait()
+		pulse := r.pulse.Wait()
 		views, err := r.viewSets(r.standing.Load())
 		if err != nil || !slices.ContainsFunc(views, func(v sets.View) bool { return v.OnServers && lists(v, id) }) {
 			return err

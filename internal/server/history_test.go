@@ -99,7 +99,7 @@ func (c *historyCluster) start(n *local.Node) {
 	for _, s := range c.layout.Servers {
 		node.Members = append(node.Members, s.Member())
 	}
-	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Store: c.options, Limits: replica.Limits{WindowBytes: 32 << 10}})
+	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: c.options, Limits: replica.Limits{WindowBytes: 32 << 10}})
 	c.check(err)
 	c.running[n] = s
 }

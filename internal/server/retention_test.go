@@ -18,7 +18,7 @@ import (
 func (c *setsCluster) startStorageIn(dir string, ids ...uint64) {
 	for _, id := range ids {
 		node := server.Node{Cluster: c.layout.ID, Members: c.seeds, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id)}
-		n, err := server.StartStorage(server.StorageConfig{Node: node, ID: id, PeerAddr: c.member(id).PeerAddr, Dir: fmt.Sprint(dir, "/", id), Store: c.options})
+		n, err := server.StartStorage(server.StorageConfig{Node: node, ID: id, PeerAddr: c.member(id).PeerAddr, Dir: fmt.Sprint(dir, "/", id), Storage: c.options})
 		c.check(err)
 		c.nodes[id] = n
 	}

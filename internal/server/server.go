@@ -21,7 +21,7 @@ type Config struct {
 	Dir string
 	// WitnessDir is a folder in memory, outside Dir. It defaults to one under /dev/shm.
 	WitnessDir string
-	Store      storage.Options
+	Storage    storage.Options
 	// FS and Witness, if set, take the place of Dir and WitnessDir. The caller gives them to one server at a time.
 	FS, Witness disk.FS
 	Limits      replica.Limits
@@ -101,7 +101,7 @@ func Start(c Config) (_ *Server, err error) {
 	network := c.network(self)
 	undo.addFunc(network.Close)
 	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness,
-		Net: network, Clock: c.Clock, Logger: c.Logger, Store: c.Store, Limits: c.Limits})
+		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits})
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,7 @@ func (c *setsCluster) member(id uint64) driftproof.StorageNode {
 func (c *setsCluster) startStorage(ids ...uint64) {
 	for _, id := range ids {
 		node := server.Node{Cluster: c.layout.ID, Members: c.seeds, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id)}
-		n, err := server.StartStorage(server.StorageConfig{Node: node, ID: id, PeerAddr: c.member(id).PeerAddr, Dir: c.t.TempDir(), Store: c.options})
+		n, err := server.StartStorage(server.StorageConfig{Node: node, ID: id, PeerAddr: c.member(id).PeerAddr, Dir: c.t.TempDir(), Storage: c.options})
 		c.check(err)
 		c.nodes[id] = n
 	}

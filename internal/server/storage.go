@@ -23,7 +23,7 @@ type StorageConfig struct {
 	ID       uint64
 	PeerAddr string
 	Dir      string
-	Store    storage.Options
+	Storage  storage.Options
 	// FS, if set, takes the place of Dir.
 	FS disk.FS
 }
@@ -77,7 +77,7 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 	self := &pb.Member{Id: c.ID, PeerAddr: c.PeerAddr}
 	network := c.network(self)
 	undo.addFunc(network.Close)
-	node, err := storage.Open(storage.Config{ID: c.ID, FS: files, Clock: c.Clock, Logger: c.Logger, Net: network, Options: c.Store})
+	node, err := storage.Open(storage.Config{ID: c.ID, FS: files, Clock: c.Clock, Logger: c.Logger, Net: network, Options: c.Storage})
 	if err != nil {
 		return nil, err
 	}

@@ -133,7 +133,7 @@ func (c *oldCluster) startAll() (failure error) {
 	for i := range c.Doors {
 		node.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", i+1)
 		s, err := server.Start(server.Config{Node: node, ID: uint64(i + 1), FS: c.disks[i], Witness: c.witnesses[i],
-			Store: storage.Options{FanIn: 3, Bucket: archive.Folder{FS: c.bucket, Dir: c.Cluster}}})
+			Storage: storage.Options{FanIn: 3, Bucket: archive.Folder{FS: c.bucket, Dir: c.Cluster}}})
 		if failure = errors.Join(failure, err); err == nil {
 			c.servers = append(c.servers, s)
 		}

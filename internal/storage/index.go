@@ -101,7 +101,7 @@ func (s *set) fetchNamed(ctx context.Context, name wire.BundleName, sum uint64, 
 
 func (s *set) bundlesWritten() {
 	if s.awaitsBundle.Load() {
-		s.toIndex.ring()
+		s.toIndex.Ring()
 	}
 }
 
@@ -117,7 +117,7 @@ type indexer struct {
 
 func (s *set) indexAll() {
 	x := indexer{set: s}
-	for s.toIndex.wait(s.ctx) {
+	for s.toIndex.Wait(s.ctx) {
 		for x.step() && s.ctx.Err() == nil {
 			continue
 		}
@@ -156,7 +156,7 @@ func (x *indexer) step() bool {
 		} else if len(w.Unindexed()) == 0 {
 			w.passed.Store(false)
 		}
-		x.toPlan.ring()
+		x.toPlan.Ring()
 		return true
 	}
 	x.behindSince.Store(0)
@@ -244,7 +244,7 @@ func (x *indexer) pause(d time.Duration, done func() bool) {
 	defer cancel()
 	x.awaitsBundle.Store(true)
 	defer x.awaitsBundle.Store(false)
-	for !done() && x.toIndex.wait(ctx) {
+	for !done() && x.toIndex.Wait(ctx) {
 		continue
 	}
 }

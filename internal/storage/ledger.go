@@ -87,7 +87,7 @@ func (s *set) feed(u *pb.LedgerUpdate) bool {
 		s.publish()
 	}
 	if len(u.GetVerdicts()) > 0 {
-		s.toIndex.ring()
+		s.toIndex.Ring()
 	}
 	return true
 }

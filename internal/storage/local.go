@@ -42,7 +42,7 @@ func (s *set) await(ctx context.Context, patience time.Duration, reached func() 
 	defer stalled.Stop()
 	err := turns.Aside(ctx, func() error {
 		for {
-			moved, news := s.visible.moved.wait(), s.news.wait()
+			moved, news := s.visible.moved.Wait(), s.news.Wait()
 			if reached() {
 				return nil
 			}

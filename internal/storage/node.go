@@ -27,6 +27,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/window"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/turns"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -74,7 +75,7 @@ type Node struct {
 	archive *archive.Archive // nil if there is no Bucket
 	cache   *window.Cache
 	readers *turns.Scheduler[uint64]
-	changed bell
+	changed wake.Bell
 	// idle frees the memory for sorting once the node has not sorted for a while.
 	idle clock.Timer
 
@@ -102,7 +103,7 @@ func Open(cfg Config) (*Node, error) {
 	cfg.FanIn, cfg.ScrubPause = cmp.Or(cfg.FanIn, 16), cmp.Or(cfg.ScrubPause, 10*time.Minute)
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	n := &Node{cfg: cfg, blobs: cfg.Blobs, peers: rpc.Client{Net: cfg.Net, Clock: cfg.Clock, Service: transport.Storage}, cache: window.NewCache(),
-		readers: turns.New[uint64](cfg.Clock, max(cfg.Cores/2, 1)), changed: newBell(),
+		readers: turns.New[uint64](cfg.Clock, max(cfg.Cores/2, 1)), changed: wake.NewBell(),
 		sets: map[wire.SetID]*set{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	if n.blobs == nil {
@@ -174,7 +175,7 @@ func (n *Node) Close() error {
 // drawIncarnation makes the node's earlier receipts worthless, once the leader has committed the new one.
 func (n *Node) drawIncarnation() {
 	n.incarnation.Store(rand.Uint64() | 1) //nolint:gosec // it need only differ from the last
-	n.changed.ring()
+	n.changed.Ring()
 }
 
 // current reports whether a ledger that has reached an index is no older than anything on the node's disk.

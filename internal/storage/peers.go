@@ -89,7 +89,7 @@ func (s *set) list(ctx context.Context, req *pb.ListRuns) *pb.RunList {
 	ctx, cancel := clock.WithTimeout(ctx, s.cfg.Clock, watchFor)
 	defer cancel()
 	for {
-		news := s.news.wait()
+		news := s.news.Wait()
 		list := s.listNow(req)
 		if list.GetSum() != req.GetKnownSum() || ctx.Err() != nil {
 			return list
@@ -187,7 +187,7 @@ func (s *set) follow(ctx context.Context, w *watch) {
 		}
 		s.mu.Unlock()
 		if changed {
-			s.toPlan.ring()
+			s.toPlan.Ring()
 		}
 		if err != nil {
 			_ = clock.Sleep(ctx, s.cfg.Clock, watchRetry)

@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 
 // repairs are the runs that failed to read.
 type repairs struct {
-	wake bell
+	wake wake.Bell
 
 	mu       sync.Mutex
 	suspects map[catalog.Run]bool
@@ -52,12 +53,12 @@ func (s *set) suspect(failed *run.Error) {
 		s.repairs.suspects = map[catalog.Run]bool{}
 	}
 	s.repairs.suspects[r] = true
-	s.repairs.wake.ring()
+	s.repairs.wake.Ring()
 }
 
 // repair replaces damaged runs by peers' copies, for as long as the set is open.
 func (s *set) repair() {
-	for s.repairs.wake.wait(s.ctx) {
+	for s.repairs.wake.Wait(s.ctx) {
 		for pause := firstRepairRetry; s.problems.report(repairing, s.repairAll()) != nil; pause = min(2*pause, lastRepairRetry) {
 			if clock.Sleep(s.ctx, s.cfg.Clock, pause) != nil {
 				return

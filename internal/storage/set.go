@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -41,9 +42,9 @@ type set struct {
 	// Every verdict through visible has been indexed, or is left to a run. The watermark changes under mu.
 	visible watermark
 	// news fires when the layout or the work under way changes.
-	news signal
+	news wake.Signal
 	// toIndex wakes the indexer, and toPlan the planner.
-	toIndex, toPlan bell
+	toIndex, toPlan wake.Bell
 	// damaged says that a bundle has been found missing since the planner last looked.
 	damaged atomic.Bool
 
@@ -70,8 +71,8 @@ type layout struct {
 
 func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
-	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: newBell(), toPlan: newBell(),
-		problems: problems{logger: logger}, repairs: repairs{wake: newBell()}}
+	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(),
+		problems: problems{logger: logger}, repairs: repairs{wake: wake.NewBell()}}
 	s.resting, s.watched = map[plan.Task]clock.Instant{}, map[uint64]*watch{}
 	s.layout.Store(new(layout))
 	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
@@ -111,9 +112,9 @@ func (s *set) publish() {
 		l.runs, _ = s.chain.Judge(s.catalog.Runs())
 	}
 	s.layout.Store(l)
-	s.news.fire()
-	s.toPlan.ring()
-	s.toIndex.ring()
+	s.news.Fire()
+	s.toPlan.Ring()
+	s.toIndex.Ring()
 }
 
 func (s *set) runsChanged() {

@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -426,7 +427,7 @@ func TestADoorAndALeaderReachANodeOverTheNetwork(t *testing.T) {
 	h.windowWeight = 1 << 30
 	h.grow(50)
 	receipts, up := make(chan wire.Receipt, 100), make(chan struct{}, 1)
-	link := NewLink(n.net, clock.System{}, n.member, LinkEvents{Up: bell(up).ring, Receipt: func(_ wire.BundleName, r wire.Receipt) { receipts <- r }})
+	link := NewLink(n.net, clock.System{}, n.member, LinkEvents{Up: wake.Bell(up).Ring, Receipt: func(_ wire.BundleName, r wire.Receipt) { receipts <- r }})
 	defer link.Close()
 	<-up
 	// The node takes on a second set, in a folder of its own.

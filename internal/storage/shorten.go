@@ -51,7 +51,7 @@ func (j job) releasedStart(r catalog.Run, h *catalog.Handle) ([]*catalog.Draft, 
 
 func (j job) awaitVisible(index uint64) error {
 	for {
-		moved := j.visible.moved.wait()
+		moved := j.visible.moved.Wait()
 		if j.visible.index.Load() >= index {
 			return nil
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 const (
@@ -50,20 +51,20 @@ type running struct {
 }
 
 func (s *set) planAll() {
-	tick := s.cfg.Clock.AfterFunc(planEvery, s.toPlan.ring)
+	tick := s.cfg.Clock.AfterFunc(planEvery, s.toPlan.Ring)
 	defer tick.Stop()
-	dropping := newBell()
+	dropping := wake.NewBell()
 	var below atomic.Uint64
 	var short atomic.Bool
 	s.tasks.Go(func() { // a stalled disk must not hold up decisions
-		for dropping.wait(s.ctx) {
+		for dropping.Wait(s.ctx) {
 			short.Store(!s.hasRoom(shortOfSpace))
 			_ = s.problems.report(droppingLog, s.log.Drop(below.Load(), !short.Load()))
 		}
 	})
-	for s.toPlan.wait(s.ctx) {
+	for s.toPlan.Wait(s.ctx) {
 		below.Store(s.planOnce(short.Load()))
-		dropping.ring()
+		dropping.Ring()
 		tick.Reset(planEvery)
 	}
 }
@@ -86,7 +87,7 @@ func (s *set) planOnce(short bool) uint64 {
 	p := plan.Decide(view)
 	if p.Sealable != s.sealable {
 		s.sealable = p.Sealable
-		s.node.changed.ring()
+		s.node.changed.Ring()
 	}
 	changed := p.Forget > 0
 	for _, c := range p.Learned {
@@ -114,7 +115,7 @@ func (s *set) planOnce(short bool) uint64 {
 	if changed {
 		s.publish()
 	} else if len(p.Start) > 0 {
-		s.news.fire()
+		s.news.Fire()
 	}
 	return p.DropBelow
 }

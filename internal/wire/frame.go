@@ -7,9 +7,13 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
+
+// Beat is how often a door probes each server. Both ends count the other's silence in beats.
+const Beat = 100 * time.Millisecond
 
 // A frame is: version u8, type u8, body length u32, CRC-32C of the type and body u32, body.
 const (

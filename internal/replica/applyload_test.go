@@ -8,7 +8,7 @@ import (
 )
 
 func TestApplyIsSwampedOnlyWhileItHardlyRests(t *testing.T) {
-	var s strain
+	var s applyLoad
 	var now clock.Instant
 	for _, c := range []struct {
 		rest, work time.Duration
