@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/disk"
 )
@@ -20,7 +22,7 @@ type usage struct {
 	// ServerCPU is by id, in seconds like the other three.
 	ServerCPU                        map[uint64]float64 `json:",omitempty"`
 	StorageCPU, GatewayCPU, FleetCPU float64
-	// Written is how many bytes the nodes sent to their disks.
+	// Written is how many bytes reached the disk that has the nodes' data.
 	Written uint64
 	// RSS and PeakRSS, which is since its start, are those of the largest node, in bytes.
 	RSS, PeakRSS uint64
@@ -31,8 +33,9 @@ type usage struct {
 // meter writes a usage for each second. Without /proc they are all zero. A process that is killed
 // takes the CPU time of its last part of a second with it.
 func (h *host) meter(ctx context.Context) {
-	processes, spent := h.own(allRoles...), map[int]spending{} // by pid
+	processes, spent := h.own(allRoles...), map[int]float64{} // by pid
 	seconds, started := int(h.scenario.Duration.Seconds()), false
+	var written uint64
 	for second := -1; second < seconds; second++ {
 		due := h.start().Add(time.Duration(second+1) * time.Second)
 		if due.Before(h.began) {
@@ -47,6 +50,10 @@ func (h *host) meter(ctx context.Context) {
 			pid, _ := p.state()
 			u.measure(p, pid, spent, count)
 		}
+		if len(h.own(serverRole, storageRole)) > 0 {
+			now := max(deviceWritten(h.data()), written)
+			u.Written, written = now-written, now
+		}
 		if count {
 			u.DiskBytes = folderBytes(h.data())
 		}
@@ -57,13 +64,7 @@ func (h *host) meter(ctx context.Context) {
 	}
 }
 
-// spending is what a process has used since its start.
-type spending struct {
-	cpu     float64
-	written uint64
-}
-
-func (u *usage) measure(p *process, pid int, spent map[int]spending, countFiles bool) {
+func (u *usage) measure(p *process, pid int, spent map[int]float64, countFiles bool) {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {
 		return
@@ -72,13 +73,8 @@ func (u *usage) measure(p *process, pid int, spent map[int]spending, countFiles 
 	if err != nil {
 		return
 	}
-	before, now := spent[pid], spending{cpu: stat.CPUTime()}
-	if p.role.hasDisk() {
-		io, _ := proc.IO() // not every kernel counts it
-		now.written = max(io.WriteBytes, before.written)
-	}
-	cpu := now.cpu - before.cpu
-	spent[pid], u.Written = now, u.Written+now.written-before.written
+	cpu := stat.CPUTime() - spent[pid]
+	spent[pid] = stat.CPUTime()
 	if countFiles {
 		files, _ := proc.FileDescriptorsLen()
 		u.OpenFiles = max(u.OpenFiles, files)
@@ -96,6 +92,24 @@ func (u *usage) measure(p *process, pid int, spent map[int]spending, countFiles 
 	}
 	status, _ := proc.NewStatus()
 	u.RSS, u.PeakRSS = max(u.RSS, status.VmRSS), max(u.PeakRSS, status.VmHWM)
+}
+
+// deviceWritten returns how many bytes anyone has written to the device that a folder is on, or 0 if it has none.
+// A process's own count is no use: with large pages in the cache, it takes a whole one for each small write.
+func deviceWritten(dir string) uint64 {
+	const sectorsWritten, sectorBytes = 6, 512
+	var st unix.Stat_t
+	if unix.Stat(dir, &st) != nil {
+		return 0
+	}
+	device := uint64(st.Dev) //nolint:unconvert // its type differs between systems
+	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+	fields := strings.Fields(string(text))
+	if len(fields) <= sectorsWritten {
+		return 0
+	}
+	sectors, _ := strconv.ParseUint(fields[sectorsWritten], 10, 64)
+	return sectors * sectorBytes
 }
 
 // filesystem names the type of the file system that a folder is on.
