@@ -58,6 +58,8 @@ const (
 	settledAfter           = 4 * time.Second
 	// outageGap is the longest that a client at a door with no leader waits between other doors.
 	outageGap = 2 * time.Second
+	// unhurriedGap outlasts the second after which a lost SYN is sent again.
+	unhurriedGap = time.Second
 )
 
 // Finder remembers a cluster's doors. It is safe for concurrent use.
@@ -225,6 +227,14 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
 	clk := f.config.Clock
+	if why == Unlisted || why == Uneven { // the client's door works, so each other gets time to answer
+		s.gap, s.firstHedge = unhurriedGap, longestHedge
+	}
+	for why == Unlisted && f.sheltered(from) {
+		if err := clock.Sleep(ctx, clk, time.Second); err != nil {
+			return nil, err
+		}
+	}
 	if err := clock.Sleep(ctx, clk, f.stayLeft(why)+rand.N(jitter)); err != nil {
 		return nil, err
 	}
@@ -248,6 +258,14 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		}
 	}
 	return c, nil
+}
+
+// sheltered reports whether the client is at a server while most gateways are missing. The rest could not carry the whole
+// fleet, and a client that fled from one to a server would only be sent back.
+func (f *Finder) sheltered(at string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Contains(f.servers, at) && f.losses.most(f.config.Clock.Now())
 }
 
 func (f *Finder) alternatives(from string, why Reason) []string {

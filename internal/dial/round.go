@@ -19,7 +19,7 @@ const (
 //
 // Gateways fail in groups, and the client's list of them is from before the failure. So it tries one,
 // and then the servers: most of them are up whenever the cluster works, and they have the true list.
-// From there it moves to a gateway at leisure. If most gateways were lost lately, it skips the one.
+// From there it moves to a gateway at leisure, once enough are up. While most gateways are missing, it skips the one.
 func shortRound(addrs, servers []string, mostLost bool) []string {
 	isServer := func(addr string) bool { return slices.Contains(servers, addr) }
 	others := slices.DeleteFunc(slices.Clone(addrs), isServer)
@@ -47,8 +47,8 @@ func (l *losses) note(before, after int, now clock.Instant) {
 		*l = losses{}
 	}
 	l.peak = max(l.peak, before)
-	l.halved, l.changedAt = l.halved || 2*after < l.peak, now
+	l.halved, l.changedAt = 2*after < l.peak, now
 }
 
-// most reports whether more than half of the doors were lost lately.
+// most reports whether more than half of the doors were lost lately, and are still missing.
 func (l *losses) most(now clock.Instant) bool { return l.halved && now.Sub(l.changedAt) <= lossesLast }

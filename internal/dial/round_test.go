@@ -71,17 +71,22 @@ func (c *largeCluster) dial(ctx context.Context, addr string) (net.Conn, error) 
 	return near, nil
 }
 
-// settle moves the client as the Go client would, until it has no reason to.
-func (c *largeCluster) settle(t *testing.T) {
-	for {
+// settle moves the client as the Go client would, for some time.
+func (c *largeCluster) settle(t *testing.T, lasts time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), lasts)
+	defer cancel()
+	for ctx.Err() == nil {
 		why := Dead
 		if !slices.Contains(c.dead, c.at) {
 			why = c.finder.Learn(c.welcome(c.at))
 		}
 		if why == "" {
-			return
+			<-ctx.Done()
+		} else if conn, err := c.finder.Another(ctx, c.at, why); err == nil {
+			c.at = conn.Addr
+			c.finder.Adopt(conn)
+			conn.Close()
 		}
-		move(t, c.finder, &c.at, why)
 	}
 }
 
@@ -92,10 +97,12 @@ func TestLosingMostGatewaysAndThenAllCostsAClientFiveDials(t *testing.T) {
 			for _, stage := range []struct {
 				dead  int
 				lasts time.Duration
-			}{{12, 35 * time.Second}, {16, 5 * time.Second}, {0, 0}} {
+			}{{12, 35 * time.Second}, {16, 5 * time.Second}, {0, 5 * time.Second}} {
 				c.dead = c.gateways[:stage.dead]
-				c.settle(t)
-				time.Sleep(stage.lasts)
+				c.settle(t, stage.lasts)
+				if slices.Contains(c.dead, c.at) {
+					t.Fatalf("the client is still at %s, which is dead", c.at)
+				}
 			}
 			if c.dials > 5 || !slices.Contains(c.gateways, c.at) {
 				t.Fatalf("the client is at %s after %d dials", c.at, c.dials)

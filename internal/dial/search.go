@@ -1,6 +1,7 @@
 package dial
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ type search struct {
 
 	needLeader, needListed bool
 	patience, longestGap   time.Duration
+	gap                    time.Duration // at first, if not firstGap
 	firstHedge             time.Duration // 0 gives a door that took the connection no more than the gap
 }
 
@@ -63,7 +65,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		failed  = failures{}
 		results = make(chan attempt)
 		due     = make(chan struct{}, 1)
-		gap     = firstGap
+		gap     = cmp.Or(s.gap, firstGap)
 		waited  time.Duration                 // from the latest attempt until timer fires
 		homely  = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
 	)
