@@ -45,11 +45,15 @@ func (m *Machine) applyHeads(e wire.Entry) {
 	l := m.ledger(uint32(h.Set))
 	if l == nil || !l.quorum.Met(h.Receipts) || !sets.Accepts(h.Name.Window, l.window()) || !l.hasRoom() {
 		m.refuseBundle()
-		return
+	} else {
+		m.applyBundle(e.Version, h.Set)
+		if v := m.recordAppends(l, h.EventBytes); v != nil {
+			v.Name, v.Sum = h.Name.AppendTo(make([]byte, 0, wire.BundleNameSize)), h.Sum
+			return
+		}
 	}
-	m.applyBundle(e.Version, h.Set)
-	if v := m.recordAppends(l, h.EventBytes); v != nil {
-		v.Name, v.Sum = h.Name.AppendTo(make([]byte, 0, wire.BundleNameSize)), h.Sum
+	if l != nil {
+		m.weighWaste(l, h.EventBytes+len(h.Bundle))
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	// A window is cut at this weight: its coded events, and what sorting needs for each event, ended range and verdict.
 	defaultWindowWeight                     = 256 << 20
 	eventWeight, endedWeight, verdictWeight = 32, 128, 2 << 10
-	// It is also cut once what voters keep of it is this large: the bundles that rode with their heads, and the numbers of parts.
+	// It is also cut once what voters keep of it is this large: the bundles that rode with their heads, the numbers of parts, and the places of skipped appends.
 	windowRiding = 16 << 20
 	// A set's bundles are refused while it has this many times either amount unsealed. Sealing takes a few
 	// seconds, so the first also bounds how many windows a set fills in that time.
@@ -176,7 +176,8 @@ func (m *Machine) cutIdle() {
 	since := func(ms int64) time.Duration { return m.clock.now - time.Duration(ms)*time.Millisecond }
 	for _, l := range m.ledgers {
 		weight := l.open().Weight
-		if weight > 0 && since(l.OpenedMs) >= windowAge || (weight >= someWeight || l.StoredBefore) && since(l.ActiveMs) >= windowPause {
+		due := weight > 0 && since(l.OpenedMs) >= windowAge || (weight >= someWeight || l.StoredBefore) && since(l.ActiveMs) >= windowPause
+		if due && l.hasRoom() {
 			m.verdict(l).Cut = true
 		}
 	}
@@ -223,10 +224,25 @@ func (m *Machine) weigh(l *ledger, v *pb.Verdict) {
 		l.OpenedMs = v.ServiceMs
 	}
 	w.Weight += uint64(m.out.Weight + len(v.Ended)/4*endedWeight + verdictWeight)
-	w.Riding, w.Stored = w.Riding+uint64(len(v.Body)+len(v.Parts)), w.Stored || v.Name != nil
+	w.Riding, w.Stored = w.Riding+uint64(len(v.Body)+len(v.Parts)+4*len(v.Skipped)), w.Stored || v.Name != nil
 	if v.Cut = v.Cut || w.Weight >= m.windowWeight || w.Riding >= windowRiding; v.Cut {
 		w.Cut, l.StoredBefore = v.Index, w.Stored
 		l.Windows, m.out.Sets = append(l.Windows, new(pb.SetRecord_Window)), true
+	}
+}
+
+// weighWaste counts a stored bundle that got no verdict. Its bytes leave the disks only as windows are sealed,
+// so it must fill them too. But a set that cannot seal is given no more of them.
+func (m *Machine) weighWaste(l *ledger, size int) {
+	w := l.open()
+	if w.Weight == 0 {
+		l.OpenedMs = m.clock.now.Milliseconds()
+	}
+	if w.Stored = true; w.Weight < m.windowWeight {
+		w.Weight += uint64(size)
+	}
+	if w.Weight >= m.windowWeight && l.hasRoom() {
+		m.verdict(l).Cut = true
 	}
 }
 

@@ -119,12 +119,12 @@ func TestVerdictsStayUntilAMajorityHasSealedThem(t *testing.T) {
 		t.Fatalf("the verdicts are %v", v)
 	}
 
-	// With two nodes away, the ledger grows to its bound and no further.
+	// With two nodes away, the ledger grows to its bound and no further. Both bundles above count toward that.
 	stored := 0
 	for ; f.heads(0, f.m.ledgers[0].window(), nodes(1, 2), f.nextAppend(0))[0] == wire.Stored; stored++ {
 		f.report(nodes(1, 2, 3), nodes(1))
 	}
-	if want := unsealedWindows*defaultWindowWeight/(8<<20) - 1; stored != want || f.m.SetState(0).Sealed != Origin {
+	if want := unsealedWindows*defaultWindowWeight/(8<<20) - 2; stored != want || f.m.SetState(0).Sealed != Origin {
 		t.Fatalf("%d bundles were taken, want %d; sealed through %d", stored, want, f.m.SetState(0).Sealed)
 	}
 	f.twin = reload(t, snapshotOf(f.m))

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func (f *fleet) fenced(id wire.ShardID) wire.Append {
+	a := f.nextAppend(id)
+	a.Token++
+	return a
+}
+
+// Storage nodes drop a bundle only once the window that it names and the next are sealed.
+func TestBundlesThatNeverCountStillLeaveTheDisks(t *testing.T) {
+	for name, stored := range map[string]int{"fenced": 3, "refused": 1} {
+		f := startSets(t)
+		l := f.m.ledgers[0]
+		first := l.window()
+		for range 2 * defaultWindowWeight / (8 << 20) {
+			f.heads(0, l.window(), nodes(1, 2, 3)[:stored], f.fenced(0))
+		}
+		if l.window() < first+2 {
+			t.Errorf("%s: two windows' worth of bundles ended %d windows", name, l.window()-first)
+		}
+		for range 2 * someWeight / (8 << 20) {
+			f.heads(0, l.window(), nodes(1, 2, 3)[:stored], f.fenced(0))
+		}
+		last := l.window()
+		for began := f.m.ServiceTime(); f.m.ServiceTime() < began+2*windowPause+time.Second; {
+			f.apply(wire.TickEntry(wire.TickCap))
+		}
+		if l.window() != last+2 {
+			t.Errorf("%s: a pause ended %d windows, want 2", name, l.window()-last)
+		}
+	}
+}
+
+func TestRefusedBundlesAddNoWindowsToASetThatCannotSeal(t *testing.T) {
+	f := startSets(t)
+	l := f.m.ledgers[0]
+	waste := func() {
+		for range 2 * unsealedWindows * defaultWindowWeight / (8 << 20) {
+			f.heads(0, l.window(), nodes(1, 2, 3), f.fenced(0))
+			f.apply(wire.TickEntry(wire.TickCap))
+		}
+	}
+	waste()
+	full := l.window()
+	if waste(); l.hasRoom() || l.window() != full {
+		t.Errorf("it got %d more windows, and room is %v", l.window()-full, l.hasRoom())
+	}
+	f.report(nodes(1, 2, 3), nodes(1, 2, 3))
+	if !l.hasRoom() {
+		t.Error("sealing made no room")
+	}
+}
+
+func TestTheListsOfSkippedAppendsCountTowardAWindow(t *testing.T) {
+	const skipped = 1 << 14
+	f := startSets(t)
+	f.twin = nil
+	l := f.m.ledgers[0]
+	first := l.window()
+	for range windowRiding / (4 * skipped) {
+		var b wire.BundleBuilder
+		counted, fenced := f.nextAppend(0), f.fenced(0)
+		for b.Add(&counted, nil); b.Len() <= skipped; {
+			b.Add(&fenced, nil)
+		}
+		h := wire.Heads{Name: wire.BundleName{Window: first, Count: f.index}, EventBytes: b.Len(), Receipts: sets.Receipts(nodes(1, 2)), Bundle: b.AppendHeads(nil)}
+		f.apply(h.AppendEntry(nil, 0))
+	}
+	if l.window() != first+1 {
+		t.Errorf("voters keep %d MiB of such lists, and %d windows have ended", windowRiding>>20, l.window()-first)
+	}
+}
