@@ -103,6 +103,9 @@ var shorthands = map[string]string{
 	"payload": "traffic", "incompressible": "traffic", "preload": "traffic",
 }
 
+// maxKeyParts is more than any key has. Writing a file whose tables lie thousands deep would take minutes.
+const maxKeyParts = 16
+
 // override returns the file with one key set. A value that is not TOML is taken as a string.
 func override(data []byte, assignment string) ([]byte, error) {
 	key, text, ok := strings.Cut(assignment, "=")
@@ -114,6 +117,9 @@ func override(data []byte, assignment string) ([]byte, error) {
 		parsed.V = text
 	}
 	path := strings.Split(key, ".")
+	if len(path) > maxKeyParts {
+		return nil, fmt.Errorf("no key has %d parts", len(path))
+	}
 	if table, ok := shorthands[path[0]]; ok {
 		path = append([]string{table}, path...)
 	} else if field, ok := strings.CutPrefix(key, "expect."); ok {
