@@ -109,6 +109,7 @@ func (l *appendLane) offer(from *sender, appends []tagged, size int) wire.Status
 
 func (s *storageSets) link(m *pb.SetMember) *nodeLink {
 	n := &nodeLink{addr: m.GetPeerAddr()}
+	n.missed.Store(true) // it may come up before the layout that has it is stored
 	n.Link = storage.NewLink(s.door.cfg.Net, s.door.cfg.Clock, m, storage.LinkEvents{
 		Receipt: func(name wire.BundleName, r wire.Receipt) {
 			if lanes := s.lanes(); name.Door-s.id < uint64(len(lanes)) {
