@@ -37,8 +37,20 @@ In those three runs Go took 5.7 to 6.7, 1.2 to 1.3 and 0.5 to 0.7 µs. At the pa
 | JSON, with our own parser | 2.3 to 3.6 | 3.3 to 4.0 |
 
 So the stream meets the target and single calls partly miss it. They ran at a quarter to an eighth of Go's rate, at which each event carries more of
-the fixed costs; we did not measure Go at that rate. Both parsers take only the usual spelling and leave the rest to the library, and fuzz tests
-compare them with it.
+the fixed costs. So we later added a Go sender that also waits for each round of 1,000 events. In two runs, at a load average of 160 to 280:
+
+| `AppendMany` | 1 event a batch | 100 events a batch |
+| --- | --- | --- |
+| gRPC, over Go that waits for each round | 1.8 to 1.9 | 1.9 to 2.0 |
+| JSON, over the same | 2.3 to 2.5 | 2.1 to 2.2 |
+| gRPC, over Go that does not wait | 2.5 | 3.1 |
+| JSON, over the same | 3.2 to 3.5 | 3.3 to 3.6 |
+
+Waiting alone costs Go 1.4 to 1.7 times as much. So a single call is within the target beside a Go sender that behaves alike, and partly outside it beside
+one that streams. No code changed for these figures.
+
+Both parsers take only the usual spelling and leave the rest to the library, and fuzz tests compare them with it. The binary one also takes saves and
+a block's parts: 1,000 parts cost 28 allocations in place of 4,014, and 0.69 of the time in one run. In JSON those are still left to the library.
 
 ## What was wrong at first
 

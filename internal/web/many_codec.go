@@ -29,7 +29,7 @@ func (binaryCodec) Unmarshal(data []byte, m any) error {
 	return proto.Unmarshal(data, m.(proto.Message))
 }
 
-// The tags of AppendManyRequest's and Batch's fields, each of which is one byte.
+// The tags of the fields of AppendManyRequest, Batch and Part, each of which is one byte.
 const (
 	sessionTag = 1<<3 | byte(protowire.BytesType)
 	batchTag   = 2<<3 | byte(protowire.BytesType)
@@ -39,6 +39,11 @@ const (
 	seqTag    = 3<<3 | byte(protowire.VarintType)
 	eventTag  = 4<<3 | byte(protowire.BytesType)
 	cursorTag = 5<<3 | byte(protowire.BytesType)
+	saveTag   = 6<<3 | byte(protowire.VarintType)
+	partTag   = 7<<3 | byte(protowire.BytesType)
+
+	poolIndexTag = 1<<3 | byte(protowire.VarintType)
+	partEventTag = 2<<3 | byte(protowire.BytesType)
 )
 
 // nextField splits off a field that is a number or bytes. The tag is 0 if the field is cut short.
@@ -78,6 +83,7 @@ func parseMany(data []byte, req *pb.AppendManyRequest) bool {
 	}
 	batches, shards, events := make([]pb.Batch, count), make([]uint32, count), make([][]byte, 0, count)
 	req.Batches = make([]*pb.Batch, 0, count)
+	var parts partParser
 	for len(data) > 0 {
 		var tag byte
 		var fields []byte
@@ -100,6 +106,14 @@ func parseMany(data []byte, req *pb.AppendManyRequest) bool {
 				events = append(events, value)
 			case cursorTag:
 				b.Cursor = value
+			case saveTag:
+				b.Save = number
+			case partTag:
+				part := parts.parse(value)
+				if part == nil {
+					return false
+				}
+				b.Parts = append(b.Parts, part)
 			default:
 				return false
 			}
@@ -107,4 +121,37 @@ func parseMany(data []byte, req *pb.AppendManyRequest) bool {
 		b.Events, req.Batches = events[first:], append(req.Batches, b)
 	}
 	return true
+}
+
+// partParser allocates for many parts at once, since a block's batch often has one for each event.
+type partParser struct {
+	free []parsedPart
+	made int
+}
+
+type parsedPart struct {
+	pb.Part
+	index uint32
+	event [1][]byte
+}
+
+// parse returns nil for a part that is unusual or wrong.
+func (p *partParser) parse(fields []byte) *pb.Part {
+	if len(p.free) == 0 {
+		p.free = make([]parsedPart, min(p.made+1, 256))
+	}
+	part := &p.free[0]
+	p.free, p.made, part.Events = p.free[1:], p.made+1, part.event[:0]
+	for len(fields) > 0 {
+		tag, number, value, rest := nextField(fields)
+		switch fields = rest; tag {
+		case poolIndexTag:
+			part.index, part.PoolIndex = uint32(number&math.MaxUint32), &part.index
+		case partEventTag:
+			part.Events = append(part.Events, value)
+		default:
+			return nil
+		}
+	}
+	return &part.Part
 }

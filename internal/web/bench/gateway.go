@@ -71,21 +71,26 @@ func (l load) names() (names []string) {
 // A sender takes its leases, and returns what sends the load.
 type sender func(context.Context, load) (func() error, error)
 
-func goSender(client *driftproof.Client) sender {
+// goSender waits for each round before the next, as a caller of AppendMany does, unless it is streamed.
+func goSender(client *driftproof.Client, streamed bool) sender {
 	return func(ctx context.Context, l load) (func() error, error) {
 		session, err := client.Session(ctx)
 		if err != nil {
 			return nil, err
 		}
 		leases, err := session.AcquireAll(ctx, l.names()...)
-		return func() error {
-			err := l.each(ctx, func(i int, events [][]byte) error { return leases[i].Send(ctx, nil, events...) }, func() error { return nil })
-			for _, lease := range leases {
-				if err == nil {
-					_, err = lease.Flush(ctx)
-				}
+		flush := func() (err error) {
+			for i := 0; i < len(leases) && err == nil; i++ {
+				_, err = leases[i].Flush(ctx)
 			}
 			return err
+		}
+		endRound := flush
+		if streamed {
+			endRound = func() error { return nil }
+		}
+		return func() error {
+			return errors.Join(l.each(ctx, func(i int, events [][]byte) error { return leases[i].Send(ctx, nil, events...) }, endRound), flush())
 		}, err
 	}
 }
@@ -180,7 +185,8 @@ func measureGateway(ctx context.Context, gateway *local.Node) error {
 		name string
 		sender
 	}
-	all := []named{{"Go", goSender(client)}, {"gRPC AppendStream", webSender(grpc, true)}, {"gRPC AppendMany", webSender(grpc, false)}, {"JSON AppendMany", webSender(json, false)}}
+	all := []named{{"Go", goSender(client, true)}, {"gRPC AppendStream", webSender(grpc, true)},
+		{"Go, a round at a time", goSender(client, false)}, {"gRPC AppendMany", webSender(grpc, false)}, {"JSON AppendMany", webSender(json, false)}}
 	clients := []named{all[0]}
 	for line := range strings.FieldsFuncSeq(*drivers, func(r rune) bool { return r == ',' }) {
 		clients = append(clients, named{line, driverSender(line, gateway.Door)})
