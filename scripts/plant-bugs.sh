@@ -4,6 +4,7 @@
 #
 #   scripts/plant-bugs.sh [NAME...]   runs the checks of these bugs, or of all
 #   scripts/plant-bugs.sh --apply     only sees that every patch still applies
+#   scripts/plant-bugs.sh --build     only sees that every patch still applies and compiles
 #
 # A check that fails without any bug would pass for a catch, so run `go test ./...` first.
 set -euo pipefail
@@ -43,9 +44,9 @@ catches() {
   fi
 }
 
-only_apply=false
-if [ "${1:-}" = --apply ]; then
-  only_apply=true
+only=
+if [ "${1:-}" = --apply ] || [ "${1:-}" = --build ]; then
+  only=$1
   shift
 fi
 names=("$@")
@@ -53,7 +54,11 @@ names=("$@")
 missed=0
 for name in "${names[@]}"; do
   plant "scripts/bugs/$name.patch"
-  $only_apply && continue
+  if [ "$only" = --build ]; then
+    sed -n 's|^+++ b/|./|p' "scripts/bugs/$name.patch" | xargs dirname | xargs go build -overlay "$work/overlay.json" ||
+      { echo "scripts/bugs/$name.patch no longer compiles: make it again" >&2; exit 2; }
+  fi
+  [ -z "$only" ] || continue
   while read -r kind target; do
     rm -f "$work/report.json"
     if ! found=$(catches "$kind" "$target" </dev/null); then
