@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/wake"
 )
 
 const (
@@ -64,17 +65,12 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		untried = round
 		failed  = failures{}
 		results = make(chan attempt)
-		due     = make(chan struct{}, 1)
+		due     = wake.NewBell()
 		gap     = cmp.Or(s.gap, firstGap)
 		waited  time.Duration                 // from the latest attempt until timer fires
 		homely  = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
 	)
-	timer := s.finder.config.Clock.AfterFunc(time.Hour, func() {
-		select {
-		case due <- struct{}{}:
-		default:
-		}
-	})
+	timer := s.finder.config.Clock.AfterFunc(time.Hour, due.Ring)
 	defer timer.Stop()
 	next := func() {
 		if len(untried) == 0 {

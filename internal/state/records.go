@@ -22,7 +22,7 @@ type counts struct{ keys, rules, runs, slots, subjects uint64 }
 func (m *Machine) appendHead(b []byte) []byte {
 	c, t := &m.clock, &m.totals
 	b = varint.Append(b, m.index, uint64(m.drift), uint64(m.floor), m.tickets,
-		uint64(c.now), uint64(c.grace), uint64(c.linger), uint64(c.gap),
+		uint64(c.now), uint64(c.grace), uint64(c.holdover), uint64(c.gap),
 		t.Grants, t.Revokes, t.Expired, t.Appends, t.Fenced, t.Events,
 		uint64(len(m.keys.all)), uint64(len(m.rules)), uint64(len(m.archive)), uint64(len(m.sessions)-1),
 		uint64(m.shardCount), uint64(len(m.pools)))

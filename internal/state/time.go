@@ -15,26 +15,26 @@ const (
 	maxGrace     = 30 * time.Second
 	// graceRefill is how many times slower grace comes back than it is spent.
 	graceRefill = 10
-	// graceLinger keeps time still after the first workers return, while the rest reconnect.
-	graceLinger = 3 * time.Second
+	// graceHoldover keeps time still after the first workers return, while the rest reconnect.
+	graceHoldover = 3 * time.Second
 )
 
 // serviceClock is service time: the sum of the leaders' ticks, less those that fell in a grace.
 type serviceClock struct {
-	now    time.Duration // only grows
-	grace  time.Duration // what is left of it
-	linger time.Duration // above zero while the fleet is silent, and shortly after
+	now      time.Duration // only grows
+	grace    time.Duration // what is left of it
+	holdover time.Duration // above zero while the fleet is silent, and shortly after
 	// gap is the last service time at which it may have fallen behind the leader's clock.
 	gap time.Duration
 }
 
 func (c *serviceClock) tick(d time.Duration, silent bool) {
-	c.linger = max(c.linger-d, 0)
+	c.holdover = max(c.holdover-d, 0)
 	if silent {
-		c.linger = graceLinger
+		c.holdover = graceHoldover
 	}
 	var spent time.Duration
-	if c.linger > 0 {
+	if c.holdover > 0 {
 		spent = min(d, c.grace)
 		c.grace -= spent
 	} else {
@@ -45,7 +45,7 @@ func (c *serviceClock) tick(d time.Duration, silent bool) {
 	}
 }
 
-func (c *serviceClock) inGrace() bool { return c.linger > 0 && c.grace > 0 }
+func (c *serviceClock) inGrace() bool { return c.holdover > 0 && c.grace > 0 }
 
 // HasSessions reports whether any session is open.
 func (m *Machine) HasSessions() bool { return len(m.bySecret) > 0 }
