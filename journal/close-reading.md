@@ -22,6 +22,8 @@ answer, leak, hang or grow without bound. Each suspicion got a test that had to 
 
 **Bundles with no verdict.** A verdict for each would have been simplest, but costs the voters memory for nothing, and a timer is against the design's rules.
 So they only add weight. While a set is at its bound they add no windows, and nor does a pause: a set that cannot seal would otherwise get one every five seconds.
+The first version also weighed bundles that were refused for naming an old window. With two windows' worth queued at the leader, those would have ended the windows
+that the next ones named, and nothing would have counted. They need no further cut to be dropped, and so weigh nothing.
 
 **Readers.** Raising 64 only moves the edge. Letting readers wait in the middle of a turn has no bound on memory, since each may hold half a page by then.
 So a reader takes its place before its turn, when it holds nothing. Feeds, and streams that have lain in two such sets, share one more queue.

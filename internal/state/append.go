@@ -52,7 +52,7 @@ func (m *Machine) applyHeads(e wire.Entry) {
 			return
 		}
 	}
-	if l != nil {
+	if l != nil && sets.Accepts(h.Name.Window, l.window()) { // an older one needs no further cut to be dropped
 		m.weighWaste(l, h.EventBytes+len(h.Bundle))
 	}
 }

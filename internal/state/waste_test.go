@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func (f *fleet) fenced(id wire.ShardID) wire.Append {
-	a := f.nextAppend(id)
+func (f *fleet) fenced() wire.Append {
+	a := f.nextAppend(0)
 	a.Token++
 	return a
 }
@@ -21,13 +21,13 @@ func TestBundlesThatNeverCountStillLeaveTheDisks(t *testing.T) {
 		l := f.m.ledgers[0]
 		first := l.window()
 		for range 2 * defaultWindowWeight / (8 << 20) {
-			f.heads(0, l.window(), nodes(1, 2, 3)[:stored], f.fenced(0))
+			f.heads(0, l.window(), nodes(1, 2, 3)[:stored], f.fenced())
 		}
 		if l.window() < first+2 {
 			t.Errorf("%s: two windows' worth of bundles ended %d windows", name, l.window()-first)
 		}
 		for range 2 * someWeight / (8 << 20) {
-			f.heads(0, l.window(), nodes(1, 2, 3)[:stored], f.fenced(0))
+			f.heads(0, l.window(), nodes(1, 2, 3)[:stored], f.fenced())
 		}
 		last := l.window()
 		for began := f.m.ServiceTime(); f.m.ServiceTime() < began+2*windowPause+time.Second; {
@@ -44,7 +44,7 @@ func TestRefusedBundlesAddNoWindowsToASetThatCannotSeal(t *testing.T) {
 	l := f.m.ledgers[0]
 	waste := func() {
 		for range 2 * unsealedWindows * defaultWindowWeight / (8 << 20) {
-			f.heads(0, l.window(), nodes(1, 2, 3), f.fenced(0))
+			f.heads(0, l.window(), nodes(1, 2, 3), f.fenced())
 			f.apply(wire.TickEntry(wire.TickCap))
 		}
 	}
@@ -67,7 +67,7 @@ func TestTheListsOfSkippedAppendsCountTowardAWindow(t *testing.T) {
 	first := l.window()
 	for range windowRiding / (4 * skipped) {
 		var b wire.BundleBuilder
-		counted, fenced := f.nextAppend(0), f.fenced(0)
+		counted, fenced := f.nextAppend(0), f.fenced()
 		for b.Add(&counted, nil); b.Len() <= skipped; {
 			b.Add(&fenced, nil)
 		}
@@ -76,5 +76,20 @@ func TestTheListsOfSkippedAppendsCountTowardAWindow(t *testing.T) {
 	}
 	if l.window() != first+1 {
 		t.Errorf("voters keep %d MiB of such lists, and %d windows have ended", windowRiding>>20, l.window()-first)
+	}
+}
+
+// Were they to end windows, a long queue of bundles would keep all that join it too late to count.
+func TestBundlesThatComeTooLateEndNoWindow(t *testing.T) {
+	f := startSets(t)
+	f.sealAll()
+	f.sealAll()
+	l := f.m.ledgers[0]
+	open := l.window()
+	for range 2 * defaultWindowWeight / (8 << 20) {
+		f.wantStatus("two windows late", wire.Busy, 0, open-2, nodes(1, 2, 3), 0)
+	}
+	if l.window() != open {
+		t.Errorf("they ended %d windows", l.window()-open)
 	}
 }
