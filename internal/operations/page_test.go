@@ -62,7 +62,7 @@ func browse(t *testing.T, url string) browser {
 	b := browser{t, fmt.Sprintf("http://127.0.0.1:%d", port)}
 	eventually(t, func() error { return b.try(http.MethodGet, "/status", nil, nil) })
 	args := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--window-size=1200,990", "--user-data-dir=" + t.TempDir()}
+		"--disable-component-update", "--disable-sync", "--window-size=1200,1150", "--user-data-dir=" + t.TempDir()}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox")
 	}
@@ -118,6 +118,7 @@ func TestPageUnderLoad(t *testing.T) {
 	b.sees("#gateways", "and 1 gateway$")
 	b.sees("#members", `(?s)^1\t.*\n2\t.*\n3\t`)
 	b.sees("#members", "leader")
+	b.sees("#pools", "^none\t{6}") // an empty table's row has a cell for each column
 	b.sees("#rate", "^[1-9]")
 	b.sees("#p99", `\d ms`)
 	b.sees("#hot", `^scans/17\t\d`)

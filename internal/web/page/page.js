@@ -46,7 +46,9 @@ function cursorText(base64) {
 
 /** @param {string} id @param {string[][]} rows */
 function fill(id, rows) {
-  element(id).replaceChildren(...(rows.length ? rows : [["none", ""]]).map((cells) => {
+  const columns = element(id).closest("table")?.tHead?.rows[0]?.cells.length ?? 2;
+  const none = ["none", ...Array(columns - 1).fill("")];
+  element(id).replaceChildren(...(rows.length ? rows : [none]).map((cells) => {
     const row = document.createElement("tr");
     row.append(...cells.map((cell) => make("td", cell)));
     return row;
