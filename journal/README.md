@@ -1,61 +1,108 @@
 # Journal
 
-Why Driftproof is as it is: each file has a problem, the options with their numbers, and what failed. [The docs](../README.md#documentation)
-describe the product.
+The journal says why Driftproof is as it is. Each file has a problem, the options with their numbers, and what failed. Its figures are those
+of the commit that it was written at. [The docs](../README.md#documentation) describe today's product.
 
-| File | About |
-| --- | --- |
-| **Leases and the state** | |
-| [leases-and-fencing](leases-and-fencing.md) | What other systems do about leases, fencing and failover, and what was taken from them |
-| [service-time](service-time.md) | Counting leases in ticks of the log; grace; deaf sessions |
-| [pool-dealing](pool-dealing.md) | Sharing a pool's shards among workers |
-| [state-layout](state-layout.md) | Millions of shards in memory, and their snapshots |
-| **Replication** | |
-| [consensus-core](consensus-core.md) | A core that never touches the disk |
-| [elections](elections.md) | Elections, handover and timers |
-| [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from counting |
-| [log-format](log-format.md) | Telling a torn write from damage |
-| [log-repair](log-repair.md) | Mending a log or a snapshot from a peer |
-| [node-connections](node-connections.md) | Connections between nodes, and their certificates |
-| **History** | |
-| [history-store](history-store.md) | Sorted runs that depend on the log alone |
-| [feed-positions](feed-positions.md) | A position that is good on every server |
-| [slow-readers](slow-readers.md) | Readers behind a follower's slow disk |
-| [archive-and-retention](archive-and-retention.md) | Object storage, and deleting old events |
-| [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster |
-| **Clients and operators** | |
-| [client-api](client-api.md) | The Go client's API and core |
-| [choosing-a-door](choosing-a-door.md) | When a client leaves its door |
-| [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing |
-| [connections](connections.md) | A goroutine for each connection, or an event loop |
-| [other-languages](other-languages.md) | HTTP/JSON and gRPC |
-| [command-line](command-line.md) | The `driftproof` command |
-| [caught-up](caught-up.md) | When a server may say that it is healthy and ready |
-| [monitoring](monitoring.md) | Metrics and alerts |
-| **Speed** | |
-| [failover](failover.md) | Carrying leases over a failover, or granting them all again |
-| [front-doors](front-doors.md) | Front doors: bundles, resending and push-back |
-| [hundred-times](hundred-times.md) | What breaks first at 100 times Harborline |
-| [speed](speed.md) | Where the wait went, on one machine |
-| [tail-latency](tail-latency.md) | Each cause of the slowest 1%, and what a full machine does |
-| [sparing-the-leader](sparing-the-leader.md) | Merges, readers and clients moved to the followers |
-| [disk-limit](disk-limit.md) | Why 1 KB events fall behind on one disk |
-| [separate-machines](separate-machines.md) | What real networks and power cuts found |
-| [slow-paths](slow-paths.md) | Catching up from every server, and the slow seconds on separate machines |
-| [soak](soak.md) | Thirty minutes of faults, and what grew in them |
-| [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server |
-| [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes |
-| [baseline](baseline.md) | The commit that later ones are timed against |
-| [peers](peers.md) | Comparing with etcd and NATS |
-| **Checking** | |
-| [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
-| [unsure-model](unsure-model.md) | Model checking the unsure-server rule and lease timing |
-| [driftlab](driftlab.md) | Scenarios on one machine and on many |
-| [load-generator](load-generator.md) | An open loop that any process can take over |
-| [history-checker](history-checker.md) | Judging a run from what workers leave behind |
-| [fault-injection](fault-injection.md) | Faults in real processes, without root |
-| [time-shim](time-shim.md) | A false clock for each process |
-| [mayhem](mayhem.md) | Every fault at once, with and without enough cores |
-| [planted-bugs](planted-bugs.md) | Whether the checks can fail |
-| [fuzzing](fuzzing.md) | Ten minutes for each parser |
-| [assumptions](assumptions.md) | Our use of Raft, Linux, S3 and Connect, checked against their sources |
+Events once travelled in the Raft log, and every server sorted all of them. They now go to storage sets. The last column marks each entry
+whose design has been replaced since, in that change or another.
+
+| File | About | Replaced |
+| --- | --- | --- |
+| **Leases and pools** | | |
+| [leases-and-fencing](leases-and-fencing.md) | What other systems do about leases, fencing and failover, and what was taken from them | |
+| [service-time](service-time.md) | Counting leases in ticks of the log, the grace period, and sessions that hear no answers | |
+| [failover](failover.md) | Carrying leases over a failover, or granting them all again | |
+| [renewal-path](renewal-path.md) | A separate path for renewals, so that load costs no lease | |
+| [pool-dealing](pool-dealing.md) | Sharing a pool's shards among workers | |
+| [sick-workers](sick-workers.md) | A worker that crashes in a loop | |
+| [failing-handlers](failing-handlers.md) | A live worker whose handlers fail | |
+| [blocks](blocks.md) | One lease and one cursor for many shards | |
+| [moving-in](moving-in.md) | Paused pools, and pools that adopt existing streams | |
+| [state-layout](state-layout.md) | Millions of shards in memory, and their snapshots | |
+| **Replication** | | |
+| [consensus-core](consensus-core.md) | A Raft core that never touches the disk | |
+| [consensus-parts](consensus-parts.md) | Splitting that core by job | |
+| [elections](elections.md) | Elections, handover and timers | |
+| [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | |
+| [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
+| [changing-members](changing-members.md) | Adding and removing servers, and operating with no leader | |
+| [late-commands](late-commands.md) | Late copies of administrative commands, and half-replayed state | |
+| [log-format](log-format.md) | Telling a torn write from damage | |
+| [log-repair](log-repair.md) | Repairing a log or a snapshot from a peer | |
+| [node-connections](node-connections.md) | Connections between nodes, and their certificates | |
+| **Storage sets** | | |
+| [event-path-roofline](event-path-roofline.md) | The least that an event can cost with storage sets | |
+| [storage-sets-authority](storage-sets-authority.md) | How the Raft log stays the only authority on events that it does not hold | |
+| [storage-node](storage-node.md) | The bundle log, and sorting each event once in a set | |
+| [operating-sets](operating-sets.md) | The commands that add, change and remove sets | |
+| [accepting-a-loss](accepting-a-loss.md) | Going on when events are gone from every disk | |
+| [upgrade-from-version-1](upgrade-from-version-1.md) | Opening released data without converting it | |
+| **History** | | |
+| [history-store](history-store.md) | Sorted runs, and the stores that were tried instead | In part, by [storage-node](storage-node.md): the tail, and sealing on every server |
+| [abandoned-runs](abandoned-runs.md) | Runs of a history that was given up | |
+| [hard-links](hard-links.md) | Reusing files that have another hard link | |
+| [full-disks](full-disks.md) | Getting out of a full disk | |
+| [archive-and-retention](archive-and-retention.md) | Object storage, and deleting old events | In part, by [archive-checks](archive-checks.md): when a node may drop its copy |
+| [archive-checks](archive-checks.md) | When to trust that the archive has a run | |
+| [erasure](erasure.md) | Removing trimmed events from every disk | |
+| [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next two |
+| [what-a-restore-carries](what-a-restore-carries.md) | Keys, trimmed events and old folders in a restore | |
+| [token-floor](token-floor.md) | Keeping tokens rising across restores | |
+| **Reading** | | |
+| [feed-positions](feed-positions.md) | A position that is good on every server | In part, by [truth-for-readers](truth-for-readers.md) and storage sets: the position's format |
+| [truth-for-readers](truth-for-readers.md) | Cases in which a reader got too little, and no error | |
+| [consumer-groups](consumer-groups.md) | Dealing a feed's shares as a pool's shards | |
+| [abusive-readers](abusive-readers.md) | Readers that hurt writers | |
+| [slow-readers](slow-readers.md) | Readers behind a follower's slow disk | |
+| **Clients** | | |
+| [client-api](client-api.md) | The Go client's API and core | |
+| [client-trust](client-trust.md) | Which cluster a client talks to, and where it sends its key | |
+| [choosing-a-door](choosing-a-door.md) | When a client leaves its door | In part, by [reconnecting-alone](reconnecting-alone.md): the pace of reconnecting |
+| [reconnecting-alone](reconnecting-alone.md) | Reconnecting with one client in each process | |
+| [other-languages](other-languages.md) | HTTP/JSON and gRPC | In part, by [python-client](python-client.md): Python as an example to copy |
+| [many-appends](many-appends.md) | Many appends in one HTTP or gRPC call | |
+| [python-client](python-client.md) | The Python client, and one conformance suite for all clients | |
+| [typescript-client](typescript-client.md) | The TypeScript client | |
+| [blocks-in-other-languages](blocks-in-other-languages.md) | Saves, blocks and consumer groups in Python and TypeScript | |
+| [stopped-sets-and-clients](stopped-sets-and-clients.md) | Keeping a stopped set from holding up a client's other shards | |
+| **Operating** | | |
+| [command-line](command-line.md) | The `driftproof` command | In part, by [run-guard](run-guard.md): how `run` ends processes |
+| [run-guard](run-guard.md) | Keeping every process of `run` within the lease | |
+| [caught-up](caught-up.md) | When a server may say that it is healthy and ready | |
+| [monitoring](monitoring.md) | Metrics and alerts | |
+| [deployment-files](deployment-files.md) | The files for systemd, Docker and Kubernetes, read against those tools | |
+| **Overload** | | |
+| [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing | |
+| [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | |
+| [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |
+| **Speed** | | |
+| [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md): bundles in the Raft log |
+| [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
+| [packets](packets.md) | The cost of a packet, with a process for each worker | |
+| [rounds](rounds.md) | The cost of a round of bundles, and gathering under load | |
+| [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes | In part, by [storage-node](storage-node.md): unpacking on every server |
+| [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server | By [storage-sets-authority](storage-sets-authority.md) |
+| [sparing-the-leader](sparing-the-leader.md) | Moving merges, readers and clients to the followers | In part, by [storage-node](storage-node.md): the merges |
+| [speed](speed.md) | Where the wait went, on one machine | Measured before storage sets |
+| [tail-latency](tail-latency.md) | Each cause of the slowest 1%, and what a full machine does | Measured before storage sets |
+| [disk-limit](disk-limit.md) | Why 1 KB events fell behind on one disk | Measured before storage sets |
+| [separate-machines](separate-machines.md) | What real networks and power cuts found | Measured before storage sets |
+| [slow-paths](slow-paths.md) | Catching up from every server, and the slow seconds on separate machines | Measured before storage sets |
+| [hundred-times](hundred-times.md) | What breaks first at 100 times Harborline's load | Its next design became storage sets |
+| [baseline](baseline.md) | The commit that later ones are timed against | |
+| [peers](peers.md) | Comparing with etcd and NATS | |
+| **Checking** | | |
+| [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | |
+| [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
+| [unsure-model](unsure-model.md) | Model checking the rule for unsure servers, and lease timing | |
+| [storage-model](storage-model.md) | Model checking storage sets | |
+| [driftlab](driftlab.md) | Scenarios on one machine and on many | |
+| [load-generator](load-generator.md) | An open loop that any process can take over | |
+| [history-checker](history-checker.md) | Judging a run from what workers leave behind | |
+| [fault-injection](fault-injection.md) | Faults in real processes, without root | |
+| [time-shim](time-shim.md) | A false clock for each process | |
+| [mayhem](mayhem.md) | Every fault at once, with and without enough cores | |
+| [soak](soak.md) | Thirty minutes of faults, and what grew in them | |
+| [planted-bugs](planted-bugs.md) | Whether the checks can fail | |
+| [fuzzing](fuzzing.md) | Ten minutes for each parser | |
+| [assumptions](assumptions.md) | Our use of Raft, Linux, S3 and Connect, checked against their sources | |
