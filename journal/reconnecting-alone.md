@@ -38,4 +38,4 @@ Pausing is harder than a partition, since the kernel still takes connections. At
 Part of that was the 200 ms that a client gives its old door after a slow search, in case an outage has just ended. It now gives them only if the new door was
 itself slow to answer. The wait was then 1.9 s, at a load average of 240.
 
-We have not run this with 40,000 processes on separate machines.
+With 40,000 processes on separate machines, staying at the servers turned out to be right after all: see [the real fleet](fleet-on-separate-machines.md).

@@ -1,0 +1,48 @@
+# 40,000 processes on separate machines
+
+`bench/fleet` with TLS: 40,000 processes of one thread on 32 VMs of 8 cores, five servers on VMs of 8 and 16 gateways on VMs of 4. There were 2 million shards and 486,000 events a second.
+Every figure is one run. Traffic goes through tunnels, and **a tunnel is one thread that handles every packet**. It took 0.7 of a core on each gateway's and worker's VM, and near 1 it drops packets.
+That sets most of these figures. No event got a wrong number, and no run lost a lease.
+
+## Most gateways lost, and then all
+
+Twelve gateways are killed at 10 s and the other four at 45 s. All start again at 50 s, and the load ends at 65 s.
+
+| Client | Dials for each worker | p50 with four gateways | Of 31.6 million events, confirmed 4 s after the end | p50 at 61 s |
+| --- | --- | --- | --- | --- |
+| Leaves a server for any gateway within 3 s | 9.2 | 1 to 3.7 s | 29.3 | 4.8 s |
+| Stays at a server while most gateways are missing | 4.9 | 0.3 s | 25.3 | over 5 s |
+| **And flees to a gateway first once they are back** | **4.1** | **0.3 s** | **30.2** | **71 ms** |
+
+- **The first had a loop.** Clients were sent to the four gateways, found them silent, fled to a server, and were sent back. That made 100,000 dials in 20 s. Spread over nine doors, they made none.
+  We had [rejected staying](reconnecting-alone.md) because it leaves much of the fleet on the voters. The voters did lose sight of their leader for moments, in all three runs, but held no election.
+- **The second did not recover.** For a minute after a mass loss, a client that fled went to a server first. So clients traded the five swamped servers while 16 gateways stood idle.
+  Both rules now ask whether the gateways are missing at present.
+- The second and third also give each attempt at least a second when the client's own door works. That was not measured alone.
+- **Open: the hot shard.** In the last run it fell 41 s behind at a crowded door, and its last 1.45 million events were not confirmed in time. Other shards waited up to 17 s, around the 5 s without gateways.
+
+## A third of the gateways and a server cut off
+
+Six gateways and a server, which happened to lead, for 20 s; the second client above. The p99 was at most 1.6 s in any second, and **the longest wait 4.1 s, against an aim of 2**.
+There were 1.1 dials for each worker. We did not find the cause of the tail. A client waits for a silent door three times its worst recent delay, and here calm delays reach 0.5 s.
+
+## Waits beside the relay
+
+| Events/s | Gateways | Driftproof: p50, p99 | The bare relay |
+| --- | --- | --- | --- |
+| 486,000 | 8 | 240 ms, about 1.1 s, with a hot backlog | Collapsed: 9% confirmed |
+| 486,000 | 16, Driftproof's confined to 2 cores | 41 ms, 151 ms | Collapsed: 12% confirmed |
+| 195,000 | The same | 17 ms, 56 ms | 15 ms and about 40 ms for five seconds, then it collapsed too |
+
+**So the relay gives no floor here, and the aim of 1.25 times its p99 is not shown.** Its gateways' VMs sent many packets again; we did not find out more.
+A gateway's process used 0.65 of a core, and its VM 2.5. With 8 gateways the tunnels were full.
+
+| At 486,000 a second, 16 gateways | Result | Aim |
+| --- | --- | --- |
+| The leader killed | Longest wait 477 ms, that second's p99 304 | 300 ms |
+| The leader stopped with SIGSTOP | 677 ms, p99 501 | 500 ms |
+| No fault | Each second's longest wait was 250 to 900 ms | |
+| A 10 s backlog of the hot shard, with `Send` and batches of 1,000 | Drained in 2.5 s | 3 s |
+| The same with the blocking loop and batches of 8,192 | 9 s of it in 41 s: a batch takes about 135 ms, which is 60,000 events a second | 3 s |
+
+At 195,000 a second, where calm seconds had no wait over about 100 ms, the killed leader cost 304 ms and the stopped one 477.
