@@ -183,12 +183,12 @@ func TestQueriesLeaveAServerThatLags(t *testing.T) {
 	c.ask(read)
 	c.sync()
 	<-other.linked
-	other.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: other.member.Id, Term: 1, Serving: true})
+	other.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Serving: true})
 	r.until("the door has a choice", func() bool {
 		l, _ := r.door.upstream.pick(route{server: other.member.Id}, nil)
 		return l != nil
 	})
-	slow.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: slow.member.Id, Term: 1, Leading: true, Serving: true, Lagging: true, Members: r.members()})
+	slow.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Leading: true, Serving: true, Lagging: true, Members: r.members()})
 	for range 3 {
 		if resp := c.reply(); resp.GetRead() == nil {
 			t.Fatalf("a read gave %v", resp)
@@ -201,7 +201,7 @@ func TestQueriesSpareALeaderThatHasBundlesToAnswer(t *testing.T) {
 	r := newRig(t)
 	c, leader, follower := r.greet(), r.servers[0], r.servers[1]
 	<-follower.linked
-	follower.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: follower.member.Id, Term: 1, Serving: true})
+	follower.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Serving: true})
 	picks := func() map[uint64]bool {
 		picked := map[uint64]bool{}
 		for range r.servers {

@@ -103,7 +103,7 @@ func (r *rig) members() []*pb.Member { return []*pb.Member{r.servers[0].member, 
 
 func (r *rig) lead(s *fakeServer, term uint64) {
 	<-s.linked
-	s.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: s.member.Id, Term: term, Leading: true, Serving: true, PassSecret: []byte(s.member.PeerAddr), Members: r.members()})
+	s.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: term, Leading: true, Serving: true, PassSecret: []byte(s.member.PeerAddr), Members: r.members()})
 	r.until("the door follows", func() bool {
 		r.door.upstream.mu.Lock()
 		defer r.door.upstream.mu.Unlock()

@@ -11,7 +11,7 @@ import (
 
 // restart breaks the door's link to a server, which greets every later link with the topology.
 func (r *rig) restart(s *fakeServer, t *pb.Topology) {
-	t.Server, t.Members = s.member.GetId(), r.members()
+	t.Members = r.members()
 	s.network.Handle(transport.Link, func(conn net.Conn, _ uint64) {
 		out := wire.NewOutbox(conn, maxLinkSend)
 		out.SendMessage(wire.TypeTopology, t)

@@ -41,12 +41,12 @@ func TestDoorLearnsTheMembersFromALaggingFollower(t *testing.T) {
 		defer u.mu.Unlock()
 		return len(u.links), len(u.members), u.leader != nil
 	}
-	r.servers[0].out.SendMessage(wire.TypeTopology, &pb.Topology{Server: 1, Term: 1, Members: r.members()})
+	r.servers[0].out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Members: r.members()})
 	r.until("the door has no leader", func() bool { _, _, led := state(); return !led })
 
 	follower := r.servers[1]
 	<-follower.linked
-	follower.out.SendMessage(wire.TypeTopology, &pb.Topology{Server: 2, Term: 2, MembersIndex: 5, Members: []*pb.Member{follower.member, third}})
+	follower.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 2, MembersIndex: 5, Members: []*pb.Member{follower.member, third}})
 	r.until("the door dials the third server, and keeps its seeds", func() bool {
 		links, members, _ := state()
 		return links == 3 && members == 2

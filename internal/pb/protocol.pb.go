@@ -9,11 +9,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2292,9 +2293,8 @@ func (x *LinkHello) GetGatewayAddr() string {
 
 // Topology is what a server tells its links whenever it changes.
 type Topology struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Server uint64                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
-	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The sender leads in `term`, and takes bundles.
 	Leading  bool      `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	Members  []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
@@ -2346,13 +2346,6 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
 	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *Topology) GetServer() uint64 {
-	if x != nil {
-		return x.Server
-	}
-	return 0
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -2716,9 +2709,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xa9\x03\n" +
-	"\bTopology\x12\x16\n" +
-	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x12\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\x97\x03\n" +
+	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
 	"\amembers\x18\x04 \x03(\v2\x15.driftproof.v1.MemberR\amembers\x12\x1a\n" +
@@ -2731,7 +2723,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tfull_sets\x18\x15 \x03(\rR\bfullSets\x12!\n" +
 	"\fstopped_sets\x18\x16 \x03(\rR\vstoppedSets\x12\x1f\n" +
 	"\vpass_secret\x18F \x01(\fR\n" +
-	"passSecret\"g\n" +
+	"passSecretJ\x04\b\x01\x10\x02\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

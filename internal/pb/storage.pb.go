@@ -9,11 +9,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -524,7 +525,6 @@ func (x *LedgerUpdate) GetTerm() uint64 {
 // NodeReport is a storage node's account of itself.
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Random, and new at each start and after a failed sync.
 	Incarnation uint64       `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Sets        []*SetReport `protobuf:"bytes,3,rep,name=sets,proto3" json:"sets,omitempty"`
@@ -567,13 +567,6 @@ func (*NodeReport) Descriptor() ([]byte, []int) {
 	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *NodeReport) GetNode() uint64 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
 func (x *NodeReport) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
@@ -613,8 +606,6 @@ func (x *NodeReport) GetLogErased() uint64 {
 type SetReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Set   uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
-	// The node has been fed the ledger through this index.
-	Known uint64 `protobuf:"varint,2,opt,name=known,proto3" json:"known,omitempty"`
 	// Its disk holds every event through this index, synced.
 	Complete uint64 `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The same, if the bundles of sealed windows count, whose runs it is about to copy. A restart would forget their verdicts.
@@ -672,13 +663,6 @@ func (*SetReport) Descriptor() ([]byte, []int) {
 func (x *SetReport) GetSet() uint32 {
 	if x != nil {
 		return x.Set
-	}
-	return 0
-}
-
-func (x *SetReport) GetKnown() uint64 {
-	if x != nil {
-		return x.Known
 	}
 	return 0
 }
@@ -1281,20 +1265,18 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\x04R\athrough\x12\x1d\n" +
 	"\n" +
 	"service_ms\x18\x06 \x01(\x03R\tserviceMs\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"\xce\x01\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"\xc0\x01\n" +
 	"\n" +
-	"NodeReport\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\x12 \n" +
+	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
 	"\x04sets\x18\x03 \x03(\v2\x1e.driftproof.internal.SetReportR\x04sets\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x04 \x01(\x04R\tfreeBytes\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1d\n" +
 	"\n" +
-	"log_erased\x18\x14 \x01(\x04R\tlogErased\"\xe7\x03\n" +
+	"log_erased\x18\x14 \x01(\x04R\tlogErasedJ\x04\b\x01\x10\x02\"\xd7\x03\n" +
 	"\tSetReport\x12\x10\n" +
-	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
-	"\x05known\x18\x02 \x01(\x04R\x05known\x12\x1a\n" +
+	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
 	"\x04held\x18\x0e \x01(\x04R\x04held\x12\x1a\n" +
 	"\bsealable\x18\x04 \x01(\x04R\bsealable\x12'\n" +
@@ -1310,7 +1292,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x10unsorted_windows\x18\f \x01(\rR\x0funsortedWindows\x12\x18\n" +
 	"\aproblem\x18\r \x01(\tR\aproblem\x12\x16\n" +
 	"\x06erased\x18\x1e \x01(\x04R\x06erased\x12%\n" +
-	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\"y\n" +
+	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErasedJ\x04\b\x02\x10\x03\"y\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05milli\x18\x02 \x01(\x03R\x05milli\x12\x18\n" +

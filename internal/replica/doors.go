@@ -117,7 +117,7 @@ func (r *Replica) announce() {
 	r.doors.mu.Lock()
 	defer r.doors.mu.Unlock()
 	s := r.standing.Load()
-	t := &pb.Topology{Server: r.cfg.ID, Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
+	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), PassSecret: r.doors.passSecret}
 	if s.Leading {
 		t.Layout = r.layout.Load()

@@ -217,7 +217,7 @@ func (n *storageNode) begin(t plan.Task) {
 }
 
 func (n *storageNode) report() *pb.NodeReport {
-	r := &pb.SetReport{Known: n.chain.Known, Complete: n.chain.Known}
+	r := &pb.SetReport{Complete: n.chain.Known}
 	trusted, _ := n.chain.Judge(n.events.runs)
 	if reach, lacking := trusted.Reach(catalog.Origin), n.lacking(); reach < n.chain.Sealed {
 		r.Complete = reach
@@ -227,7 +227,7 @@ func (n *storageNode) report() *pb.NodeReport {
 	if n.sealable.Index > n.chain.Sealed {
 		r.Sealable, r.SealableDigest = n.sealable.Index, n.sealable.Digest
 	}
-	return &pb.NodeReport{Node: n.id, Incarnation: n.incarnation, Sets: []*pb.SetReport{r}}
+	return &pb.NodeReport{Incarnation: n.incarnation, Sets: []*pb.SetReport{r}}
 }
 
 // steward polls the nodes and commits what sets.Decide makes of their reports, for as long as the server leads in a term.

@@ -25,7 +25,6 @@ type Stats struct {
 	Shards    int
 	Held      int // shards; those of an ended session count until they are swept, a moment later
 	Waiters   int
-	Pools     int
 
 	Totals
 }
@@ -34,7 +33,7 @@ type Stats struct {
 func (m *Machine) Stats() Stats {
 	return Stats{Index: m.index, ServiceTime: m.clock.now, InGrace: m.clock.inGrace(), Drift: float64(m.drift) / million,
 		Sessions: len(m.bySecret), Overdue: m.overdue, OddClocks: m.oddClocks,
-		Shards: m.shardCount, Held: m.leases, Waiters: m.waiters, Pools: len(m.pools), Totals: m.totals}
+		Shards: m.shardCount, Held: m.leases, Waiters: m.waiters, Totals: m.totals}
 }
 
 // ClockRate is a worker's clock as measured against service time, over ten seconds or more.

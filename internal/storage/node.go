@@ -247,7 +247,7 @@ func (n *Node) host(id wire.SetID) *set {
 // Report implements Host.
 func (n *Node) Report(context.Context) (*pb.NodeReport, error) {
 	// The incarnation comes first, so that the rest is no older.
-	report := &pb.NodeReport{Node: n.cfg.ID, Incarnation: n.incarnation.Load(), LogErased: n.logErased.Load()}
+	report := &pb.NodeReport{Incarnation: n.incarnation.Load(), LogErased: n.logErased.Load()}
 	n.mu.RLock()
 	sets := slices.SortedFunc(maps.Values(n.sets), func(a, b *set) int { return cmp.Compare(a.id, b.id) })
 	report.Problem = n.problem

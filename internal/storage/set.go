@@ -162,7 +162,7 @@ func (s *set) peers() (peers []*pb.Member) {
 func (s *set) report() *pb.SetReport {
 	complete, held := s.completeThrough()
 	s.mu.Lock()
-	r := &pb.SetReport{Set: uint32(s.id), Known: s.chain.Known, Complete: complete, Held: held, Erased: s.erasure.ended.Load(), ArchiveErased: s.erasure.archive.Load()}
+	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Held: held, Erased: s.erasure.ended.Load(), ArchiveErased: s.erasure.archive.Load()}
 	if s.sealable.Index > s.chain.Sealed {
 		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
 	}
