@@ -96,14 +96,15 @@ async function keepSteady(client) {
   if (!stop.aborted) record("lost", { Shard: lease.shard, Token: lease.token });
 }
 
+let toldAt;
+stop.addEventListener("abort", () => (toldAt = now()));
+
 async function mayGiveUp(work) {
-  let Began;
-  stop.addEventListener("abort", () => (Began = now()));
   try {
     await work;
   } catch (error) {
     if (!stop.aborted || error.code !== "unavailable") throw error;
-    record("gave up", { Began, Lease: settings.leaseMs * 1e6 });
+    record("gave up", { Began: toldAt, Lease: settings.leaseMs * 1e6 });
   }
 }
 
@@ -112,7 +113,7 @@ try {
   const client = await Client.connect({ leaseMs: settings.leaseMs, worker: settings.name, clock: slowClock, connectTimeoutMs: 3_600_000 });
   if (settings.steady) await keepSteady(client);
   else await Promise.all([mayGiveUp(client.work(settings.pool, (lease) => write(lease), { signal: stop })), compete(client)]);
-  await client.close();
+  await mayGiveUp(client.close());
   record("stop");
 } catch (error) {
   record("probe", { Check: "worker-errors", Note: String(error) });

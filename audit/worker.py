@@ -117,14 +117,14 @@ async def keep_steady(client, stop):
             record("lost", Shard=lease.shard, Token=lease.token)
 
 
-async def may_give_up(work, stop):
+async def may_give_up(call, stop):
     async def told_at():
         await stop.wait()
         return time.time_ns()
 
     told = asyncio.create_task(told_at())
     try:
-        await work
+        await call
     except driftproof.UnavailableError:
         if not stop.is_set():
             raise
@@ -135,14 +135,18 @@ def slow_clock():
     return time.clock_gettime(time.CLOCK_BOOTTIME) * 0.9
 
 
-async def main():
-    stop = driftproof.stop_on_signals()
-    asyncio.get_running_loop().call_later(SETTINGS["forMs"] / 1000, stop.set)
+async def work(stop):
     async with driftproof.Client(lease=SETTINGS["leaseMs"] / 1000, worker=SETTINGS["name"], clock=slow_clock, connect_timeout=3600) as client:
         if "steady" in SETTINGS:
             await keep_steady(client, stop)
         else:
             await asyncio.gather(may_give_up(client.work(SETTINGS["pool"], handle, stop=stop), stop), compete(client, stop))
+
+
+async def main():
+    stop = driftproof.stop_on_signals()
+    asyncio.get_running_loop().call_later(SETTINGS["forMs"] / 1000, stop.set)
+    await may_give_up(work(stop), stop)
     record("stop")
 
 
