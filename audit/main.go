@@ -28,8 +28,8 @@ const (
 	namedShards = 6
 	// The pool of blocks has blockCount partitions of blockSize shards.
 	blockPool  = prefix + "blocks"
-	blockCount = 4
-	blockSize  = 6
+	blockCount = 8
+	blockSize  = 4
 	// The consumer group reads the first pool's streams.
 	groupName   = prefix + "group"
 	groupShares = 4

@@ -27,7 +27,7 @@ function payload(batch, index) {
 }
 
 async function granted(Shard, lease, fields) {
-  record("grant", { Shard, Token: lease.token, Cursor: lease.cursor.toString(), ...fields });
+  record("grant", { Shard, Token: lease.token, ...fields });
   for (;;) {
     const Began = now();
     if (lease.held) record("held", { Began, Shard, Token: lease.token });
@@ -57,7 +57,7 @@ async function sendAndFlush(lease, events, options) {
 
 // Appends until the lease drains, an append fails or the turn is over.
 async function write(lease, asked = 0, over = () => false) {
-  granted(lease.shard, lease, { Began: asked, Seq: lease.next });
+  granted(lease.shard, lease, { Began: asked, Seq: lease.next, Cursor: lease.cursor.toString() });
   let position = Number(lease.cursor.toString());
   while (!lease.draining && !over()) {
     const [depth, first, calls] = [between(1, 4), position, []];
@@ -71,6 +71,59 @@ async function write(lease, asked = 0, over = () => false) {
     }
     if ((await Promise.all(calls)).includes(false)) return;
     await sleep(((position - first) * 1000) / settings.rate);
+  }
+}
+
+async function writeBlock(block) {
+  const [Shard, Token] = [`${settings.blockPool}/block/${block.index}`, block.token];
+  granted(Shard, block, { Cursor: block.cursor.toString() });
+  let [position, serial] = [Number(block.cursor.toString().split(" ")[0]), 0];
+  while (!block.draining) {
+    const [first, calls] = [position, []];
+    for (let depth = between(1, 4); depth > 0; depth--) {
+      const [Whole, parts, items] = [newID(), [], []];
+      for (let shard = block.first; shard < block.first + block.length; shard++) {
+        if (between(0, 1) === 0) continue;
+        const [Batch, Count] = [newID(), between(1, 20)];
+        record("send", { Shard: `${settings.blockPool}/${shard}`, Token, Batch, Whole, Count });
+        parts.push(Batch);
+        for (let index = 0; index < Count; index++) items.push({ shard, data: payload(Batch, index) });
+      }
+      position += items.length;
+      const cursor = `${position} ${Whole}`;
+      record("batch", { Shard, Token, Batch: Whole, Seq: ++serial, Cursor: cursor });
+      calls.push(outcome([Whole, ...parts], block.append(items, { cursor })));
+    }
+    if ((await Promise.all(calls)).includes(false)) return;
+    await sleep(((position - first) * 1000) / settings.rate / block.length);
+  }
+}
+
+// Joins events as payload.go does. To keep up, it checks the bytes of only each span's first.
+function spansOf(page) {
+  const streams = {};
+  for (const event of page.events) {
+    const data = event.data.toString();
+    const [batch, number] = data.split(" ", 2);
+    const [Index, spans] = [Number(number), (streams[event.shard] ??= [])];
+    const last = spans.at(-1);
+    if (last?.Batch === batch && last.Seq + last.Count === event.seq && last.Index + last.Count === Index) {
+      last.Count++;
+      continue;
+    }
+    const sound = batch.endsWith("+") || data === payload(batch, Index);
+    spans.push({ Seq: event.seq, Count: 1, Token: event.token, Index, Batch: sound ? batch : "garbled" });
+  }
+  return streams;
+}
+
+async function readShare(share) {
+  const [Share, Pass] = [`${settings.group}/${share.index}`, newID()];
+  granted(Share, share);
+  let Count = 0;
+  for await (const page of share.pages()) {
+    Count++;
+    for (const [Shard, Spans] of Object.entries(spansOf(page))) record("read", { Pass, Share, Token: share.token, Count, Shard, Spans });
   }
 }
 
@@ -111,8 +164,16 @@ async function mayGiveUp(work) {
 try {
   const slowClock = () => performance.now() * 0.9;
   const client = await Client.connect({ leaseMs: settings.leaseMs, worker: settings.name, clock: slowClock, connectTimeoutMs: 3_600_000 });
-  if (settings.steady) await keepSteady(client);
-  else await Promise.all([mayGiveUp(client.work(settings.pool, (lease) => write(lease), { signal: stop })), compete(client)]);
+  if (settings.steady) {
+    await keepSteady(client);
+  } else {
+    const jobs = [
+      client.work(settings.pool, (lease) => write(lease), { signal: stop }),
+      client.workBlocks(settings.blockPool, writeBlock, { signal: stop }),
+      client.consume(settings.group, readShare, { signal: stop }),
+    ];
+    await Promise.all([compete(client), ...jobs.map(mayGiveUp)]);
+  }
   await mayGiveUp(client.close());
   record("stop");
 } catch (error) {

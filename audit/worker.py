@@ -46,8 +46,8 @@ async def watch(shard, lease):
         await asyncio.sleep(0.02)
 
 
-def granted(shard, lease, **fields):
-    record("grant", Shard=shard, Token=lease.token, Cursor=lease.cursor.decode(), **fields)
+def granted(shard, lease, cursor, **fields):
+    record("grant", Shard=shard, Token=lease.token, Cursor=cursor.decode(), **fields)
     task = asyncio.create_task(watch(shard, lease))
     watchers.add(task)
     task.add_done_callback(watchers.discard)
@@ -71,8 +71,8 @@ async def send_and_flush(lease, *events, cursor):
 
 
 async def write(lease, asked=0, over=lambda: False):
-    """Appends until the lease drains or the turn is over, and says whether all was stored."""
-    granted(lease.shard, lease, Began=asked, Seq=lease.next)
+    """Appends until the lease drains or the turn is over, or an append fails."""
+    granted(lease.shard, lease, lease.cursor, Began=asked, Seq=lease.next)
     position = int(lease.cursor or b"0")
     while not lease.draining and not over():
         depth, first, calls = random.randint(1, 4), position, []
@@ -85,13 +85,54 @@ async def write(lease, asked=0, over=lambda: False):
             call = send_and_flush(lease, *events, cursor=cursor.encode()) if depth == 1 else lease.append(*events, cursor=cursor.encode())
             calls.append(outcome([batch], call))
         if not all(await asyncio.gather(*calls)):
-            return False
+            return
         await asyncio.sleep((position - first) / SETTINGS["rate"])
-    return True
 
 
-async def handle(lease):
-    await write(lease)
+async def write_block(block):
+    name = f"{SETTINGS['blockPool']}/block/{block.index}"
+    granted(name, block, block.cursor)
+    position, serial = int((block.cursor or b"0").split()[0]), itertools.count(1)
+    while not block.draining:
+        first, calls = position, []
+        for _ in range(random.randint(1, 4)):
+            whole, parts, items = new_id(), [], []
+            for shard in random.sample(block.shards, random.randint(0, len(block.shards))):
+                part, count = new_id(), random.randint(1, 20)
+                record("send", Shard=f"{SETTINGS['blockPool']}/{shard}", Token=block.token, Batch=part, Whole=whole, Count=count)
+                parts.append(part)
+                items += [(shard, payload(part, i)) for i in range(count)]
+            position += len(items)
+            cursor = f"{position} {whole}"
+            record("batch", Shard=name, Token=block.token, Batch=whole, Seq=next(serial), Cursor=cursor)
+            calls.append(outcome([whole, *parts], block.append(*items, cursor=cursor.encode())))
+        if not all(await asyncio.gather(*calls)):
+            return
+        await asyncio.sleep((position - first) / SETTINGS["rate"] / len(block.shards))
+
+
+def spans_of(page):
+    """Joins events as payload.go does. To keep up, it checks the bytes of only each span's first."""
+    streams = {}
+    for event in page.events:
+        name, number, _ = event.data.split(b" ", 2)
+        batch, index, spans = name.decode(), int(number), streams.setdefault(event.shard, [])
+        last = spans[-1] if spans else {"Batch": None}
+        if last["Batch"] == batch and (last["Seq"] + last["Count"], last["Index"] + last["Count"]) == (event.seq, index):
+            last["Count"] += 1
+            continue
+        sound = batch.endswith("+") or event.data == payload(batch, index)
+        spans.append({"Seq": event.seq, "Count": 1, "Token": event.token, "Index": index, "Batch": batch if sound else "garbled"})
+    return streams
+
+
+async def read_share(share):
+    name, turn, count = f"{SETTINGS['group']}/{share.index}", new_id(), 0
+    granted(name, share, b"")
+    async for page in share.pages():
+        count += 1
+        for shard, spans in spans_of(page).items():
+            record("read", Pass=turn, Share=name, Token=share.token, Count=count, Shard=shard, Spans=spans)
 
 
 async def compete(client, stop):
@@ -140,7 +181,12 @@ async def work(stop):
         if "steady" in SETTINGS:
             await keep_steady(client, stop)
         else:
-            await asyncio.gather(may_give_up(client.work(SETTINGS["pool"], handle, stop=stop), stop), compete(client, stop))
+            jobs = [
+                client.work(SETTINGS["pool"], write, stop=stop),
+                client.work_blocks(SETTINGS["blockPool"], write_block, stop=stop),
+                client.consume(SETTINGS["group"], read_share, stop=stop),
+            ]
+            await asyncio.gather(compete(client, stop), *(may_give_up(job, stop) for job in jobs))
 
 
 async def main():

@@ -44,8 +44,8 @@ func (w *workerCmd) becomeScript() error {
 		return err
 	}
 	settings := object{"record": record, "who": w.rec.who, "name": w.Name, "leaseMs": w.Lease.Milliseconds(), "forMs": w.For.Milliseconds(),
-		"rate": min(w.Rate, 2000), "pool": poolName, "named": []string{namedShard(0), namedShard(1), namedShard(2)},
-		"blockPool": blockPool, "blockSize": blockSize}
+		"rate": min(w.Rate, 1000), "pool": poolName, "named": []string{namedShard(0), namedShard(1), namedShard(2)},
+		"blockPool": blockPool, "group": groupName}
 	if w.Steady {
 		settings["steady"] = steadyPrefix + w.rec.who
 	}
