@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof"
 )
@@ -28,6 +29,10 @@ func (w *workerCmd) consume(ctx context.Context) error {
 	})
 }
 
+// quiet is how long a share must yield no page to count as caught up, since a page with no events is never yielded.
+// If that is too soon, the check of the group fails.
+const quiet = 10 * time.Second
+
 // consumeRest takes all of the group's shares, and reads on until each has caught up.
 func (r *readerCmd) consumeRest(ctx context.Context, client *driftproof.Client) error {
 	consuming, cancel := context.WithCancel(ctx)
@@ -35,18 +40,23 @@ func (r *readerCmd) consumeRest(ctx context.Context, client *driftproof.Client) 
 	var mu sync.Mutex
 	caughtUp := map[int]bool{}
 	err := client.Consume(consuming, groupName, func(share *driftproof.Share) error {
-		return r.rec.readShare(share, func(page driftproof.FeedPage) bool {
+		done := time.AfterFunc(quiet, func() {
 			mu.Lock()
 			defer mu.Unlock()
-			if page.CaughtUp {
-				caughtUp[share.Index()] = true
-			}
-			if len(caughtUp) == groupShares {
+			if caughtUp[share.Index()] = true; len(caughtUp) == groupShares {
 				cancel()
+			}
+		})
+		defer done.Stop()
+		return r.rec.readShare(share, func(page driftproof.FeedPage) bool {
+			if done.Reset(quiet); page.CaughtUp {
+				done.Reset(0)
 			}
 			return true
 		})
 	})
+	mu.Lock()
+	defer mu.Unlock()
 	if len(caughtUp) < groupShares {
 		return fmt.Errorf("only %d shares caught up: %w", len(caughtUp), errors.Join(err, ctx.Err()))
 	}
