@@ -64,13 +64,12 @@ func (r *rig) fill(l lease, from wire.Seq, events, size int) {
 	}
 }
 
-// sealWith cuts the window, and waits until runs hold exactly so many events.
+// sealWith cuts the window, and waits until runs hold exactly so many events. It cuts only once, so that no runs are
+// merged: a feed that is inside a merged run has reached only the time of its start.
 func (r *rig) sealWith(events uint64) {
 	r.t.Helper()
-	r.until("the runs hold the events", func() bool {
-		r.call(&pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}})
-		return r.stored().events == events
-	})
+	r.call(&pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}})
+	r.until("the runs hold the events", func() bool { return r.stored().events == events })
 }
 
 func TestAFeedTellsOfTrimmedEventsThatItNeverDelivered(t *testing.T) {

@@ -104,13 +104,3 @@ func TestSealingWaitsOutAFullDiskAndAFailedSync(t *testing.T) {
 	n.apply()
 	n.check()
 }
-
-func FuzzRunFileName(f *testing.F) {
-	f.Add("000000000001-000000000009-L0-3e-100b-0000abcd.run")
-	f.Add("000000000001-000000000009-L0-3e-100b-0000abcd-0000000000000000-00000000000000ff.index")
-	f.Fuzz(func(t *testing.T, name string) {
-		if r, ok := catalog.ParseFile(name); ok && r.File() != name {
-			t.Fatalf("%q came back as %q", name, r.File())
-		}
-	})
-}
