@@ -98,14 +98,14 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, 
 		if b.Status = status; b.needsComparing() {
 			status, err = d.compare(ctx, key, &b.Append, b.Events)
 		}
-		if status != wire.Busy || pause > lastRepeatPause || clock.Sleep(ctx, d.cfg.Clock, pause) != nil {
+		if status != wire.Busy && status != wire.SetStopped || pause > lastRepeatPause || clock.Sleep(ctx, d.cfg.Clock, pause) != nil {
 			return status, err
 		}
 	}
 }
 
-// A bundle that the leader refused, or a repeat that cannot be compared now, gives Busy. The door then asks again, ever
-// more slowly, since the caller might not wait at all.
+// A bundle that the leader refused, or a repeat that cannot be compared now, gives Busy or SetStopped. The door then asks
+// again, ever more slowly, since the caller might not wait at all.
 const firstRepeatPause, lastRepeatPause = 200 * time.Millisecond, 2 * time.Second
 
 // mayAppend keeps a reader's appends out of the log. The state machine would fence them in any case.

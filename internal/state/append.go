@@ -25,7 +25,7 @@ func (m *Machine) applyRiding(e wire.Entry) {
 	case b.Parse(e.Body) != nil || !b.HasEvents() || !b.HasSecrets():
 		*b = wire.Bundle{}
 	case !l.hasRoom():
-		m.refuseBundle()
+		m.refuseBundle(l)
 	default:
 		m.applyBundle(e.Version, 0)
 		if v := m.recordAppends(l, b.EventBytes()); v != nil {
@@ -44,7 +44,7 @@ func (m *Machine) applyHeads(e wire.Entry) {
 	}
 	l := m.ledger(uint32(h.Set))
 	if l == nil || !l.quorum.Met(h.Receipts) || !sets.Accepts(h.Name.Window, l.window()) || !l.hasRoom() {
-		m.refuseBundle()
+		m.refuseBundle(l)
 	} else {
 		m.applyBundle(e.Version, h.Set)
 		if v := m.recordAppends(l, h.EventBytes); v != nil {
@@ -57,9 +57,15 @@ func (m *Machine) applyHeads(e wire.Entry) {
 	}
 }
 
-func (m *Machine) refuseBundle() {
+// refuseBundle turns back a bundle of a set, which is nil if it does not exist. Busy slows a client's whole
+// connection, so a full set among several answers as a stopped one does.
+func (m *Machine) refuseBundle(l *ledger) {
+	status := wire.Busy
+	if l != nil && len(m.ledgers) > 1 && !l.hasRoom() {
+		status = wire.SetStopped
+	}
 	for range m.out.Bundle.Appends {
-		m.out.Statuses = append(m.out.Statuses, wire.Busy)
+		m.out.Statuses = append(m.out.Statuses, status)
 	}
 }
 

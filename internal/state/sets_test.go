@@ -135,6 +135,33 @@ func TestVerdictsStayUntilAMajorityHasSealedThem(t *testing.T) {
 	f.wantStatus("with room again", wire.Stored, 0, unsealedWindows, nodes(1, 3), 0)
 }
 
+func TestAFullSetAmongSeveralPushesBackOnlyItsOwnShards(t *testing.T) {
+	f := startSets(t)
+	fill := func(id wire.ShardID) wire.Status {
+		for {
+			if status := f.heads(0, f.m.ledgers[0].window(), nodes(1, 2), f.nextAppend(id))[0]; status != wire.Stored {
+				return status
+			}
+		}
+	}
+	if got := fill(0); got != wire.Busy {
+		t.Fatalf("the only set, when full: %v", got)
+	}
+	f.must(&pb.SetRequest{Action: pb.SetRequest_ACTION_ADD, Set: 1, Members: nodes(11, 12, 13)})
+	f.report(nodes(1, 2, 3), nodes(11, 12))
+	shardIn := map[wire.SetID]wire.ShardID{}
+	for id := range wire.ShardID(1024) {
+		shardIn[f.m.setOf(id)] = id
+	}
+	if got := fill(shardIn[0]); got != wire.SetStopped {
+		t.Fatalf("one set of two, when full: %v", got)
+	}
+	f.wantStatus("in the other set", wire.Stored, 1, 0, nodes(11, 12), shardIn[1])
+	f.wantStatus("with too few receipts in the other set", wire.Busy, 1, 0, nodes(11), shardIn[1])
+	f.sealAll()
+	f.wantStatus("with room again", wire.Stored, 0, f.m.ledgers[0].window(), nodes(1, 2), shardIn[0])
+}
+
 func TestAChangeOfMembersNeedsBothMajoritiesUntilTheNewOneHasCopied(t *testing.T) {
 	f := startSets(t)
 	f.report(nodes(3, 4, 5), nodes(1, 2, 4))

@@ -150,7 +150,8 @@ const (
 	DiskFull
 	// Misplaced means that the events are for a shard that the lease does not cover.
 	Misplaced
-	// SetStopped is push-back for the shards of one storage set, and not for the connection. Send again unchanged, later.
+	// SetStopped is push-back for the shards of one storage set, which has stopped or is too far behind with sealing,
+	// and not for the connection. Send again unchanged, later.
 	SetStopped
 )
 
