@@ -18,11 +18,17 @@ import (
 )
 
 // startWithASet gives the stream "far" an event in a set of three other nodes.
-func startWithASet(t *testing.T) *rig {
+func startWithASet(t *testing.T) *rig { return startWithPausableSet(t, new(sync.RWMutex)) }
+
+// startWithPausableSet has node 11 send nothing while the lock is held.
+func startWithPausableSet(t *testing.T, pause *sync.RWMutex) *rig {
 	r := startAlone(t)
 	add := &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_ADD}
 	for id := uint64(11); id <= 13; id++ {
 		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		if id == 11 {
+			l = pausableListener{l, pause}
+		}
 		network := transport.New(transport.Config{Cluster: "test", Self: id})
 		t.Cleanup(network.Close)
 		node := must(storage.Open(storage.Config{ID: id, FS: disk.Dir(t.TempDir()), Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: network}))
@@ -37,6 +43,59 @@ func startWithASet(t *testing.T) *rig {
 	r.until("the set stores an event", func() bool { return r.append(far, 1, "scan") == wire.Stored })
 	r.call(read("far"))
 	return r
+}
+
+type pausableListener struct {
+	net.Listener
+	pause *sync.RWMutex
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return pausableConn{conn, l.pause}, err
+}
+
+type pausableConn struct {
+	net.Conn
+	pause *sync.RWMutex
+}
+
+func (c pausableConn) Write(b []byte) (int, error) {
+	c.pause.RLock()
+	c.pause.RUnlock() //nolint:staticcheck // it only waits for the pause to end
+	return c.Conn.Write(b)
+}
+
+func TestReadersLeaveASilentNodeAloneUntilItAnswersAgain(t *testing.T) {
+	pause := new(sync.RWMutex)
+	r := startWithPausableSet(t, pause)
+	r.nodes.mu.Lock()
+	n := r.nodes.remote[11]
+	r.nodes.mu.Unlock()
+	var brief, long atomic.Int32
+	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error {
+		switch ctx.Value(hostKey{}) {
+		case n.impatient.(bentHost).Host:
+			brief.Add(1)
+		case n.Host.(bentHost).Host:
+			long.Add(1)
+		}
+		return nil
+	}})
+	pause.Lock()
+	resume := sync.OnceFunc(pause.Unlock)
+	defer resume()
+	readUntil := func(what string, holds func() bool) {
+		r.until(what, func() bool { return len(r.call(read("far")).GetRead().GetEvents()) == 1 && holds() })
+	}
+	readUntil("the paused node is asked", func() bool { return brief.Load()+long.Load() > 0 })
+	found := r.beats.Load()
+	readUntil("a refusal would be forgotten", func() bool { return r.beats.Load() > found+2*shunBeats })
+	if brief.Load() != 1 || long.Load() != 0 {
+		t.Errorf("the paused node held %d reads briefly and %d for long, want 1 and 0", brief.Load(), long.Load())
+	}
+	resume()
+	readUntil("it is asked again", func() bool { return brief.Load() > 1 })
 }
 
 func TestACrowdOfReadersOfAnotherNodeWaitsAndIsNotRefused(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/state"
@@ -70,12 +71,14 @@ func (a asked) admittedTo(sources []source) asked {
 
 type storageNode struct {
 	storage.Host
-	id   uint64
-	addr string
-	ctx  context.Context // ends when no set lists it any more
-	drop context.CancelFunc
+	impatient storage.Host // see storage.Remote.Impatient; nil for the server's own node
+	id        uint64
+	addr      string
+	ctx       context.Context // ends when no set lists it any more
+	drop      context.CancelFunc
 
 	shunnedUntil atomic.Int64
+	silent       atomic.Bool  // from a question that it left unanswered until it answers a probe
 	questions    atomic.Int32 // unanswered
 	feeder       feeder
 	watched      uint64                      // the last term in which this server began to watch it; the steward's
@@ -97,9 +100,9 @@ func (r *Replica) storageNode(m *pb.SetMember) *storageNode {
 		n.drop()
 	}
 	remote := storage.Dial(r.cfg.Net, r.cfg.Clock, m)
-	n = &storageNode{Host: remote, id: m.GetId(), addr: m.GetPeerAddr()}
+	n = &storageNode{Host: remote, impatient: remote.Impatient(), id: m.GetId(), addr: m.GetPeerAddr()}
 	if r.cfg.wrap != nil {
-		n.Host = r.cfg.wrap(remote)
+		n.Host, n.impatient = r.cfg.wrap(remote), r.cfg.wrap(n.impatient)
 	}
 	n.ctx, n.drop = context.WithCancel(r.ctx)
 	context.AfterFunc(n.ctx, func() { remote.Close() })
@@ -162,18 +165,35 @@ func (r *Replica) awaitOwn(ctx context.Context, s source) {
 }
 
 // ask puts a question to a set's nodes, this server's own first, until one is able to answer. With local,
-// an own node that holds the set is the only one asked.
+// an own node that holds the set is the only one asked. Only when no other can answer does it wait long for a silent one.
 func (r *Replica) ask(ctx context.Context, s source, local bool, question func(storage.History) error) error {
 	now := r.beats.Load()
 	var err error
-	var shunned []*storageNode
-	answers := func(n *storageNode) bool {
+	var shunned, silent []*storageNode
+	refused := false
+	answersAs := func(n *storageNode, host storage.Host) bool {
 		n.questions.Add(1)
 		defer n.questions.Add(-1)
-		if err = question(n.Set(s.set)); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || ctx.Err() != nil {
+		if err = question(host.Set(s.set)); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || ctx.Err() != nil {
 			return true
 		}
-		n.shunnedUntil.Store(r.beats.Load() + shunBeats)
+		if storage.WasSilent(err) {
+			r.probe(n)
+		} else {
+			refused = true
+			n.shunnedUntil.Store(r.beats.Load() + shunBeats)
+		}
+		return false
+	}
+	answers := func(n *storageNode) bool {
+		if !n.silent.Load() {
+			if answersAs(n, cmp.Or(n.impatient, n.Host)) {
+				return true
+			} else if !storage.WasSilent(err) {
+				return false
+			}
+		}
+		silent = append(silent, n)
 		return false
 	}
 	answersFirst := func(n *storageNode) bool {
@@ -190,10 +210,26 @@ func (r *Replica) ask(ctx context.Context, s source, local bool, question func(s
 			return err
 		}
 	}
-	if !slices.ContainsFunc(r.othersInTurn(s.state), answersFirst) {
-		_ = slices.ContainsFunc(shunned, answers)
-	}
+	// A node that refused may well answer the next try. A crowd that waited for a silent one instead would take
+	// all of turns.MaxAside, and leave no reader able to ask the others.
+	answersLast := func(n *storageNode) bool { return (!refused || n.questions.Load() == 0) && answersAs(n, n.Host) }
+	_ = slices.ContainsFunc(r.othersInTurn(s.state), answersFirst) || slices.ContainsFunc(shunned, answers) || slices.ContainsFunc(silent, answersLast)
 	return err
+}
+
+// probe marks a node as silent until it answers again, so that no reader has to find that out.
+func (r *Replica) probe(n *storageNode) {
+	if n.silent.Swap(true) {
+		return
+	}
+	go func() {
+		defer n.silent.Store(false)
+		for clock.Sleep(n.ctx, r.cfg.Clock, beat) == nil {
+			if _, err := n.Report(n.ctx); !storage.WasSilent(err) {
+				return
+			}
+		}
+	}()
 }
 
 // othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on. A node that

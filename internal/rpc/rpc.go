@@ -28,6 +28,8 @@ const (
 	// A callee shows this often that it is alive, and a caller gives up after patience with no sign of that.
 	pulse    = 250 * time.Millisecond
 	patience = 8 * pulse
+	// A caller that has another node to ask gives up sooner.
+	shortPatience = 2 * pulse
 	// A callee that has asked its caller for something waits this long.
 	callerPatience = 5 * patience
 	// maxIdle connections to one node are kept. One that has been idle for idleFor is not used again: its
@@ -165,10 +167,19 @@ type address struct {
 type Call struct {
 	Type    wire.Type
 	Request []byte
+	// Impatient gives up on a silent callee sooner. One that is at work may still take any time.
+	Impatient bool
 	// Frame, if set, takes the frames that precede the result. An error ends the call.
 	Frame func(c *Conn, t wire.Type, body []byte) error
 	// Result, if set, takes the result.
 	Result func(body []byte) error
+}
+
+func (c *Call) patience() time.Duration {
+	if c.Impatient {
+		return shortPatience
+	}
+	return patience
 }
 
 // Do makes a call. It returns the callee's error with its code, or that of one of the call's functions.
@@ -178,7 +189,7 @@ func (c *Client) Do(ctx context.Context, to *pb.Member, call Call) error {
 	for {
 		conn, reused := c.take(key)
 		if !reused {
-			dialing, cancel := clock.WithTimeout(ctx, c.Clock, patience)
+			dialing, cancel := clock.WithTimeout(ctx, c.Clock, call.patience())
 			raw, err := c.Net.Dial(dialing, to, c.Service)
 			if cancel(); err != nil {
 				return unreachable(ctx, to, err)
@@ -219,7 +230,7 @@ type exchange struct {
 }
 
 func (x *exchange) run(ctx context.Context, clk clock.Clock) error {
-	hangUp := func() { _ = x.conn.Close() }
+	patience, hangUp := x.patience(), func() { _ = x.conn.Close() }
 	timer, unwatch := clk.AfterFunc(patience, hangUp), context.AfterFunc(ctx, hangUp)
 	defer func() { x.ended = unwatch() && x.ended && !x.silent }()
 	x.frames.Partial = func() { timer.Reset(patience) }

@@ -105,11 +105,30 @@ func (r *Remote) feedOver(conn net.Conn) {
 // do makes a call without holding a reader's turn.
 func (r *Remote) do(ctx context.Context, call rpc.Call) error {
 	err := turns.Away(ctx, func() error { return r.client.Do(ctx, r.to, call) })
-	if errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, turns.ErrTooManyAside) {
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a storage node cannot be asked now: %v", err)
+	silent := errors.Is(err, rpc.ErrUnreachable)
+	if !silent && !errors.Is(err, turns.ErrTooManyAside) {
+		return err
+	}
+	if err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a storage node cannot be asked now: %v", err); silent {
+		return silence{err}
 	}
 	return err
 }
+
+// silence is the error of a call that got no answer.
+type silence struct{ error }
+
+func (s silence) Unwrap() error { return s.error }
+
+// WasSilent reports whether a node failed a call by giving no answer at all.
+func WasSilent(err error) bool { return errors.As(err, new(silence)) }
+
+// Impatient returns the same node for a reader that has others to ask. Its reads give up on silence sooner.
+func (r *Remote) Impatient() Host { return impatient{r} }
+
+type impatient struct{ *Remote }
+
+func (h impatient) Set(id wire.SetID) History { return remote{h.Remote, id, true} }
 
 // Report implements Host.
 func (r *Remote) Report(ctx context.Context) (*pb.NodeReport, error) {
@@ -121,12 +140,13 @@ func (r *Remote) Report(ctx context.Context) (*pb.NodeReport, error) {
 }
 
 // Set implements Host.
-func (r *Remote) Set(id wire.SetID) History { return remote{r, id} }
+func (r *Remote) Set(id wire.SetID) History { return remote{r, id, false} }
 
 // remote is a set's History on a Remote.
 type remote struct {
 	*Remote
-	id wire.SetID
+	id        wire.SetID
+	impatient bool
 }
 
 // call returns the result. A node may ask for rows of the stream table meanwhile, and other frames go to frame.
@@ -134,6 +154,7 @@ func (h remote) call(ctx context.Context, t wire.Type, at At, args *pb.HistoryCa
 	frame func(wire.Type, []byte) error) (result *varint.Reader, _ error) {
 	args.Set, args.AtIndex, args.AtDigest, result = uint32(h.id), at.Index, at.Digest, new(varint.Reader)
 	return result, h.do(ctx, rpc.Call{Type: t, Request: wire.AppendMessage(nil, args),
+		Impatient: h.impatient && table == nil, // work on a whole set is too costly to begin again
 		Frame: func(c *rpc.Conn, t wire.Type, body []byte) error {
 			if t == typeRows && table != nil {
 				return sendRows(c, body, table)
