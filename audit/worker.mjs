@@ -5,7 +5,8 @@ import { AppendError, Client, shutdownSignal } from "driftproof";
 
 const settings = JSON.parse(process.argv[1]);
 const file = openSync(settings.record, "a");
-const stop = AbortSignal.any([shutdownSignal(), AbortSignal.timeout(settings.forMs)]);
+const stop = shutdownSignal();
+setTimeout(() => process.kill(process.pid), settings.forMs).unref();
 let ids = 0;
 
 // The wall clock has whole milliseconds here, so each time is rounded in the direction that accuses nobody.
@@ -161,22 +162,19 @@ async function mayGiveUp(work) {
   }
 }
 
-try {
-  const slowClock = () => performance.now() * 0.9;
-  const client = await Client.connect({ leaseMs: settings.leaseMs, worker: settings.name, clock: slowClock, connectTimeoutMs: 3_600_000 });
-  if (settings.steady) {
-    await keepSteady(client);
-  } else {
-    const jobs = [
-      client.work(settings.pool, (lease) => write(lease), { signal: stop }),
-      client.workBlocks(settings.blockPool, writeBlock, { signal: stop }),
-      client.consume(settings.group, readShare, { signal: stop }),
-    ];
-    await Promise.all([compete(client), ...jobs.map(mayGiveUp)]);
-  }
-  await mayGiveUp(client.close());
-  record("stop");
-} catch (error) {
-  record("probe", { Check: "worker-errors", Note: String(error) });
-  throw error;
+process.on("uncaughtExceptionMonitor", (error) => record("probe", { Check: "worker-errors", Note: String(error) }));
+
+const slowClock = () => performance.now() * 0.9;
+const client = await Client.connect({ leaseMs: settings.leaseMs, worker: settings.name, clock: slowClock, connectTimeoutMs: 3_600_000 });
+if (settings.steady) {
+  await keepSteady(client);
+} else {
+  const jobs = [
+    client.work(settings.pool, (lease) => write(lease), { signal: stop }),
+    client.workBlocks(settings.blockPool, writeBlock, { signal: stop }),
+    client.consume(settings.group, readShare, { signal: stop }),
+  ];
+  await Promise.all([compete(client), ...jobs.map(mayGiveUp)]);
 }
+await mayGiveUp(client.close());
+record("stop");
