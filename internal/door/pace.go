@@ -40,7 +40,7 @@ func (p *pace) wait(flying int, now clock.Instant, early time.Duration) time.Dur
 		p.steady = 0
 	}
 	p.asked = now
-	spacing := p.rest()
+	var spacing time.Duration
 	if flying > bundlesPerTrip {
 		return time.Hour
 	} else if flying > 0 {
