@@ -40,7 +40,7 @@ func (p *pace) wait(flying int, now clock.Instant, early time.Duration) time.Dur
 		p.steady = 0
 	}
 	p.asked = now
-	var spacing time.Duration
+	spacing := p.rest()
 	if flying > bundlesPerTrip {
 		return time.Hour
 	} else if flying > 0 {

@@ -12,7 +12,7 @@ import (
 
 // A bundle of set 0 up to this size rides in the log with its heads. That takes one sync and not two
 // in a row, and so few bytes cost the voters less than the messages to and from the set would.
-const ridingBytes = 128 << 10
+const ridingBytes = 32 << 10
 
 // storing is a lane's pipeline, and what carries out its decisions.
 type storing struct {
