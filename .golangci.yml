@@ -16,7 +16,7 @@ linters:
     presets: [std-error-handling]
     rules:
       # The clock package wraps real time. Tests, examples, benchmarks and the lab stand outside the product and measure it.
-      - path: '(^internal/clock/|^internal/lab/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
+      - path: '(^internal/clock/|^internal/testing/lab/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
         linters: [forbidigo]
 formatters:
   enable: [gofmt]

@@ -24,3 +24,5 @@ uses then showed what stood twice and what was left over. None of the changes be
 - `state.Machine` still has over 200 methods, in files by job. Nearly all read several of its tables, so they would have to be passed the machine anyway.
 
 One planted bug applied but no longer compiled, so it could show nothing. CI now compiles them all.
+
+The two simulations and the lab moved under `internal/testing/`, so that the folders tell the product from what checks it.

@@ -3,13 +3,13 @@
 ## Problem
 
 The bugs that break the promises need three or four faults in the right order within milliseconds. Real
-processes reach such orders rarely and never twice. So `internal/sim` runs the production code of a whole
+processes reach such orders rarely and never twice. So `internal/testing/sim` runs the production code of a whole
 cluster and its workers in one goroutine, from one seed.
 
 ```sh
-go test ./internal/sim                                                   # 400 fixed seeds, the stories, and the replay check
-go test ./internal/sim -run TestSeeds -sim.count 100000 -timeout 0 -v    # many seeds, on all cores
-go test ./internal/sim -run TestSeeds -sim.seed 242 -sim.count 1 -sim.trace 1   # replay one; 2 adds every message
+go test ./internal/testing/sim                                                   # 400 fixed seeds, the stories, and the replay check
+go test ./internal/testing/sim -run TestSeeds -sim.count 100000 -timeout 0 -v    # many seeds, on all cores
+go test ./internal/testing/sim -run TestSeeds -sim.seed 242 -sim.count 1 -sim.trace 1   # replay one; 2 adds every message
 ```
 
 A seed replays exactly on the same commit. Any change to the code under test may change its course, so the

@@ -2,10 +2,10 @@
 
 ## Problem
 
-100,000 seeds of `internal/sim` passed, and release 59b2783 still had faults of identity, late commands, restores and feeds. That simulation has
+100,000 seeds of `internal/testing/sim` passed, and release 59b2783 still had faults of identity, late commands, restores and feeds. That simulation has
 stand-ins for the door and the replica, and no store or transport, so no seed could have found them. The event path was about to be rebuilt.
 
-`internal/nodesim` runs what is shipped: servers, storage nodes, gateways, the Go client and HTTP, with TLS in some seeds. It knows a node's insides
+`internal/testing/nodesim` runs what is shipped: servers, storage nodes, gateways, the Go client and HTTP, with TLS in some seeds. It knows a node's insides
 only through a few thresholds. When events left the Raft log, four of its lines and an import had to change.
 
 ## Virtual time
@@ -25,7 +25,7 @@ count before it enters the other: 6 of 117 seeds, all of them writing certificat
 every goroutine's state, and 498 seeds of 498 passed.
 
 The product's own randomness is not passed in. The order of goroutines, maps and `select` is free anyway, so it would not make a seed replay.
-The price is that a failure may not come back, so each prints its whole story. `internal/sim` stays, since it replays exactly.
+The price is that a failure may not come back, so each prints its whole story. `internal/testing/sim` stays, since it replays exactly.
 
 ## What is checked
 
@@ -92,7 +92,7 @@ Much of the archive is S3, for which a folder stands in. A seed is 10 to 40 s of
 
 ## The exact simulation
 
-`internal/sim` runs the cores of set 0: the doors' pipeline, the leader's decisions and the nodes' planner, with sorting, checking, copying and dropping. Its disks hold only names.
+`internal/testing/sim` runs the cores of set 0: the doors' pipeline, the leader's decisions and the nodes' planner, with sorting, checking, copying and dropping. Its disks hold only names.
 Each new verdict, seal, drop and change of members is held against them. Its 400 seeds catch `one-receipt`, `any-window`, `change-not-joint`, `change-ends-early` and `log-dropped-early`.
 They miss `old-receipt`, since a bundle nearly always reaches every node, so that has a story.
 

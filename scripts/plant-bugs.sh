@@ -36,10 +36,10 @@ catches() {
     jq -er '[.violations[]? | select(startswith("and ") | not) | split(":")[0]] + [select(.healthy_leases_lost > 0) | "healthy leases lost"]
       | unique | select(length > 0) | .[:4] | join(", ")' "$work/report.json"
   elif [ "$1" = nodes ]; then
-    go test -overlay "$work/overlay.json" -count 1 -timeout 0 ./internal/nodesim -seeds "${2:-2000}" -failures 1 -stories "$work" >"$work/log" 2>&1 || true
+    go test -overlay "$work/overlay.json" -count 1 -timeout 0 ./internal/testing/nodesim -seeds "${2:-2000}" -failures 1 -stories "$work" >"$work/log" 2>&1 || true
     grep -o 'seed [0-9]*: .*' "$work/log" | sort -k 2n | head -n 1 | cut -c 1-160 | grep .
   else
-    go test -overlay "$work/overlay.json" -count 1 "${2:-./internal/sim}" >"$work/log" 2>&1 || true
+    go test -overlay "$work/overlay.json" -count 1 "${2:-./internal/testing/sim}" >"$work/log" 2>&1 || true
     sed -n 's/^--- FAIL: \([^ ]*\).*/\1/p' "$work/log" | sort -r | head -n 3 | paste -sd ' ' | grep .
   fi
 }

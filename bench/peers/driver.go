@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/lab/record"
+	"github.com/driftproof/driftproof/internal/testing/lab/record"
 )
 
 // A run is one sequence of events. In an open loop, event i is due at i/rate, and its wait counts

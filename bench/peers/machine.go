@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/lab/record"
+	"github.com/driftproof/driftproof/internal/testing/lab/record"
 )
 
 type machine struct {

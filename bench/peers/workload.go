@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/lab/scenario"
-	"github.com/driftproof/driftproof/internal/lab/source"
+	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
+	"github.com/driftproof/driftproof/internal/testing/lab/source"
 )
 
 const (

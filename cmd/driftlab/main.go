@@ -15,10 +15,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/driftproof/driftproof/internal/lab"
-	"github.com/driftproof/driftproof/internal/lab/check"
-	"github.com/driftproof/driftproof/internal/lab/report"
-	"github.com/driftproof/driftproof/internal/lab/scenario"
+	"github.com/driftproof/driftproof/internal/testing/lab"
+	"github.com/driftproof/driftproof/internal/testing/lab/check"
+	"github.com/driftproof/driftproof/internal/testing/lab/report"
+	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	"github.com/driftproof/driftproof/internal/version"
 )
 

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/lab"
-	"github.com/driftproof/driftproof/internal/lab/report"
+	"github.com/driftproof/driftproof/internal/testing/lab"
+	"github.com/driftproof/driftproof/internal/testing/lab/report"
 )
 
 const small = "../../scenarios/small.toml"

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/lab/scenario"
-	lab "github.com/driftproof/driftproof/internal/lab/source"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
+	lab "github.com/driftproof/driftproof/internal/testing/lab/source"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -1,0 +1,183 @@
+package lab
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/cli"
+	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/testing/lab/fleet"
+	"github.com/driftproof/driftproof/internal/testing/lab/record"
+	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
+)
+
+// childEnv holds a child as JSON.
+const childEnv = "DRIFTLAB_CHILD"
+
+// child tells a process that a host has started what it is to be.
+type child struct {
+	Role                role
+	Index, HostMachines int
+	Scenario, Records   string // paths
+	Doors               []string
+	Access              access
+	Profile             string // the start of its profiles' paths
+}
+
+// RunIfChild does not return in a process that a run has started. Call it first in main or TestMain.
+func RunIfChild() {
+	spec := os.Getenv(childEnv)
+	if spec == "" {
+		return
+	}
+	var c child
+	err := json.Unmarshal([]byte(spec), &c)
+	if err == nil {
+		err = c.run()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "driftlab:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func (c *child) run() error {
+	if c.Role == machineRole {
+		if err := fleet.MakeRoom(c.HostMachines); err != nil {
+			return err
+		}
+	}
+	s, err := scenario.Load(c.Scenario)
+	if err != nil {
+		return err
+	}
+	if c.Profile != "" {
+		go func() {
+			if err := c.profile(s); err != nil {
+				fmt.Fprintln(os.Stderr, "driftlab: profiling:", err)
+			}
+		}()
+	}
+	if slices.Contains(nodeRoles, c.Role) {
+		os.Exit(cli.MainWithRuns(os.Args[1:], cli.RunShape{WindowBytes: s.History.WindowBytes, FanIn: s.History.FanIn}))
+	}
+
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	config := fleet.Config{Scenario: s, Index: c.Index, HostMachines: c.HostMachines, Addrs: c.Doors, Dir: c.Records, Key: c.Access.Key}
+	if config.TLS, err = c.Access.tls(); err != nil {
+		return err
+	}
+	injector, err := fault.FromEnv()
+	if err != nil {
+		return err
+	}
+	config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		return injector.Dial(ctx, c.dialer(addr), addr, fault.Servers)
+	}
+	config.DialDatagrams = func(ctx context.Context, addr string) (net.Conn, error) {
+		dialer := new(net.Dialer)
+		if local, ok := c.dialer(addr).LocalAddr.(*net.TCPAddr); ok {
+			dialer.LocalAddr = &net.UDPAddr{IP: local.IP}
+		}
+		conn, err := dialer.DialContext(ctx, "udp", addr)
+		if err != nil {
+			return nil, err
+		}
+		return injector.Datagrams(conn, fault.Servers), nil
+	}
+	if c.Role == readersRole {
+		return fleet.RunReaders(ctx, config)
+	}
+	return fleet.RunMachine(ctx, config)
+}
+
+// dialer gives each machine a loopback address of its own. From one address, a door has 28,000
+// ports, and finding a free one gets slow once half are taken.
+func (c *child) dialer(addr string) *net.Dialer {
+	host, _, _ := net.SplitHostPort(addr)
+	if ip := net.ParseIP(host).To4(); runtime.GOOS != "linux" || !ip.IsLoopback() {
+		return new(net.Dialer)
+	}
+	const bindAddressNoPort = 24 // IP_BIND_ADDRESS_NO_PORT: the port is chosen at connect, and may be shared
+	return &net.Dialer{
+		LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(c.Index/250), byte(1+c.Index%250))},
+		Control: func(_, _ string, raw syscall.RawConn) error {
+			return raw.Control(func(fd uintptr) {
+				_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, bindAddressNoPort, 1) // without it, bind takes a port
+			})
+		},
+	}
+}
+
+// profile covers what this start of the process sees of the timed part.
+func (c *child) profile(s *scenario.Scenario) error {
+	var epoch record.Time
+	for epoch == 0 {
+		time.Sleep(100 * time.Millisecond)
+		var err error
+		if epoch, err = record.Epoch(c.Records); err != nil {
+			return err
+		}
+	}
+	start := epoch.Add(s.Warmup.Duration)
+	end := start.Add(s.Duration.Duration)
+	if record.Now() > end {
+		return nil
+	}
+	time.Sleep(start.Sub(record.Now()))
+	cpu, err := os.Create(c.Profile + ".cpu.pprof")
+	if err != nil {
+		return err
+	}
+	if err := pprof.StartCPUProfile(cpu); err != nil {
+		return errors.Join(err, cpu.Close())
+	}
+	time.Sleep(end.Sub(record.Now()))
+	pprof.StopCPUProfile()
+	heap, err := os.Create(c.Profile + ".heap.pprof")
+	if err != nil {
+		return errors.Join(err, cpu.Close())
+	}
+	return errors.Join(pprof.WriteHeapProfile(heap), heap.Close(), cpu.Close())
+}
+
+// access is what a client needs to be let in. It is empty without TLS.
+type access struct{ CAFile, Key string }
+
+func (a access) tls() (*tls.Config, error) {
+	if a.CAFile == "" {
+		return nil, nil
+	}
+	pem, err := os.ReadFile(a.CAFile)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(pem)
+	return &tls.Config{RootCAs: roots}, err
+}
+
+// dial returns a client for the lab's own questions. A pinned one stays on the given doors.
+func (a access) dial(ctx context.Context, doors []string, pinned bool) (*driftproof.Client, error) {
+	secure, err := a.tls()
+	if err != nil {
+		return nil, err
+	}
+	return driftproof.Dial(ctx, driftproof.Config{
+		Addrs: doors, Key: a.Key, TLS: secure, NoDiscovery: pinned, IgnoreEnv: true,
+		Worker: "driftlab", Logger: slog.New(slog.DiscardHandler),
+	})
+}

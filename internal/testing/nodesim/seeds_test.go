@@ -1,0 +1,125 @@
+package nodesim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds to run (default: the fixed set, or as many as fit in -for)")
+	length    = flag.Duration("for", 0, "start no seed after this long")
+	repeat    = flag.Uint64("repeat", 1, "how often to run each seed")
+	failures  = flag.Int64("failures", 3, "stop after this many seeds have failed")
+	stories   = flag.String("stories", "", "the folder for the stories of failed seeds (default: a new temporary one)")
+	story     = flag.Bool("story", false, "print the story of each seed, even if it passes")
+)
+
+// seedVar makes the test program play one seed and exit.
+const seedVar = "DRIFTPROOF_NODESIM_SEED"
+
+func TestSeeds(t *testing.T) {
+	if text := os.Getenv(seedVar); text != "" {
+		playSeed(t, text)
+		return
+	}
+	count := *seedCount
+	switch {
+	case count != 0:
+	case *length != 0:
+		count = 1 << 40
+	case testing.Short():
+		count = 20
+	default:
+		count = 120
+	}
+	var started, passed, failed atomic.Int64
+	var players sync.WaitGroup
+	began := time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		players.Go(func() {
+			for failed.Load() < *failures && (*length == 0 || time.Since(began) < *length) {
+				run := uint64(started.Add(1) - 1)
+				if run >= count**repeat {
+					return
+				}
+				seed := *firstSeed + run / *repeat
+				output, err := seedProcess(seed).CombinedOutput()
+				if *story {
+					t.Logf("%s", output)
+				}
+				if err == nil {
+					passed.Add(1)
+					continue
+				}
+				failed.Add(1)
+				t.Errorf("seed %d: %s\n  its story: %s\n  to look for it again: go test ./internal/testing/nodesim -seed %[1]d -seeds 1 -repeat 50",
+					seed, verdict(string(output), err), keep(t, seed, output))
+			}
+		})
+	}
+	players.Wait()
+	t.Logf("%d runs passed and %d failed in %v", passed.Load(), failed.Load(), time.Since(began).Round(time.Second))
+}
+
+func seedProcess(seed uint64) *exec.Cmd {
+	// The timeout is for a goroutine that spins, which stops virtual time.
+	cmd := exec.Command(os.Args[0], "-test.run=^TestSeeds$", "-test.timeout=5m")
+	if dir := flag.Lookup("test.gocoverdir").Value.String(); dir != "" {
+		cmd.Args = append(cmd.Args, "-test.gocoverdir="+dir)
+	}
+	cmd.Env = append(os.Environ(), fmt.Sprint(seedVar, "=", seed), "GOMAXPROCS=1")
+	return cmd
+}
+
+func playSeed(t *testing.T, text string) {
+	var seed uint64
+	if _, err := fmt.Sscan(text, &seed); err != nil {
+		t.Fatal(err)
+	}
+	// The story goes out as it happens, so that a panic leaves it whole.
+	if err := Run(seed, t.TempDir(), os.Stdout); err != nil {
+		fmt.Println("VIOLATION", err)
+		t.Fail()
+	}
+}
+
+// verdict finds the line that says what went wrong.
+func verdict(output string, err error) string {
+	for line := range strings.Lines(output) {
+		for _, start := range []string{"VIOLATION", "panic:", "fatal error:", "WARNING: DATA RACE"} {
+			if strings.HasPrefix(line, start) {
+				return strings.TrimSpace(line)
+			}
+		}
+	}
+	return err.Error()
+}
+
+var storyFolder = sync.OnceValues(func() (string, error) {
+	if *stories != "" {
+		return *stories, os.MkdirAll(*stories, 0o700)
+	}
+	return os.MkdirTemp("", "nodesim-")
+})
+
+func keep(t *testing.T, seed uint64, output []byte) string {
+	dir, err := storyFolder()
+	path := filepath.Join(dir, fmt.Sprint(seed, ".txt"))
+	if err == nil {
+		err = os.WriteFile(path, output, 0o600)
+	}
+	if err != nil {
+		t.Logf("cannot keep the story (%v):\n%s", err, output)
+	}
+	return path
+}
