@@ -80,6 +80,9 @@ whose design has been replaced since, in that change or another.
 | [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
 | [rounds](rounds.md) | The cost of a round of bundles, and gathering under load | |
+| [riding-under-load](riding-under-load.md) | Whether a heavy load's events should travel in the Raft log | |
+| [sets-on-separate-machines](sets-on-separate-machines.md) | Storage sets under full load on separate machines | |
+| [fleet-on-separate-machines](fleet-on-separate-machines.md) | 40,000 worker processes on separate machines | |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes | In part, by [storage-node](storage-node.md): unpacking on every server |
 | [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server | By [storage-sets-authority](storage-sets-authority.md) |
 | [sparing-the-leader](sparing-the-leader.md) | Moving merges, readers and clients to the followers | In part, by [storage-node](storage-node.md): the merges |
@@ -106,3 +109,7 @@ whose design has been replaced since, in that change or another.
 | [planted-bugs](planted-bugs.md) | Whether the checks can fail | |
 | [fuzzing](fuzzing.md) | Ten minutes for each parser | |
 | [assumptions](assumptions.md) | Our use of Raft, Linux, S3 and Connect, checked against their sources | |
+| [audit-of-sets](audit-of-sets.md) | Extending the audit to storage sets, blocks, groups, erasure and all clients | |
+| [close-reading](close-reading.md) | Faults that a close reading of the event path found | |
+| [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
+| [one-word-one-place](one-word-one-place.md) | Removing duplicates, dead code and private words | |
