@@ -123,6 +123,18 @@ func TestACrowdOfReadersOfAnotherNodeWaitsAndIsNotRefused(t *testing.T) {
 	}
 }
 
+func TestReadersWaitForAPlaceWhileTheServersOwnNodeIsBehind(t *testing.T) {
+	r := startAlone(t)
+	own := []source{{state: &pb.SetState{Members: []*pb.SetMember{{Id: 1}}}}}
+	if (asked{Replica: r.Replica}).admittedTo(own).admitting != nil {
+		t.Error("a reader of the server's own node has to queue")
+	}
+	r.nodes.own.shunnedUntil.Store(r.beats.Load() + 1000*shunBeats)
+	if (asked{Replica: r.Replica}).admittedTo(own).admitting == nil {
+		t.Error("readers go to other nodes without a queue, so a crowd of them is refused")
+	}
+}
+
 func TestReadersPassOverANodeThatOwesAnAnswer(t *testing.T) {
 	r := startWithASet(t)
 	var paused atomic.Value

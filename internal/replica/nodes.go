@@ -28,7 +28,7 @@ type storageNodes struct {
 
 	mu     sync.Mutex
 	remote map[uint64]*storageNode
-	// admitting has a queue for each set that this server lacks, so that one which is down holds up only its own readers.
+	// admitting has a queue for each set that this server asks others for, so that one which is down holds up only its own readers.
 	admitting map[wire.SetID]*turns.Scheduler[flow]
 }
 
@@ -40,12 +40,13 @@ const (
 	severalSets = wire.SetID(sets.Max)
 )
 
-// admittedTo returns the query, set up so that its turns first wait for a place if its sources lie on other nodes.
+// admittedTo returns the query, set up so that its turns first wait for a place if other nodes are to answer it:
+// its sources lie there, or this server's own node is behind.
 func (a asked) admittedTo(sources []source) asked {
 	var queue wire.SetID
-	elsewhere := false
+	elsewhere, ownAnswers := false, a.local || a.nodes.own.shunnedUntil.Load() <= a.beats.Load()
 	for _, s := range sources {
-		if holds(s.state, a.cfg.ID) {
+		if ownAnswers && holds(s.state, a.cfg.ID) {
 			continue
 		}
 		if queue = s.set; elsewhere {
