@@ -60,8 +60,23 @@ a block's parts: 1,000 parts cost 28 allocations in place of 4,014, and 0.69 of 
 - The server's read timeout covers a whole body. The code that moved the deadline failed silently behind a wrapper, so every stream broke after
   60 s. The clients hid that by reconnecting, and only counting the streams of a 68 s run showed it. A failure to move the deadline now fails the stream, and so the tests.
 
-## An open fault
+## Repeats while a node is paused
 
-`TestAPythonFloodIsStoredOnceWhileNodesFail` sometimes stalls for 30 s or more, mostly on a busy machine. A server is paused just after another
-has restarted, the client sends its unanswered batches again through a live door, and that door's goroutines then wait in `Door.compare`, at
-each door in turn. In a shorter stall a Go client, whose repeats are not compared, could append. No run gave a wrong answer. We have not yet found what the comparison waits for.
+`TestAPythonFloodIsStoredOnceWhileNodesFail` sometimes stalled for 30 s or more on a very busy machine. A server was paused just after another
+had restarted, and each door in turn waited in `Door.compare`. No run gave a wrong answer. Thirteen more runs of that code did not stall, so we built the case
+directly: 1,000 batches are repeated at the restarted server, by a caller that gives up after 2 s, as the Python client does at first. Stack dumps and the code showed three faults.
+
+- The restarted server lacks the events and asks the others. It waited 2 s for a silent one, and forgot that a second later. A caller that
+  gave up first left no mark at all. Now a reader leaves a silent node after 0.5 s, and the node is asked last until it answers a probe.
+- Readers queued for a place only if the server lacked the set. With its own copy merely behind, the 65th was refused, which counted against the healthy node.
+  The rest then waited for the server's own copy, and took the places needed to ask another. Now they queue in this case too.
+- The server's own copy may wait 2 s for a bundle from the paused peer. That remains, but readers no longer depend on it.
+
+| With one node paused, at a load average of 40 or more on 32 cores | Before | Leaving a silent node | And queueing |
+| --- | --- | --- | --- |
+| The longest read and feed from a set of storage nodes, 3 pauses | 2.0 s | 0.51 s | |
+| The repeats, with any election | 4.2 s in 7 of 9 pauses | 2.3 to 4.1 s in 3 | 1.3 to 1.4 s in 11 of 12, and less in the other |
+
+We did not send one question to two nodes at once. An answer is written straight into the reader's page during its turn, so that would need a second page and turn.
+A node at work sends a pulse every 250 ms, so a short limit on silence cuts off no slow read. If no other node can answer, the silent one still gets its 2 s.
+These faults fit the stall of 30 s, but we never saw that one again, so it is not proven that they were its whole cause.

@@ -29,7 +29,7 @@ an append of their own, since most shards are quiet. That is 3.4 million appends
 | Secrets stay in the log while apply is idle for under a tenth of the time | The leader took 280 ns an append where followers took 190. It now takes about 250 |
 
 - **Wrong: leave the secrets in whenever entries wait.** One run gained, and the next fell to 1.9 million appends a second with apply half idle. There the entries waited for
-  the link to the followers, and secrets make an append 21 bytes in place of 13. So the rule now asks whether apply itself is the limit (`replica/strain.go`).
+  the link to the followers, and secrets make an append 21 bytes in place of 13. So the rule now asks whether apply itself is the limit (`replica/applyload.go`).
 - **No clear gain: the index of a shard's last append inside its record,** which makes that 72 bytes and saves a miss in the address cache. It gave 125 to 140 ns against 130 to 155, and was taken back.
 - **Not needed: several connections from a door to a storage node.** With 20 doors each link carries 5 to 10 MB/s.
 - **Not tried: applying different sets' bundles on different cores.** They touch different shards, so it is the next large step. Merging a shard's appends within a bundle would not help the quiet shards, which are most of the cost.
@@ -65,7 +65,7 @@ The third row is another load, run to see what does fit. It does not stand in fo
 - **At 5 million a few connections fell behind for good.** Bundles waited 20 to 150 ms for apply, and a client's window of 3.5 MiB then carries less than its share. The slowest hosts ran 10 to 20% short.
   Clients pick doors at random, so one gateway carried 170 MB/s, its tunnel's limit, and another 11. A client does not leave a door that is merely slow. The top shard of this skew also has 150,000 events a second, which with its neighbours is all that one connection carries here.
 - **At 4 million the cluster kept up for 53 s, with a p99 of about 200 ms in most seconds and 1.6 s in the worst. Then one set reached its 24 unsealed windows,** after its nodes had been slow all along. It refused bundles for about 2 s.
-  Clients answer `Busy` by slowing the whole connection, so all four sets fell from 2.9 million appends a second to 83,000. **That is open:** a client should slow only the shards that were refused, and a set should slow its doors before it is full.
+  Clients answer `Busy` by slowing the whole connection, so all four sets fell from 2.9 million appends a second to 83,000. A full set now [answers as a stopped one](stopped-sets-and-clients.md#a-full-set), which we have not run at this scale. **Still open:** a set should slow its doors before it is full.
 
 The nodes spent 10 µs of CPU on an event at 5 million, 6 of them in storage nodes and 0.5 in the leader.
 

@@ -25,6 +25,14 @@ The allowance also lets one loop that feeds many leases ride out a short stop, a
 - A sender that is held back waits for its own lease. On the session's signal, every answer to another shard would wake it.
 - The Go lease did not grow: the two new fields fit in its padding. An append and its answer gain a few comparisons, which we did not time.
 
+## A full set
+
+A set at its bound of unsealed windows answered `Busy`, so clients slowed their appends to every set: from 2.9 million a second to 83,000
+[in one run](sets-on-separate-machines.md#five-million-with-faults). Apply now answers as for a stopped set, and all three clients park only those leases.
+Listing the set as stopped in the topology would also spare it the refused bundles, but doors would hear of it late at both ends, and status would
+report a passing backlog as an outage. A cluster's only set still answers `Busy`: no other set could gain, and a smaller window suits it better than pauses of half a second.
+A test of the state machine checks the answers. We have not filled a set on real processes since.
+
 ## What is left
 
 Until the leader finds that a set has stopped, its appends look slow rather than refused, and can fill the window. A program that
