@@ -13,6 +13,7 @@ answer, leak, hang or grow without bound. Each suspicion got a test that had to 
 | **Readers of a set on other nodes were refused past 64.** A question to a node counted among the reads that wait for object storage. So a slow archive, or one paused node, stopped the reads of every set | 185 of 512 reads at once failed | A fair queue for each set, with 128 at work (`admittedTo`) |
 | A node that owed an answer still got its third of the reads, until each had waited 2 s | 4 of 12 went to it | The node with the fewest unanswered questions is asked first |
 | **A large frame never crossed a slow link.** Bundles, ledgers and calls each gave up after 2 to 4 s without a whole frame, and began again. An event of 1 MiB needed 4 Mbit/s for its one connection | At 64 KiB/s: no receipt, no ledger, no read | Arriving bytes count as progress, and the receiver says so |
+| **A storage node broke off a backup's export that was only waiting for its turn.** It asks the server for streams' first kept numbers, and waited 10 s. But the question lies behind bytes that the server takes at the pace of the backup, one set after another | A call whose caller was slow with one frame failed | A caller that takes frames sends pulses too |
 | **A gateway never followed servers that a vouch had put back to an earlier term.** It took their leader for a deposed one. Version 1 had the same rule | No leader, for good | `door/rollback.go` |
 | After a change of leader, a client with many sessions dropped most confirmations that came as datagrams. Each brought a new pass, and the second pushed out the one that the rest were sealed with | 2 of 10 were taken | One pass for each secret |
 | A verdict's list of skipped appends was in no bound. A bundle with one empty event that counts and 16,384 that do not weighs 18 KiB and keeps 64 KiB at every voter | 16 MiB of lists ended no window | They count with the small bundles |

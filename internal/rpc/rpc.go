@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	typeWorking = wire.TypePeer + iota // the callee is still at it
+	typeWorking = wire.TypePeer + iota // its sender is still at it
 	typeDone                           // ends a call; the body is its result
 	typeFailed                         // ends a call; pb.Error
 	// TypeUser and the types above it belong to the services.
@@ -30,7 +30,8 @@ const (
 	patience = 8 * pulse
 	// A caller that has another node to ask gives up sooner.
 	shortPatience = 2 * pulse
-	// A callee that has asked its caller for something waits this long.
+	// A callee that has asked its caller for something waits this long for a sign of life. A caller that takes
+	// frames gives one after each patience, since it may be slow to get to the question.
 	callerPatience = 5 * patience
 	// maxIdle connections to one node are kept. One that has been idle for idleFor is not used again: its
 	// other end may have lost power and come back, and finding that out would fail a call.
@@ -81,10 +82,15 @@ func ShowArrivals(frames *wire.Reader, clk clock.Clock, sign func()) {
 }
 
 // Next returns the caller's next frame to a callee. Its body, like the request's, is valid until the next.
-// A caller that has been paused or cut off must not keep what the callee holds, so it gets only so long.
+// A caller that has been paused or cut off must not keep what the callee holds, so it may be silent only so long.
 func (c *Conn) Next() (wire.Type, []byte, error) {
-	defer c.clock.AfterFunc(callerPatience, func() { _ = c.conn.Close() }).Stop()
-	return c.frames.Next()
+	timer := c.clock.AfterFunc(callerPatience, func() { _ = c.conn.Close() })
+	defer timer.Stop()
+	for ; ; timer.Reset(callerPatience) {
+		if t, body, err := c.frames.Next(); err != nil || t != typeWorking {
+			return t, body, err
+		}
+	}
 }
 
 // Handler answers one call. Its context ends if the caller is found to be gone.
@@ -103,7 +109,10 @@ func Serve(ctx context.Context, clk clock.Clock, conn net.Conn, handle Handler) 
 		if err != nil {
 			return
 		}
-		stop := c.showLife(clk, cancel)
+		if t == typeWorking {
+			continue // left over from the last call
+		}
+		stop := c.showLife(clk, pulse, cancel)
 		result, err := handle(ctx, c, t, request)
 		if stop(); ctx.Err() != nil {
 			return // the work was cut short, and with no answer the caller asks another node
@@ -123,20 +132,20 @@ func Serve(ctx context.Context, clk clock.Clock, conn net.Conn, handle Handler) 
 }
 
 // showLife sends pulses until stop is called. One that comes late is passed over by the next call.
-func (c *Conn) showLife(clk clock.Clock, gone func()) (stop func()) {
+func (c *Conn) showLife(clk clock.Clock, every time.Duration, gone func()) (stop func()) {
 	var mu sync.Mutex
 	var timer clock.Timer
 	stopped := false
 	mu.Lock()
 	defer mu.Unlock()
-	timer = clk.AfterFunc(pulse, func() {
+	timer = clk.AfterFunc(every, func() {
 		if c.Send(typeWorking) != nil {
 			gone()
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		if !stopped {
-			timer.Reset(pulse)
+			timer.Reset(every)
 		}
 	})
 	return func() {
@@ -234,6 +243,9 @@ func (x *exchange) run(ctx context.Context, clk clock.Clock) error {
 	timer, unwatch := clk.AfterFunc(patience, hangUp), context.AfterFunc(ctx, hangUp)
 	defer func() { x.ended = unwatch() && x.ended && !x.silent }()
 	x.frames.Partial = func() { timer.Reset(patience) }
+	if x.Frame != nil {
+		defer x.showLife(clk, patience, func() {})() // what has arrived can still be read
+	}
 	var err error
 	if len(x.Request) <= smallRequest {
 		err = x.Send(x.Type, x.Request)
