@@ -61,6 +61,19 @@ func newConn(conn net.Conn) *Conn { return &Conn{conn: conn, frames: wire.NewRea
 func (c *Conn) Send(t wire.Type, parts ...[]byte) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
+	return c.write(t, parts...)
+}
+
+// sendPulse sends nothing while another frame is being written, which shows life as well.
+func (c *Conn) sendPulse() error {
+	if !c.sending.TryLock() {
+		return nil
+	}
+	defer c.sending.Unlock()
+	return c.write(typeWorking)
+}
+
+func (c *Conn) write(t wire.Type, parts ...[]byte) error {
 	c.buf = wire.BeginFrame(c.buf[:0], t)
 	for _, p := range parts {
 		c.buf = append(c.buf, p...)
@@ -139,7 +152,7 @@ func (c *Conn) showLife(clk clock.Clock, every time.Duration, gone func()) (stop
 	mu.Lock()
 	defer mu.Unlock()
 	timer = clk.AfterFunc(every, func() {
-		if c.Send(typeWorking) != nil {
+		if c.sendPulse() != nil {
 			gone()
 		}
 		mu.Lock()
