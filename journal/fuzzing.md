@@ -47,3 +47,44 @@ one path for different names. It now compares the decoded parts.
 
 `FuzzUndoLog` reads steps and does not undo them, since that would act on any path that an input names. Formats that a library parses (protobuf, JSON, gob) have
 no target, nor have the readers in `audit/` and `bench/`.
+
+## Storage sets, datagrams and the changed formats
+
+These ran side by side for ten minutes each, with one worker at low priority, on a machine that was at times heavily overloaded. The first eight targets were new.
+
+| Package | Target | Reads | Executions |
+| --- | --- | --- | --- |
+| `datagram` | `FuzzDatagram` | Renewals and replies, forged and sealed | 5,585,006 |
+| `wire` | `FuzzCodec` | A bundle's compressed events, both ways | 1,239,866 |
+| `storage/window` | `FuzzClientFrame` | A client's appends and saves, through a bundle and a sort | 5,011,882 |
+| `storage/bundlelog` | `FuzzDamagedSegment` | A damaged segment of the bundle log | 4,199,200 |
+| `storage/catalog` | `FuzzFileName` | The names of runs and marks | 5,811,161 |
+| `storage` | `FuzzRead` | Reads and feeds' places, on a node with history | 1,985,064 |
+| `storage` | `FuzzAnswer` | A storage node's answers | 1,414,822 |
+| `state` | `FuzzSetEntries` | Heads, saves and commands about sets | 1,475,890 |
+| `wire` | `FuzzFrame` | Frames, appends, entries | 5,434,437 |
+| `wire` | `FuzzHeads` | Heads and bundles | 4,365,105 |
+| `wire` | `FuzzSave` | Saves | 5,633,110 |
+| `storage/run` | `FuzzRun` | Runs | 3,529,792 |
+| `state` | `FuzzSnapshotAndEntry` | The state, and an entry applied to it | 3,567,660 |
+| `replica` | `FuzzPosition` | Feed positions | 2,277,145 |
+| `backup` | `FuzzBackup` | Backups | 1,855,174 |
+| `wal` | `FuzzSegment` | A damaged log segment | 2,191,013 |
+| `wal` | `FuzzSnapshot` | Snapshot files | 8,643,261 |
+| `consensus` | `FuzzMessage` | Peers' messages | 2,948,995 |
+| `consensus` | `FuzzLineage` | The record of incarnations | 3,371,010 |
+| `consensus` | `FuzzWitness` | The witness | 3,012,300 |
+| `transport` | `FuzzHello` | The handshake between nodes | 3,228,262 |
+| `transport` | `FuzzStripes` | Striped connections | 3,253,692 |
+| `security` | `FuzzIdentity` | A node's name in a certificate | 4,222,189 |
+| `web` | `FuzzManyBatchesParseAsTheLibraryHasThem` | Many batches in protobuf | 1,685,794 |
+| `web` | `FuzzManyBatchesInJSONParseAsTheLibraryHasThem` | The same in JSON | 1,571,333 |
+| `cli` | `FuzzConfig` | A node's config file | 228,886 |
+| `lab/record` | `FuzzRecord` | Records | 371,229 |
+| `lab/scenario` | `FuzzScenario` | Scenario files and overrides | 8,664,601 |
+
+One found a fault, again in a test tool. After 5.1 million executions `FuzzScenario` hung on an override whose key had over 2,600 parts, which is now refused.
+Its count is of the ten minutes after the fix. Two others ran twice without a fault of the product. `FuzzAnswer`'s own node waited for rows where no server sends them.
+`FuzzClientFrame` ended its first ten minutes with Go's "context deadline exceeded", and named no input.
+
+The frames of receipts and of `blob`'s ranges have no target of their own. They are fields of a fixed size inside frames, which `FuzzFrame` reads.
