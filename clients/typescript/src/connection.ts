@@ -1,6 +1,14 @@
-import type { ClientHttp2Stream, SecureClientSessionOptions } from "node:http2";
+import {
+  type ClientHttp2Session,
+  type ClientHttp2Stream,
+  type ClientSessionRequestOptions,
+  connect,
+  constants,
+  type OutgoingHttpHeaders,
+  type SecureClientSessionOptions,
+} from "node:http2";
 import { type Client, createClient } from "@connectrpc/connect";
-import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { createGrpcTransport } from "@connectrpc/connect-node";
 import { Driftproof } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Settings } from "./settings.js";
 
@@ -19,7 +27,9 @@ export class Connection {
   readonly authority: string;
   readonly service: Service;
   readonly #options: SecureClientSessionOptions;
-  #manager: Http2SessionManager | undefined;
+  /** Those that a door is closing stay until their calls end. */
+  readonly #links = new Set<Link>();
+  #current: Link | undefined;
   #silentSince: number | undefined;
 
   constructor(addr: string, settings: Settings) {
@@ -36,14 +46,21 @@ export class Connection {
     this.service = createClient(Driftproof, transport);
   }
 
-  async request(...args: Parameters<Http2SessionManager["request"]>): Promise<ClientHttp2Stream> {
+  async request(
+    method: string,
+    path: string,
+    headers: OutgoingHttpHeaders,
+    options: ClientSessionRequestOptions,
+  ): Promise<ClientHttp2Stream> {
     const now = performance.now();
     if (now - (this.#silentSince ?? now) > LONGEST_SILENCE_MS) this.close();
     this.#silentSince ??= now;
-    this.#manager ??= new Http2SessionManager(this.authority, { idleConnectionTimeoutMs: IDLE_MS }, this.#options);
-    const fresh = this.#manager.state() !== "open" && this.#manager.state() !== "idle";
-    const stream = await this.#manager.request(...args);
-    if (fresh) stream.session?.setLocalWindowSize(RECEIVE_WINDOW);
+    if (!this.#current?.usable) {
+      const link = new Link(this.authority, this.#options, () => this.#links.delete(link));
+      this.#links.add(link);
+      this.#current = link;
+    }
+    const stream = await this.#current.request({ ...headers, ":method": method, ":path": path }, options);
     return stream.once("response", () => this.notifyResponseByteRead());
   }
 
@@ -52,7 +69,71 @@ export class Connection {
   }
 
   close(): void {
-    this.#manager?.abort();
-    this.#manager = this.#silentSince = undefined;
+    for (const link of this.#links) link.destroy();
+    this.#current = this.#silentSince = undefined;
+  }
+}
+
+/**
+ * One HTTP/2 session. An error event with no listener ends the process, so the session and its streams have one for
+ * life. That is why Connect's own session manager is not used: it removes its listeners while errors can still come.
+ */
+class Link {
+  readonly #session: ClientHttp2Session;
+  readonly #connected: Promise<void>;
+  #streams = 0;
+  #idle: NodeJS.Timeout | undefined;
+
+  constructor(authority: string, options: SecureClientSessionOptions, onClose: () => void) {
+    const session = connect(authority, options);
+    this.#session = session;
+    this.#connected = new Promise((resolve, reject) => {
+      session.once("connect", () => {
+        if (!session.destroyed) session.setLocalWindowSize(RECEIVE_WINDOW);
+        resolve();
+      });
+      session.on("error", reject); // once it is connected, each call learns of an error from its stream
+      session.once("close", () => reject(new Error("the connection was closed")));
+    });
+    session.on("goaway", () => {
+      if (this.#streams === 0) this.destroy();
+    });
+    session.once("close", () => {
+      clearTimeout(this.#idle);
+      onClose();
+    });
+  }
+
+  get usable(): boolean {
+    return !this.#session.closed && !this.#session.destroyed;
+  }
+
+  async request(headers: OutgoingHttpHeaders, options: ClientSessionRequestOptions): Promise<ClientHttp2Stream> {
+    this.#count(1);
+    try {
+      await this.#connected;
+      const stream = this.#session.request(headers, options);
+      return stream.on("error", () => {}).once("close", () => this.#count(-1));
+    } catch (error) {
+      this.#count(-1);
+      throw error;
+    }
+  }
+
+  /** Only a session with streams keeps the process alive. */
+  #count(change: number): void {
+    this.#streams += change;
+    clearTimeout(this.#idle);
+    if (this.#session.destroyed) return;
+    if (this.#streams > 0) {
+      this.#session.ref();
+    } else {
+      this.#session.unref();
+      this.#idle = setTimeout(() => this.destroy(), IDLE_MS).unref();
+    }
+  }
+
+  destroy(): void {
+    this.#session.destroy(new Error("the connection was closed"), constants.NGHTTP2_CANCEL);
   }
 }
