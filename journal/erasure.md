@@ -61,3 +61,11 @@ A test that archives from inside a sweep fails the same way every time. The log 
 
 Three servers on one busy machine, 6.9 million events of 200 bytes in 200 streams, one stream trimmed, and 95,000 events appended a second meanwhile.
 Every run had to be rewritten. The erasure took 27 s. The longest wait for an append was 59 ms, against 25 ms in the 4 s before. This is one run.
+
+## An erasure that took 30 s after a restart
+
+The audit saw `erase` take 31 to 38 s, instead of 3 to 6 s, when every node was killed just after it began. The first guess was a long poll, but such kills alone gave 4 to 5 s.
+It takes an earlier `verify` too. A restarted server applies that entry again, and kept trimmed events for 30 s for a question that never came. With one, it took 31.7 s.
+Now a verification that nobody has asked about gives way to an erasure after 2 s, and the same run takes 4.4 s. Skipping the entry in a replay would have missed a server that lags.
+
+Reading found a second wait of up to 30 s. The second cut went by service time, which stands still while a large fleet is silent. It is now made at once in that case.

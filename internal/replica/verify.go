@@ -14,13 +14,16 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	// A verification that nobody has asked about for this long is dropped.
 	verifyPatience = 30 * time.Second
-	digestWait     = 500 * time.Millisecond
+	// One that nobody has asked about at all gives way to an erasure after this long.
+	unwantedPatience = 2 * time.Second
+	digestWait       = 500 * time.Millisecond
 )
 
 // verification is this server's digest at one log index, as it is being worked out.
@@ -69,10 +72,7 @@ func (r *Replica) beginVerification() {
 		defer v.expiry.Stop()
 		defer cancel()
 		defer r.abort(snapshot)
-		select {
-		case <-v.wanted:
-		case <-ctx.Done():
-			v.err = ctx.Err()
+		if v.err = r.awaitQuestion(ctx, v); v.err != nil {
 			return
 		}
 		state := sha256.New()
@@ -82,6 +82,25 @@ func (r *Replica) beginVerification() {
 		v.digest = &pb.Digest{Index: v.index, State: state.Sum(nil)}
 		v.err = r.digestCopies(ctx, v.digest, sources, checkpoints)
 	})
+}
+
+// awaitQuestion waits until somebody asks about a verification. Nobody will if its entry is an old one that a restarted
+// or lagging server has only now applied, so the trimmed events that it keeps must not hold up an erasure.
+func (r *Replica) awaitQuestion(ctx context.Context, v *verification) error {
+	for {
+		patience, cancel := clock.WithTimeout(ctx, r.cfg.Clock, unwantedPatience)
+		select {
+		case <-v.wanted:
+		case <-patience.Done():
+		}
+		cancel()
+		if wake.Fired(v.wanted) || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if e := r.erasure(); e.GetIndex() > v.index || e.GetDone() != e.GetIndex() {
+			return errors.New("it was asked too late, and had given way to an erasure: verify again")
+		}
+	}
 }
 
 // digestCopies reads this server's own copies, and at the same time its share of the storage nodes'.

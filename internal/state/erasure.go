@@ -38,9 +38,9 @@ func (m *Machine) editErasure(edit func(*pb.ErasureState)) {
 	}
 }
 
-// cutForErasure follows each tick.
+// cutForErasure follows each tick. It does not wait in a grace, when service time stands still.
 func (m *Machine) cutForErasure() {
-	if e := m.erasure; e != nil && e.Cut == 0 && (m.clock.now-secondCutAfter).Milliseconds() >= e.BeganMs {
+	if e := m.erasure; e != nil && e.Cut == 0 && (m.clock.inGrace() || (m.clock.now-secondCutAfter).Milliseconds() >= e.BeganMs) {
 		m.editErasure(func(e *pb.ErasureState) { e.Cut = m.index })
 		m.cutAll()
 	}

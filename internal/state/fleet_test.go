@@ -308,3 +308,13 @@ func TestClockRates(t *testing.T) {
 		f.apply(wire.TickEntry(15 * time.Second))
 	}
 }
+
+func TestAnErasureDoesNotWaitOutAGrace(t *testing.T) {
+	f := startFleet(t, graceFleet, 1000)
+	silence(f.workers)
+	f.until(f.m.clock.inGrace)
+	f.m.erasure = &pb.ErasureState{Index: f.m.index, BeganMs: f.m.clock.now.Milliseconds()}
+	if f.run(2 * secondCutAfter); f.m.Erasure().GetCut() == 0 {
+		t.Error("the second cut waits for service time, which stands still")
+	}
+}
