@@ -72,3 +72,9 @@ declarations are now stripped, and the checks compile a project against the tarb
 Three workers wrote to 16 shards with 3 s leases while a fourth process followed the feed. Each of three servers and a gateway was
 paused for 3.5 s in turn. Then one worker was paused for 4 s and another killed, and then two of the nodes were killed. The feed gave
 1,453,400 events with no gap, repeat or falling token, and each of 7,267 confirmed flushes was there under its own token.
+
+## Its own HTTP/2 sessions
+
+In the audit, both workers died about 65 s after a reconnection, of an `error` event with no listener. Connect's session manager answers a GOAWAY on an idle session by destroying it with an
+error, and removes its listener if a call or its idle timer comes before the event does. A listener added through a stream would not cover a session that is still connecting,
+so the client now keeps its sessions itself. A test with a call right behind the GOAWAY gave the audit's error. Python is not exposed: gRPC reports a connection's failure only through a call.
