@@ -76,7 +76,8 @@ type PageOptions struct {
 
 // Pages yields the share's events, page by page, until Draining ends. When the loop's body has finished with a page,
 // the page's position is saved under the token. If the body breaks or returns, it is not. So the next holder begins
-// with the one page that was in hand, at the earliest. An error is the last thing yielded.
+// with the one page that was in hand, at the earliest. A page is empty only if it brings the news that the share has
+// caught up. An error is the last thing yielded.
 func (s *Share) Pages(o PageOptions) iter.Seq2[FeedPage, error] {
 	return iterate(func(yield func(FeedPage) bool) error {
 		if len(o.Position) == 0 {
@@ -84,6 +85,7 @@ func (s *Share) Pages(o PageOptions) iter.Seq2[FeedPage, error] {
 		}
 		draining := s.Draining()
 		r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: o.Position}
+		caughtUp := false // as the caller was last told
 		for page, err := range s.lease.session.client.feed(draining, r, true, o.SkipTrimmed) {
 			if draining.Err() != nil {
 				return nil
@@ -91,8 +93,10 @@ func (s *Share) Pages(o PageOptions) iter.Seq2[FeedPage, error] {
 				return err
 			}
 			position := append([]byte(nil), page.Position...) // the caller owns the page's copy
-			if len(page.Events)+len(page.Missed) > 0 && !yield(page) {
-				return nil
+			if len(page.Events)+len(page.Missed) > 0 || page.CaughtUp && !caughtUp {
+				if caughtUp = page.CaughtUp; !yield(page) {
+					return nil
+				}
 			}
 			if _, err := s.lease.Append(position); err != nil {
 				return fmt.Errorf("saving the position: %w", err)

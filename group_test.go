@@ -140,6 +140,37 @@ func TestAGroupOutlivesACutOffConsumerAndItsLeader(t *testing.T) {
 	seen.await(64)
 }
 
+func TestAShareThatEndsOnAFullPageIsToldThatItHasCaughtUp(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease, quiet)
+	for _, shard := range []string{"dock", "dock", "other"} {
+		l := must(c.Acquire(ctx, shard))(t)
+		must(l.Append(nil, make([]byte, 1<<20)))(t)
+		check(t, l.Release(ctx))
+	}
+	check(t, c.Admin().PutGroup(ctx, driftproof.Group{Name: "g", Prefix: "dock", Shares: 1}))
+	pages := make(chan driftproof.FeedPage, 8)
+	inBackground(ctx, t, func(ctx context.Context) error {
+		return c.Consume(ctx, "g", func(s *driftproof.Share) error {
+			for page, err := range s.Pages(driftproof.PageOptions{}) {
+				if err != nil {
+					return err
+				}
+				pages <- page
+			}
+			return nil
+		})
+	})
+	events := 0
+	for caughtUp := false; !caughtUp; {
+		page := receive(ctx, t, pages)
+		events, caughtUp = events+len(page.Events), page.CaughtUp
+	}
+	if events != 2 {
+		t.Errorf("the share caught up after %d events", events)
+	}
+}
+
 func TestAPageThatFailsComesAgainAndShowsAsLag(t *testing.T) {
 	ctx, cluster := start(t, oneServer)
 	c := cluster.Client(longLease, quiet)

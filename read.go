@@ -187,7 +187,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			if !yield(page) || (page.CaughtUp && !follow) {
 				return nil
 			}
-			if page.CaughtUp {
+			if r.WaitMs = 0; page.CaughtUp { // no wait may delay the news that the feed has caught up
 				r.WaitMs = uint32(pollWait.Milliseconds())
 				c.pace(ctx, began)
 			}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/driftproof/driftproof"
 )
@@ -29,10 +28,6 @@ func (w *workerCmd) consume(ctx context.Context) error {
 	})
 }
 
-// quiet is how long a share must yield no page to count as caught up, since a page with no events is never yielded.
-// If that is too soon, the check of the group fails.
-const quiet = 10 * time.Second
-
 // consumeRest takes all of the group's shares, and reads on until each has caught up.
 func (r *readerCmd) consumeRest(ctx context.Context, client *driftproof.Client) error {
 	consuming, cancel := context.WithCancel(ctx)
@@ -40,23 +35,18 @@ func (r *readerCmd) consumeRest(ctx context.Context, client *driftproof.Client) 
 	var mu sync.Mutex
 	caughtUp := map[int]bool{}
 	err := client.Consume(consuming, groupName, func(share *driftproof.Share) error {
-		done := time.AfterFunc(quiet, func() {
+		return r.rec.readShare(share, func(page driftproof.FeedPage) bool {
 			mu.Lock()
 			defer mu.Unlock()
-			if caughtUp[share.Index()] = true; len(caughtUp) == groupShares {
-				cancel()
+			if page.CaughtUp {
+				caughtUp[share.Index()] = true
 			}
-		})
-		defer done.Stop()
-		return r.rec.readShare(share, func(page driftproof.FeedPage) bool {
-			if done.Reset(quiet); page.CaughtUp {
-				done.Reset(0)
+			if len(caughtUp) == groupShares {
+				cancel()
 			}
 			return true
 		})
 	})
-	mu.Lock()
-	defer mu.Unlock()
 	if len(caughtUp) < groupShares {
 		return fmt.Errorf("only %d shares caught up: %w", len(caughtUp), errors.Join(err, ctx.Err()))
 	}

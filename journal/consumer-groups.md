@@ -72,3 +72,9 @@ followers often wait for the newest bundle, and only 64 may wait that way.
 
 The group's position cannot commit with a row of another database. The example keeps the position in PostgreSQL and passes it to
 `Pages`. The group still saves its own, which then serves only for lag.
+
+## Telling a share that it has caught up
+
+A share yielded only pages with events. If its last events filled a page, or it had none, the consumer never saw `CaughtUp`, and the audit's last consumer waited for good.
+Yielding every empty page would wake an idle consumer every 3 s, so a share yields one only when the last page did not say that it had caught up.
+A feed always yielded that page, but could hold it for a poll's 3 s. It now asks with no wait while it is behind.

@@ -49,6 +49,7 @@ type reply struct {
 	Held     bool             `json:"held"`
 	Events   []string         `json:"events"`
 	Position []byte           `json:"position"`
+	CaughtUp bool             `json:"caught_up"`
 }
 
 // driver is a running driver, with a network of its own.

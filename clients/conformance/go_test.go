@@ -196,7 +196,7 @@ func (d *goDriver) handleShare(s *driftproof.Share, c command) error {
 		if d.calls.Add(1) <= c.Fail {
 			return errMeant
 		}
-		d.say(reply{Stored: s.Name(), Token: s.Token(), Events: linesOf(page)})
+		d.say(reply{Stored: s.Name(), Token: s.Token(), Events: linesOf(page), CaughtUp: page.CaughtUp})
 	}
 	return nil
 }

@@ -39,6 +39,16 @@ func aPositionIsSavedOnlyAfterItsPage(w *world) {
 	consume("c", command{Position: afterFirst}, "[dock 2 b dock 3 c]")
 }
 
+func aShareIsToldThatItHasCaughtUp(w *world) {
+	w.must(w.client.Admin().PutGroup(w.ctx, driftproof.Group{Name: "billing", Prefix: "dock", Shares: 1}))
+	d := w.driver(longLease)
+	consuming := d.start(command{Op: "consume", Pool: "billing"})
+	w.await("a page comes", func() bool { return len(d.confirmations()) > 0 })
+	d.stopWork(consuming)
+	w.equal("the pages", len(d.confirmations()), 1)
+	w.equal("caught up", d.confirmations()[0].CaughtUp, true)
+}
+
 // produce appends to each of many streams until the function that it returns is called, which says how many events are stored.
 func (w *world) produce(streams int) (stop func() int) {
 	ctx, cancel := context.WithCancel(w.ctx)

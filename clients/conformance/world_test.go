@@ -37,6 +37,7 @@ var rules = []struct {
 	{"AWorkerTakesOnlyItsOwnKind", single, aWorkerTakesOnlyItsOwnKind},
 	{"BlocksStoreEachItemOnceThroughFaults", driftprooftest.Options{}, blocksStoreEachItemOnceThroughFaults},
 	{"APositionIsSavedOnlyAfterItsPage", single, aPositionIsSavedOnlyAfterItsPage},
+	{"AShareIsToldThatItHasCaughtUp", single, aShareIsToldThatItHasCaughtUp},
 	{"AGroupMissesNothingThroughFaults", driftprooftest.Options{}, aGroupMissesNothingThroughFaults},
 	{"AStoppedSetHoldsUpNoOtherShard", single, aStoppedSetHoldsUpNoOtherShard},
 	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},

@@ -69,7 +69,8 @@ class Driver:
     async def handle_share(self, share: driftproof.Share, fail: int, position: bytes) -> None:
         async for page in share.pages(position=position):
             self.fail_at_first(fail)
-            say(stored=share.name, token=share.token, events=[describe(e) for e in page.events])
+            events = [describe(e) for e in page.events]
+            say(stored=share.name, token=share.token, events=events, caught_up=page.caught_up)
 
     async def handle(self, lease: driftproof.Lease, c: dict[str, Any]) -> None:
         self.fail_at_first(c["fail"])

@@ -123,18 +123,24 @@ export class Share extends Dealt {
   /**
    * Yields the share's events, page by page, until it is draining. When the loop's body has finished with a page,
    * the page's position is saved under the token. If the body breaks, returns or throws, it is not.
+   * A page is empty only if it brings the news that the share has caught up.
    */
   async *pages({ position, skipTrimmed }: PageOptions = {}): AsyncGenerator<FeedPage, void> {
     const start = position?.length ? position : this.#saved;
     const options = { position: start, skipTrimmed, follow: true, signal: this.signal };
     const pages = feed(this.#doors, options, { group: this.#group, part: this.index });
+    let caughtUp = false; // as the caller was last told
     while (!this.draining) {
       const next = await pages.next().catch((error: unknown) => {
         if (!this.draining) throw error;
       });
       if (this.draining || !next || next.done) return;
       const cursor = Buffer.from(next.value.position); // the caller owns the page's copy
-      if (next.value.events.length + next.value.missed.length > 0) yield next.value;
+      const page: FeedPage = next.value;
+      if (page.events.length + page.missed.length > 0 || (page.caughtUp && !caughtUp)) {
+        caughtUp = page.caughtUp;
+        yield page;
+      }
       await this.#grant.append([], { cursor });
       this.#saved = cursor;
     }

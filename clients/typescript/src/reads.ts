@@ -142,9 +142,9 @@ export async function* feed(
       caughtUp: page.caughtUp,
       lagMs: Number(page.lagMs),
     };
+    waitMs = page.caughtUp ? POLL_MS : 0; // no wait may delay the news that the feed has caught up
     if (!page.caughtUp) continue;
     if (!follow) return;
-    waitMs = POLL_MS;
     await pause(POLL_GAP_MS);
   }
 }

@@ -73,7 +73,8 @@ async function handleBlock(block: Block, { items, shift }: Command): Promise<voi
 async function handleShare(share: Share, { fail = 0, position = "" }: Command): Promise<void> {
   for await (const page of share.pages({ position: Buffer.from(position, "base64") })) {
     if (++calls <= fail) throw new Error("this handler is meant to fail");
-    say({ stored: share.name, token: share.token, events: page.events.map((e) => `${e.shard} ${e.seq} ${e.data}`) });
+    const events = page.events.map((e) => `${e.shard} ${e.seq} ${e.data}`);
+    say({ stored: share.name, token: share.token, events, caught_up: page.caughtUp });
   }
 }
 

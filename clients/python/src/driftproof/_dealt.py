@@ -102,17 +102,20 @@ class Share(_Dealt):
         When the loop's body has finished with a page, the page's position is saved under the token. If the body
         breaks or raises, it is not. A `position` replaces the saved one, for a consumer that stores each page's
         position in one transaction with the page's effects. `skip_trimmed` is as for a feed.
+        A page is empty only if it brings the news that the share has caught up.
         """
         request = pb.FeedRequest(
             group=self._group, part=self.index, position=position or self._saved, skip_trimmed=skip_trimmed
         )
         feed = _reads.feed(self._doors, request, follow=True)
+        caught_up = False  # as the caller was last told
         while not self.draining:
             async with self.until_draining():
                 page = await anext(feed)
             if self._lease.draining:
                 return
-            if page.events or page.missed:
+            if page.events or page.missed or (page.caught_up and not caught_up):
+                caught_up = page.caught_up
                 yield page
             await self._lease.append(cursor=page.position)
             self._saved = page.position

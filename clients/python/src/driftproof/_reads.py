@@ -95,8 +95,8 @@ async def feed(doors: Doors, request: pb.FeedRequest, follow: bool) -> AsyncIter
         missed = [Missed(m.shard, m.before) for m in page.missed]
         yield FeedPage(events, missed, page.position, page.caught_up, page.lag_ms / 1000)
         request.position, request.from_now = page.position, False
+        request.wait_ms = POLL_MS if page.caught_up else 0  # no wait may delay the news that the feed has caught up
         if page.caught_up:
             if not follow:
                 return
-            request.wait_ms = POLL_MS
             await asyncio.sleep(_POLL_GAP)
