@@ -183,7 +183,12 @@ func (g *guard) look() time.Duration {
 			g.survey()
 		}
 	}
-	return min(LookEvery, g.Deadline.Sub(g.clock.Boot()))
+	// A survey is slow on a busy machine, and the next signal may have fallen due during it.
+	due := g.Deadline
+	if !g.result.Stopped {
+		due = due.Add(-g.Grace)
+	}
+	return min(LookEvery, due.Sub(g.clock.Boot()))
 }
 
 // setBackstop has the kernel act for a guard that is paused. The kernel knows no false clock.
