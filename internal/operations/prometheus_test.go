@@ -30,6 +30,7 @@ func TestPrometheusScrapesASecuredCluster(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Secure: true, Gateways: 1})
 	c.worker("fast", 1.2)
+	c.addPools()
 	busy := c.load(4, "a")
 	_, exposed := c.http(c.Servers[0], "GET /metrics", "")
 	lint := exec.Command("promtool", "check", "metrics")

@@ -4,15 +4,11 @@ package storage
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"io"
 	"os"
-	"slices"
 	"strconv"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/storage/archive"
@@ -51,33 +47,4 @@ func TestS3ListsMoreThanAPage(t *testing.T) {
 	if names, err := bucket.List(t.Context()); err != nil || len(names) != objects {
 		t.Errorf("listed %d of %d objects: %v", len(names), objects, err)
 	}
-}
-
-func TestS3ForgetsAnAbortedUpload(t *testing.T) {
-	a := archive.New(s3Bucket(t), clock.System{})
-	seen := func() (names []string) {
-		must(t, a.AbortUploads(t.Context(), func(name string) bool { names = append(names, name); return true }))
-		return names
-	}
-	if names := seen(); len(names) > 0 {
-		t.Fatalf("a new folder has the uploads %v", names)
-	}
-	data := io.NewSectionReader(abortingReader(sync.OnceFunc(func() {
-		if names := seen(); !slices.Equal(names, []string{"large"}) {
-			t.Errorf("the uploads are %v", names)
-		}
-	})), 0, 40<<20)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if err := a.Put(ctx, "large", data); err == nil {
-		t.Error("the upload went on after it was aborted")
-	}
-}
-
-// abortingReader calls a function at each read.
-type abortingReader func()
-
-func (r abortingReader) ReadAt(b []byte, _ int64) (int, error) {
-	r()
-	return len(b), nil
 }

@@ -1,0 +1,50 @@
+//go:build integration
+
+package archive
+
+import (
+	"crypto/rand"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+// An erasure aborts uploads only once no node sends them any more. S3 lets a part that is on its way outlive an abort.
+func TestS3ForgetsAnAbortedUpload(t *testing.T) {
+	ctx := t.Context()
+	bucket, err := OpenBucket(os.Getenv("DRIFTPROOF_TEST_ARCHIVE"), rand.Text())
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, parts := New(bucket, clock.System{}), bucket.(multipart)
+	expect := func(abort bool, want ...string) {
+		t.Helper()
+		var names []string
+		err := a.AbortUploads(ctx, func(name string) bool { names = append(names, name); return abort })
+		if err != nil || !slices.Equal(names, want) {
+			t.Fatalf("the uploads are %v, not %v: %v", names, want, err)
+		}
+	}
+	expect(true)
+	upload, err := parts.beginParts(ctx, "large")
+	if err != nil {
+		t.Fatal(err)
+	}
+	tag, err := parts.putPart(ctx, "large", upload, 1, io.NewSectionReader(strings.NewReader("secret"), 0, 6))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(false, "large")
+	expect(true, "large")
+	expect(true)
+	if parts.joinParts(ctx, "large", upload, []string{tag}) == nil {
+		t.Error("the upload went on after it was aborted")
+	}
+	if names, err := bucket.List(ctx); err != nil || len(names) > 0 {
+		t.Errorf("the objects are %v: %v", names, err)
+	}
+}
