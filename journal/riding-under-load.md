@@ -36,4 +36,18 @@ Even when everything rides, the median second has a p99 of 9 to 10 ms, where ver
 - It is not the sort's extra cores. Without them the p99 was 9.7 ms, against 9.9.
 - In `triple`, with the 128 KiB threshold, seconds have a p99 of 15 to 63 ms. Version 1 had 10 to 12 in four seconds, and then 45 and 121.
 
-The next things to look at are the writes of runs and of fresh bundle log segments beside the syncs, since all three servers share one disk here.
+A second series ran on another 32-vCPU VM, with two of its cores busy: one run of 6 to 10 s each.
+
+| Build | p50, ms | p99, ms |
+| --- | --- | --- |
+| Version 1 | 2.7 | 5.2 |
+| 56a22c9, which has the work on overload but not yet storage sets | 2.4 | 3.9 |
+| Riding up to 128 KiB | 2.8 | 12.2 |
+| The same, with a goroutine for each connection instead of the poller | 3.0 | 11.4 |
+| The same as two rows up, with no readers | 2.7 | 7.2 |
+| Riding, with `sched_yield` also in the sort's unpacking and in the check | 4.0 | 12.7 |
+| Stored, with those yields, and fresh bundle log segments filled with zeros first | 5.1 | 25.7 |
+
+So the longer tail came with or after the storage sets. It is not the poller, and yielding does not cure it. Filling segments writes half as much again, and was worse.
+Readers seem to account for about half of the excess: a cold read now unpacks whole bundles, and a follower's node unpacks every one. The next things to look at are
+what those reads share with appends, and the writes of runs and snapshots beside the syncs, since all three servers have one disk here.
