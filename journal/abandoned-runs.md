@@ -72,3 +72,23 @@ What is left:
 - A feed passes such a hole without a word if no whole bundle is missing with it. The events had been trimmed on purpose, by entries that were then lost.
 - A lost run of version 1 that ends within an entry or two of the log's end is still trusted, since the last cut of that version is at the first new entry.
 - Servers that shorten a run at different snapshots go on with different boundaries, as above, and no longer take a peer's runs first.
+
+## Two more from the long search
+
+Three of about 12,000 seeds of the whole-node simulation made no progress after every server's log went back. A seed does not replay exactly, and
+none of the three failed again in 15 tries, so the causes were read from their stories.
+
+**A lost run blocked the copy that should replace it** (seed 12700451). One node learned of the new history a second after its peers, when they had sealed
+past two of its lost runs, and they soon merged that stretch into one run. No cut then fell at the ends of the lost runs, so nothing refuted them. A copy replaced only runs of a lower level,
+and these were of the same one, so the node was "copying" for good. Levels of different histories say nothing about each other. Now a run that is not trusted, and
+ends inside a peer's trusted run, gives way at any level once the ledger is current. Refuting it instead would move it away before the copy had come, and it may be a sound run that only lies before a hole.
+
+**An old log can commit an entry that the lost history had overwritten** (seeds 11700313 and 12100345). This is not fixed. Both times the logs were copied during
+a change of leader, the missing bundle was within seven entries of the freshest log's end, and that log was not the one whose server led next. So the entry very likely never counted in the lost
+history. No run has its events, and its bundle was dropped with its window. When the logs go back, the freshest wins, the entry counts, and its bundle is on no disk. No client was ever told that those events were stored.
+
+Our first guess was that the merged run which straddles the log's end was set aside too early. But its shared parts were written again, and the bundles before that entry were made again.
+The "healthy" in those reports is the simulation's last look at the status, from before the logs went back. Every node of the set logged the missing bundle as a problem.
+
+A node cannot tell this from a bundle whose disks are only away, so the way on is to [accept the loss](accepting-a-loss.md), which trims those streams' earlier events too. That has not been
+tried on this case, and the simulation does not do it after a lost log, so such seeds still fail. Voiding only the unconfirmed tail would keep more, but the log has numbered those events by then.

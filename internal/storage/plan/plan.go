@@ -311,7 +311,9 @@ func (p *planner) fill(after, through uint64) {
 			break
 		}
 		inTheWay := slices.ContainsFunc(p.Runs.Overlap(o.Run.After, o.Run.Through), func(r catalog.Run) bool {
-			return !o.Run.Covers(r.Extent) || r.Level >= o.Run.Level || !p.Current && !p.trusts(r)
+			// A run that ends inside the offer may be of a lost history, whose levels say nothing, and no cut will judge it.
+			judged := p.trusts(r) || r.Through == o.Run.Through
+			return !o.Run.Covers(r.Extent) || judged && r.Level >= o.Run.Level || !p.Current && !p.trusts(r)
 		})
 		if !inTheWay && p.start(o) {
 			p.Learned = append(p.Learned, run.Cut{Index: o.Run.Through, Digest: o.Run.Digest})
