@@ -152,7 +152,7 @@ func (s *set) view(now clock.Instant, short bool) *plan.View {
 	for _, w := range s.windows[:len(s.windows)-1] {
 		// The indexer gets a moment to finish a window that has just been sealed.
 		indexed := len(w.Unindexed()) == 0 || !w.passed.Load() && w.Header().Through <= s.chain.Sealed && now.Sub(w.cutAt) < stalledAfter
-		v.Windows = append(v.Windows, plan.Window{Extent: w.Header().Extent, Indexed: indexed, Waited: now.Sub(w.cutAt)})
+		v.Windows = append(v.Windows, plan.Window{Extent: w.Header().Extent, Indexed: indexed, Waited: now.Sub(w.cutAt), Bytes: w.PackedBytes()})
 	}
 	for _, r := range s.busy {
 		v.Busy = append(v.Busy, r.Task)

@@ -21,6 +21,8 @@ const (
 	maxCopying = 4
 	// A node that cannot copy the runs of sealed windows keeps only so many of them.
 	maxSealedWindows = 8
+	// Small ones may be sealed by the dozen, faster than their runs can be synced. While there is room, they have a bound of their own.
+	smallWindowBytes, maxSmallWindows = 256 << 10, 256
 )
 
 // View is all that a decision rests on.
@@ -54,6 +56,8 @@ type Window struct {
 	Indexed bool
 	// Waited is the time since the node learned of the cut.
 	Waited time.Duration
+	// Bytes is the size of its bundles.
+	Bytes int64
 }
 
 // Peer is what another node says of itself.
@@ -370,10 +374,20 @@ func (p *planner) forget() {
 	for sealed < len(p.Windows) && p.Windows[sealed].Through <= p.Sealed {
 		sealed++
 	}
-	for ; p.Forget < sealed; p.Forget++ {
+	// The bounds leave room for the windows from oldest on.
+	oldest, counted := sealed, 0
+	for ; oldest > 0 && sealed-oldest < maxSmallWindows; oldest-- {
+		if p.Short || p.Windows[oldest-1].Bytes > smallWindowBytes {
+			counted++
+		}
+		if counted > maxSealedWindows {
+			break
+		}
+	}
+	for p.Forget = oldest; p.Forget < sealed; p.Forget++ {
 		w, left := p.Windows[p.Forget], sealed-p.Forget
 		inRun := p.trusted.Reach(w.After) >= w.Through
-		if w.Indexed && left <= maxSealedWindows && (!inRun || left == 1 && !p.Short) {
+		if w.Indexed && (!inRun || left == 1 && !p.Short) {
 			break
 		}
 	}
