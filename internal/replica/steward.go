@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // The steward is the leader's care for the sets: it polls every storage node, feeds those that are not servers,
@@ -112,6 +113,9 @@ func (r *Replica) poll(leading context.Context, s *standing, n *storageNode) {
 	var report sets.Report
 	if _, err := r.viewAs(s, func(m *state.Machine) error {
 		report.Asked, report.AskedAt = m.Incarnation(n.id), r.index
+		for set := range wire.SetID(m.SetCount()) {
+			report.Due = append(report.Due, m.Due(set))
+		}
 		return nil
 	}); err != nil {
 		return

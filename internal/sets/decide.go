@@ -34,6 +34,8 @@ type Report struct {
 	Asked uint64
 	// AskedAt is the index of that state.
 	AskedAt uint64
+	// Due has each set's View.Due in that state.
+	Due []uint64
 }
 
 // Of returns what the report says of a set, or nil.
@@ -93,6 +95,15 @@ func (v View) reached(index uint64, reports map[uint64]Report, passes func(*pb.S
 	return step
 }
 
+// dueOf returns how far a report must go. It cannot show what fell due after it was asked for,
+// but a node that has restarted since then gets no such allowance.
+func (v View) dueOf(m *pb.SetMember, r Report) uint64 {
+	if int(v.ID) < len(r.Due) && r.Asked == m.GetIncarnation() {
+		return r.Due[v.ID]
+	}
+	return v.Due
+}
+
 // Trouble says why one of a set's nodes is not a whole and working copy, or returns "".
 func (v View) Trouble(m *pb.SetMember, r Report) string {
 	switch own := r.Of(v.ID); {
@@ -104,7 +115,7 @@ func (v View) Trouble(m *pb.SetMember, r Report) string {
 		return own.GetProblem()
 	case r.GetIncarnation() != m.GetIncarnation():
 		return "has just started, and does not count toward stored appends yet"
-	case max(own.GetComplete(), own.GetHeld()) < v.Due:
+	case max(own.GetComplete(), own.GetHeld()) < v.dueOf(m, r):
 		return fmt.Sprintf("is copying the events of set %d that it lacks", v.ID)
 	}
 	return ""

@@ -200,19 +200,25 @@ func (m *Machine) SetCount() int { return len(m.ledgers) }
 // SetState returns a set's members and how far it is sealed. The same pointer means the same state.
 func (m *Machine) SetState(set wire.SetID) *pb.SetState { return m.ledgers[set].State }
 
+// Due returns an index that a set's node in good health is complete through.
+func (m *Machine) Due(set wire.SetID) uint64 {
+	l := m.ledgers[set]
+	due := l.State.Sealed
+	if seals := l.recentSeals(m.clock.now); len(seals) > 0 {
+		due = seals[0].through
+	}
+	old, _ := slices.BinarySearchFunc(l.verdicts, (m.clock.now - dueAfter).Milliseconds(), func(v *pb.Verdict, ms int64) int { return cmp.Compare(v.ServiceMs, ms) })
+	if old > 0 {
+		due = l.verdicts[old-1].Index
+	}
+	return max(due, l.Restarted)
+}
+
 // Sets describes every set.
 func (m *Machine) Sets() []sets.View {
 	views := make([]sets.View, len(m.ledgers))
 	for set, l := range m.ledgers {
-		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: l.State.Sealed, OnServers: l.OnServers, Drained: l.Drained}
-		if seals := l.recentSeals(m.clock.now); len(seals) > 0 {
-			v.Due = seals[0].through
-		}
-		due, _ := slices.BinarySearchFunc(l.verdicts, (m.clock.now - dueAfter).Milliseconds(), func(v *pb.Verdict, ms int64) int { return cmp.Compare(v.ServiceMs, ms) })
-		if due > 0 {
-			v.Due = l.verdicts[due-1].Index
-		}
-		v.Due = max(v.Due, l.Restarted)
+		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), OnServers: l.OnServers, Drained: l.Drained}
 		if v.Slots = bytes.Count(m.slotOwners(), []byte{byte(set)}); len(m.owners) == 0 {
 			v.Slots = sets.Slots
 		}
