@@ -90,5 +90,7 @@ history. No run has its events, and its bundle was dropped with its window. When
 Our first guess was that the merged run which straddles the log's end was set aside too early. But its shared parts were written again, and the bundles before that entry were made again.
 The "healthy" in those reports is the simulation's last look at the status, from before the logs went back. Every node of the set logged the missing bundle as a problem.
 
-A node cannot tell this from a bundle whose disks are only away, so the way on is to [accept the loss](accepting-a-loss.md), which trims those streams' earlier events too. That has not been
-tried on this case, and the simulation does not do it after a lost log, so such seeds still fail. Voiding only the unconfirmed tail would keep more, but the log has numbered those events by then.
+A node cannot tell this from a bundle whose disks are only away, so the way on is to [accept the loss](accepting-a-loss.md), which trims those streams' earlier events too. To check this, we changed the simulation for one trial,
+so that the leader could send nothing to the other servers for 0.4 s before the logs were copied. The same missing bundle then came in 3 of 23 seeds. Each time the status was degraded and named the entry, the
+command listed one to three streams, and the cluster was healthy once the loss was accepted. The simulation does not accept a loss after a lost log, so such seeds still fail.
+It should do so only for a loss of events that were never confirmed, and then go on with its checks. Voiding only the unconfirmed tail would keep more, but the log has numbered those events by then.
