@@ -24,6 +24,9 @@ import (
 // erasedFile has the index of the latest erasure that has ended in the set's folder. An old disk has an old one.
 const erasedFile = "erased"
 
+// floorFile has the floor of that erasure, which holds from the start of a process until its ledger is current.
+const floorFile = "erased-below"
+
 const sparePause = 20 * time.Millisecond
 
 // erasure is a node's part in a set's erasures.
@@ -32,7 +35,8 @@ type erasure struct {
 	ended, archive atomic.Uint64
 	// ending is the erasure for whose last step the node takes only clean runs from its peers.
 	ending atomic.Uint64
-	// floor is the lowest window whose bundles are still stored. A door that was paused may send older ones at any time.
+	// floor is the lowest window whose bundles are still stored. The log refuses older ones, which a paused door
+	// or a slow fetch from a peer may bring at any time.
 	floor atomic.Uint64
 	// forgotten is a cut through which the node needs no bundle. Together with floor, it changes under the set's lock.
 	forgotten uint64
@@ -46,8 +50,6 @@ type erasure struct {
 	cleanAt uint64
 	clean   map[run.Info]bool
 }
-
-var errErased = errors.New("the bundle names a window that is closed for good")
 
 func (e *erasure) markClean(index uint64, info run.Info) {
 	e.mu.Lock()
@@ -87,7 +89,14 @@ func (s *set) noteDropped(below uint64, current bool) {
 	if s.erasure.forgotten = s.windows[0].After; !current || s.state.GetErasure() == nil {
 		s.erasure.forgotten, below = 0, 0
 	}
+	if current { // only a current ledger can show that the log has gone back to earlier windows
+		s.setFloor(below)
+	}
+}
+
+func (s *set) setFloor(below uint64) {
 	s.erasure.floor.Store(below)
+	s.log.SetFloor(below)
 }
 
 // erase does a round of the latest erasure. Each round starts from what the disk holds, so any may be cut short.
@@ -168,6 +177,9 @@ func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog
 		err = disk.PurgeSpares(s.cfg.FS, func() error { return clock.Sleep(ctx, s.cfg.Clock, sparePause) })
 	}
 	if err == nil {
+		err = disk.WriteNumber(s.fs, floorFile, below)
+	}
+	if err == nil {
 		err = disk.WriteNumber(s.fs, erasedFile, index)
 	}
 	if err == nil {
@@ -211,7 +223,7 @@ func (s *set) removeLeft(index, below uint64) error {
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
 	defer s.runsChanged()
-	s.erasure.floor.Store(below)
+	s.setFloor(below)
 	for _, r := range s.catalog.Runs().Overlap(0, index) {
 		if err := s.catalog.Remove(r); err != nil {
 			return fmt.Errorf("this node has left the set: %w", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -151,17 +152,58 @@ func TestANodeErasesASetThatItHasLeftOnlyOnAStateThatIsNewEnough(t *testing.T) {
 
 func TestALateBundleFromBeforeAnErasureIsNotStored(t *testing.T) {
 	t.Parallel()
+	for name, meanwhile := range map[string]func(*node){
+		"at once": func(*node) {},
+		"after a failed sync": func(n *node) {
+			n.node.drawIncarnation()
+			n.planOnce(false)
+		},
+		"after a restart": func(n *node) {
+			n.shut()
+			n.open()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(5, 40)
+			n := newNode(t, h, newMem(1), small)
+			h.grow(200)
+			n.beginErasure()
+			n.eraseDisk()
+			meanwhile(n)
+			answers, up := make(chan error, 1), make(chan struct{}, 1)
+			link := NewLink(n.net, n.cfg.Clock, n.member, LinkEvents{Up: func() { up <- struct{}{} },
+				Receipt: func(wire.BundleName, wire.Receipt) { answers <- errors.New("it gave a receipt") },
+				Refused: func(wire.BundleName, error) { answers <- nil }})
+			defer link.Close()
+			<-up
+			link.Send(n.voter.id, wire.BundleName{Window: n.setState().GetSealedWindows() - 2, Door: 1}, []byte("secret"))
+			must(t, <-answers)
+		})
+	}
+}
+
+func TestABundleThatAPeerSendsAfterAnErasureIsNotStored(t *testing.T) {
+	t.Parallel()
 	h := newHistory(5, 40)
-	n := newNode(t, h, newMem(1), small)
+	nodes := three(t, h, small)
+	n, peer := nodes[0], nodes[1]
 	h.grow(200)
 	n.beginErasure()
 	n.eraseDisk()
-	answers, up := make(chan error, 1), make(chan struct{}, 1)
-	link := NewLink(n.net, n.cfg.Clock, n.member, LinkEvents{Up: func() { up <- struct{}{} },
-		Receipt: func(wire.BundleName, wire.Receipt) { answers <- errors.New("it gave a receipt") },
-		Refused: func(wire.BundleName, error) { answers <- nil }})
-	defer link.Close()
-	<-up
-	link.Send(n.voter.id, wire.BundleName{Window: n.setState().GetSealedWindows() - 2, Door: 1}, []byte("secret"))
-	must(t, <-answers)
+	// The peer has a copy in a segment that it still needs.
+	name, body := wire.BundleName{Window: n.setState().GetSealedWindows() - 2, Door: 1}, []byte("secret")
+	stored := make(chan error, 1)
+	peer.mu.Lock() // so that it plans no drop
+	peer.log.SetFloor(0)
+	for _, name := range []wire.BundleName{{Window: name.Window + 9}, name, {Window: name.Window + 10}} {
+		peer.log.Append(name, wire.BundleSum(body), body, func(err error) { stored <- err })
+		must(t, <-stored)
+	}
+	peer.mu.Unlock()
+	if _, err := n.fetchNamed(t.Context(), name, wire.BundleSum(body), func(err error) { stored <- err }); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-stored; !errors.Is(err, bundlelog.ErrErased) {
+		t.Errorf("storing it gave %v", err)
+	}
 }

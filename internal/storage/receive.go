@@ -35,8 +35,6 @@ func (n *Node) serveDoor(conn net.Conn, _ uint64) {
 		}
 		if s, err := n.set(wire.SetID(id)); err != nil {
 			answer(err)
-		} else if name.Window < s.erasure.floor.Load() {
-			answer(errErased)
 		} else {
 			s.log.Append(name, wire.BundleSum(body), body, answer)
 		}

@@ -89,6 +89,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
+	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
 	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repair, s.scrub} {
 		s.tasks.Go(task)

@@ -23,6 +23,8 @@ import (
 // flakyS3 holds one object. It refuses the first tries of each request, and loses the reply that completes an upload.
 type flakyS3 struct {
 	refusals int
+	// abortsAfter is the number of parts after which somebody else aborts the upload, or zero.
+	abortsAfter int
 
 	mu             sync.Mutex
 	tries          map[string]int
@@ -51,8 +53,12 @@ func (s *flakyS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fail(http.StatusServiceUnavailable, "SlowDown")
 	case r.Method == http.MethodPut:
 		number, _ := strconv.Atoi(r.URL.Query().Get("partNumber"))
-		s.parts[number] = unchunk(body)
+		if s.parts[number] = unchunk(body); len(s.parts) == s.abortsAfter {
+			s.parts = nil
+		}
 		w.Header().Set("ETag", `"tag"`)
+	case r.Method == http.MethodGet && s.object == nil:
+		fail(http.StatusNotFound, "NoSuchKey")
 	case r.Method == http.MethodGet:
 		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(s.object))
 	case s.parts == nil:
@@ -115,6 +121,16 @@ func TestAHopelessUploadIsAborted(t *testing.T) {
 	defer s.mu.Unlock()
 	if err == nil || !strings.Contains(err.Error(), "writing part") || s.aborted != 1 {
 		t.Errorf("the upload gave %v, and was aborted %d times", err, s.aborted)
+	}
+}
+
+func TestAnUploadThatIsAbortedBeforeItsJoinFailsAndDoesNotStartAgain(t *testing.T) {
+	s := &flakyS3{abortsAfter: 2}
+	err := s.start(t).Put(t.Context(), "object", section(make([]byte, partSize+1)))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), "joining the parts") || s.begun != 1 || s.object != nil {
+		t.Errorf("%d uploads gave %v, and an object of %d bytes", s.begun, err, len(s.object))
 	}
 }
 

@@ -30,7 +30,9 @@ var (
 	ErrDamaged = errors.New("its copy in the bundle log is damaged")
 	// ErrBacklog says that the disk is too far behind.
 	ErrBacklog = errors.New("the bundle log's disk is too far behind")
-	errClosed  = errors.New("the bundle log is closed")
+	// ErrErased says that a bundle is too old to be stored.
+	ErrErased = errors.New("the bundle names a window that is closed for good")
+	errClosed = errors.New("the bundle log is closed")
 )
 
 // AnySum stands for whatever checksum a bundle was stored with.
@@ -59,6 +61,7 @@ type Log struct {
 	queued  sync.Cond
 	queue   batch
 	closed  bool
+	floor   uint64
 
 	// writing is held during a batch, and to take the active segment away.
 	writing sync.Mutex
@@ -153,11 +156,25 @@ func (l *Log) Append(name wire.BundleName, sum uint64, body []byte, done func(er
 		done(nil)
 		return
 	}
+	l.enqueue(name, sum, body, len(body) == 0, done)
+}
+
+// SetFloor makes Append refuse the bundles that name a window below the given one, unless they are empty.
+// Any that it took before is ahead of the next Purge in the queue.
+func (l *Log) SetFloor(window uint64) {
+	l.queueMu.Lock()
+	defer l.queueMu.Unlock()
+	l.floor = window
+}
+
+func (l *Log) enqueue(name wire.BundleName, sum uint64, body []byte, anyWindow bool, done func(error)) {
 	var refusal error
 	l.queueMu.Lock()
 	switch q := &l.queue; {
 	case l.closed:
 		refusal = errClosed
+	case name.Window < l.floor && !anyWindow:
+		refusal = ErrErased
 	case len(q.bytes) >= maxQueued:
 		refusal = ErrBacklog
 	default:

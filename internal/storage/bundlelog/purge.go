@@ -14,7 +14,8 @@ const purgeBytes = 1 << 20
 
 // Purge leaves no byte of a bundle that names a window below the given one. A segment may mix such bundles with
 // later ones, or have them behind its end from an earlier use. So the later ones move to new files, and all old files go.
-// Appends go on meanwhile. It reports whether a bundle turned out to be damaged, which then counts as missing.
+// Appends go on meanwhile, so the caller sets the floor first.
+// It reports whether a bundle turned out to be damaged, which then counts as missing.
 func (l *Log) Purge(ctx context.Context, below uint64) (damaged bool, err error) {
 	if err := l.storeAll([]stored{{name: wire.BundleName{}}}); err != nil { // whatever was queued is in an old file now
 		return false, err
@@ -70,14 +71,8 @@ func (l *Log) moveOut(ctx context.Context, s *segment, below uint64) (damaged bo
 	var batch []stored
 	size := 0
 	for _, name := range s.names {
-		l.mu.Lock()
-		p := l.places[name]
-		wanted := p.segment == s && name.Window >= below
-		if p.written = false; wanted { // or else Append would take it for a repeat
-			l.places[name] = p
-		}
-		l.mu.Unlock()
-		if !wanted {
+		p, _ := l.find(name, AnySum)
+		if p.segment != s || name.Window < below {
 			continue
 		}
 		body, err := l.Get(name, p.sum, nil)
@@ -98,7 +93,7 @@ func (l *Log) moveOut(ctx context.Context, s *segment, below uint64) (damaged bo
 func (l *Log) storeAll(bundles []stored) (err error) {
 	done := make(chan error, len(bundles))
 	for _, b := range bundles {
-		l.Append(b.name, wire.BundleSum(b.body), b.body, func(err error) { done <- err })
+		l.enqueue(b.name, wire.BundleSum(b.body), b.body, true, func(err error) { done <- err })
 	}
 	for range bundles {
 		err = errors.Join(err, <-done)
