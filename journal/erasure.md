@@ -51,6 +51,19 @@ snapshot, whose removal nothing had synced. A third report was the search's own 
 One of the next 524 runs stalled. The work on runs rests four times as long as it took, up to ten minutes, and a clock that jumped made it seem long.
 A large rewrite would have done the same. An erasure now ends that rest.
 
+## A late bundle
+
+One run in some 12,000 (seed 12000101) found a trimmed event in a bundle log after `erase` had ended. It was in the first record of a segment, on a node that had had a failed sync.
+The first guess was a segment that the log had given up. But a purge removes every file that the folder lists, so a write after the purge fits better.
+The seed did not fail again, so that this was its cause is an inference. Reading found these ways to such a write:
+
+- The floor, below which a node refuses a window's bundles, was zero whenever the ledger was not current: after a failed sync, and after a restart.
+- Only bundles from doors were checked. One that a slow read fetched from a peer was stored whatever its window.
+- The check came before the log's lock, so a bundle could pass it and be queued after the purge.
+
+The first two have tests that failed every time. Checking in each caller would have left the third. So the log itself checks, under the lock that it takes anyway.
+The floor is kept in `erased-below`, and only a current ledger moves it. It cannot just rise, since a cluster that goes back to an old log uses earlier windows again.
+
 ## A bug on the way
 
 `TestArchivingGoesOnThroughRestartsAndAWipe` failed once in some 40 runs: trimmed events never left the archive. Surveys of runs are cached by name. If a run was
