@@ -63,6 +63,7 @@ The seed did not fail again, so that this was its cause is an inference. Reading
 
 The first two have tests that failed every time. Checking in each caller would have left the third. So the log itself checks, under the lock that it takes anyway.
 The floor is kept in `erased-below`, and only a current ledger moves it. It cannot just rise, since a cluster that goes back to an old log uses earlier windows again.
+Another cause is not ruled out: a door that still waits for a bundle stores it anew under the open window, which no floor refuses.
 
 ## A bug on the way
 
