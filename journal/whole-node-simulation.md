@@ -52,7 +52,7 @@ Four more things were needed:
 | A storage node that kept running while the servers' logs went back served their lost history | A feed had events that the stream did not | A page ends at the asker's latest verdict, and a node checks an older verdict's digest. Refusing every such verdict was tried first, and failed servers that were merely behind |
 | A pooled connection from before a node's power cut stayed silent | `verify` failed seconds after the node was back | A connection that was idle for 2 s is not used again |
 | A node that had not checked a run counted as incomplete until it had copied it | The status was degraded at every seal, in 9 of 34 seeds | Health counts the window's bundles. A change of members still needs the run |
-| The leader held a node's last report against what was due now. After a power cut the next poll hangs for 1 s, which is all the grace that there is | A whole node "is copying" just after its restart | A report is held against what was due when it was asked for, unless the node has restarted since. A longer grace would have hidden nodes that do lack events |
+| The leader held a node's last report against what was due now. After a power cut the next poll hangs for 1 s, which is all the grace that there is | A whole node "is copying" 1.1 to 1.3 s after a power cut. The cause is inferred from that timing, since 200 replays did not show it again | A report is held against what was due when it was asked for, unless the node has restarted since. A longer grace would have hidden nodes that do lack events |
 | A node kept only 8 sealed windows whose runs it lacked, however small. A backlog of 125 was sealed faster than it could sync their runs | A node with no fault dropped bundles, and then rightly "is copying" | Windows of up to 256 KiB have their own bound of 256, unless the disk is short or an erasure is under way |
 | A folder's label was not synced if its maker was killed | After a later power cut the node refused its own folder | Every start syncs it |
 
