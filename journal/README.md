@@ -94,6 +94,8 @@ whose design has been replaced since, in that change or another.
 | [hundred-times](hundred-times.md) | What breaks first at 100 times Harborline's load | Its next design became storage sets |
 | [baseline](baseline.md) | The commit that later ones are timed against | |
 | [peers](peers.md) | Comparing with etcd and NATS | |
+| [figures-of-version-1](figures-of-version-1.md) | The first release's figures, and its comparison with etcd and NATS | Measured before storage sets |
+| [figures-after-storage-sets](figures-after-storage-sets.md) | Old against new, and the scenarios that fail on one machine | |
 | **Checking** | | |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |

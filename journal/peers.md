@@ -3,7 +3,7 @@
 ## Problem
 
 "Ten times any peer" means something only if the peers do the same job, tuned, under the same driver.
-[bench/peers](../bench/peers/README.md) is that comparison. Current figures are in `docs/performance-peers.md`.
+[bench/peers](../bench/peers/README.md) is that comparison. The last results are in [figures-of-version-1](figures-of-version-1.md).
 
 ## The first survey, before Driftproof existed
 
@@ -74,7 +74,7 @@ nothing. So the check holds back that client's reads until the append is on its 
 ## Three runs of commit 9e9fbc5
 
 On a separate 32-vCPU VM that ran nothing else, though its host had other guests.
-[docs/performance-peers.md](../docs/performance-peers.md) has the command. These are all the runs that were made. Each took
+[figures-of-version-1](figures-of-version-1.md#beside-nats-jetstream-and-etcd) has the command. These are all the runs that were made. Each took
 about 180 s, and in each all three systems stored what they acknowledged and refused a stale token.
 
 The vCPUs waited 94 s in all for the host. This is the worst run:

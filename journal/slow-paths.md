@@ -2,7 +2,7 @@
 
 This follows [separate-machines](separate-machines.md), on other VMs of the same kind. Their traffic goes through tunnels, their processors vary by up to a factor of 2,
 and the network grew noisier during the work: a bare echo's p99 under the same load went from 10 to between 13 and 19 ms. Figures are single runs, mostly of a scratch build that logged
-the start and length of each step, as in [tail-latency](tail-latency.md). [The current figures](../docs/performance-machines.md) are in the docs.
+the start and length of each step, as in [tail-latency](tail-latency.md). [The figures](figures-of-version-1.md#performance-on-separate-machines) have their own entry.
 
 ## What limited catching up
 
