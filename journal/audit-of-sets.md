@@ -18,3 +18,9 @@ in an interpreter, on the loop that also renews. The Go readers check every byte
 An erasure is never paired with a fault on a set. The documents let a node that returns on an old disk erase it later, so the search would rightly find events there.
 
 [The audit's README](../audit/README.md#results) has the results.
+
+## A backup that held a damaged run
+
+Two seeds of the long search took a backup that could not be opened. An export checks a run's blocks and pages as it reads them, but an open run keeps its
+footer and top in memory. If the disk damaged those after the run was opened, the export copied them unchecked, and the backup succeeded. The export now reads
+them from the disk again. A test that damages an open run fails without that. We inferred the cause from the two messages, and did not replay the seeds.

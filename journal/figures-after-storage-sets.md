@@ -47,3 +47,15 @@ One run each of e3bccfe, at full length, on two more VMs. Suspended time is that
 All three have 100 or more processes and a TLS connection for each worker. `zone-returns` has 60 processes, ran on the same VM, and kept its rate.
 They were not run on 59b2783 or without TLS, so we cannot say whether this is a regression. 59b2783's design did start `thousand-nodes` [in an earlier run](figures-of-version-1.md#failures).
 The next step is those two runs, with a profile of a fleet process. Runs on 16 cores, and the other scenarios, were not made for lack of time.
+
+## Is the collapse a regression?
+
+We ran the shared form of `doors-short` without its faults, for 10 s, on another 32-vCPU VM, in turn with version 1. Each is one run.
+
+| | Version 1 | c0d279a |
+| --- | --- | --- |
+| TLS, on a busy host (busier for version 1) | 245,000 events/s, p99 13.7 s, 138,863 healthy leases lost | 517,000/s, p99 858 ms, none lost |
+| No TLS | 493,000/s, p99 639 ms | 500,000/s, p99 514 ms |
+
+So the collapse did not recur, and this load is no worse than it was. But it fills the machine, and a full run did collapse and never recovered. Some loop still feeds
+on itself when the workers' own processes are starved. We have not found it. TLS handshakes of clients that change doors are the first suspect.

@@ -80,7 +80,12 @@ func copyWhole(ctx context.Context, blocks *teeAt, r catalog.Run, h *catalog.Han
 		return fmt.Errorf("the run %s has %d bytes of blocks, and its index names %d", r.Name(), h.IndexOffset(), blocks.copied)
 	}
 	index := r.Bytes - h.IndexOffset()
-	_, err := io.CopyN(blocks.dst, io.NewSectionReader(h.File, h.File.Size()-index, index), index)
+	if _, err := io.CopyN(blocks.dst, io.NewSectionReader(h.File, h.File.Size()-index, index), index); err != nil {
+		return err
+	}
+	// The handle read the top and the footer when it was opened, and the file may have been damaged since.
+	// An archived run's file holds only its end, and so starts at a negative offset.
+	_, err := run.Open(r.Info, io.NewSectionReader(h.File, h.File.Size()-r.Bytes, r.Bytes))
 	return err
 }
 
