@@ -39,7 +39,7 @@ catches() {
     go test -overlay "$work/overlay.json" -count 1 -timeout 0 ./internal/testing/nodesim -seeds "${2:-2000}" -failures 1 -stories "$work" >"$work/log" 2>&1 || true
     grep -o 'seed [0-9]*: .*' "$work/log" | sort -k 2n | head -n 1 | cut -c 1-160 | grep .
   else
-    go test -overlay "$work/overlay.json" -count 1 "${2:-./internal/testing/sim}" >"$work/log" 2>&1 || true
+    go test -overlay "$work/overlay.json" -count 1 "$2" >"$work/log" 2>&1 || true
     sed -n 's/^--- FAIL: \([^ ]*\).*/\1/p' "$work/log" | sort -r | head -n 3 | paste -sd ' ' | grep .
   fi
 }
