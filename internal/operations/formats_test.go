@@ -4,7 +4,6 @@ import (
 	"archive/zip"
 	"encoding/binary"
 	"errors"
-	"flag"
 	"fmt"
 	"hash/crc32"
 	"net"
@@ -20,8 +19,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-var update = flag.Bool("update", false, "write testdata/v2.backup afresh")
 
 const (
 	keptFolder = "testdata/v1-folder.zip"
@@ -50,19 +47,6 @@ func only(t *testing.T, dir, pattern string) string {
 	return found[0]
 }
 
-// keep writes the backup of the format that is not yet released.
-func keep(t *testing.T) {
-	first := start(t, local.Config{Servers: 1})
-	client := first.client()
-	put(t, client, "kept", 30)
-	put(t, client, "kept", 10)
-	_, err := client.Admin().Trim(deadline(t), "kept", 5)
-	check(t, errors.Join(err, client.Admin().PutPool(deadline(t), driftproof.Pool{Name: "scans", Shards: 4}),
-		client.Admin().PutRetention(deadline(t), driftproof.Retention{Name: "scans/", IsPrefix: true, MaxAge: time.Hour})))
-	data, err := os.ReadFile(first.backup())
-	check(t, errors.Join(err, os.WriteFile("testdata/v2.backup", data, 0o644)))
-}
-
 func unpackKept(t *testing.T) (dir string) {
 	packed, err := zip.OpenReader(keptFolder)
 	check(t, err)
@@ -72,15 +56,10 @@ func unpackKept(t *testing.T) (dir string) {
 	return dir
 }
 
-// If this fails, a change has broken the data of existing clusters. The files of version 1 are released, and never change.
+// If this fails, a change has broken the data of existing clusters. The files are released, and never change.
 // The folder has 40 events in a snapshot and its run, 20 more in a later run, and 10 only in the log, and was
-// left as after a crash, with a lease held. Until version 2 is released, write its backup afresh with
-//
-//	go test ./internal/operations -run TestKeptFormats -update
+// left as after a crash, with a lease held.
 func TestKeptFormats(t *testing.T) {
-	if *update {
-		keep(t)
-	}
 	t.Parallel()
 	holds := func(client *driftproof.Client, next driftproof.Seq) {
 		t.Helper()

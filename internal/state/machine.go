@@ -64,6 +64,9 @@ type Machine struct {
 	trimmedAt table[uint64] // by shard: the log index of its last trim. It changes only after editShard.
 	// upgraded is the index of the first entry of version 2, or 0. See recordedTrim.
 	upgraded uint64
+	// version is the cluster's version: the highest of any entry so far. A log is replayed by later programs,
+	// so a rule that a release changes must apply only from that release's version on.
+	version uint8
 
 	ledgers      []*ledger        // by set
 	owners       []*pb.SlotOwners // oldest first; the messages are immutable
@@ -146,6 +149,7 @@ const (
 // New returns the state of a cluster that was just founded. A drift bound above 50% is taken as 50%.
 func New(g *pb.Genesis) *Machine {
 	m := &Machine{
+		version:   wire.FirstEntryVersion,
 		drift:     defaultDriftPPM,
 		clock:     serviceClock{grace: maxGrace},
 		names:     newNames(),
@@ -184,6 +188,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	if m.upgraded == 0 && e.Version > wire.FirstEntryVersion {
 		m.upgraded = index
 	}
+	m.version = max(m.version, e.Version)
 	defer m.closeVerdicts(e, len(entry))
 	switch e.Kind {
 	case wire.KindAppends:

@@ -38,7 +38,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 	for _, e := range m.extents {
 		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count), uint64(e.index), e.adopted)
 	}
-	return varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)), m.upgraded)
+	return varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)), m.upgraded, uint64(m.version))
 }
 
 func (m *Machine) readHead(d *decoder) counts {
@@ -72,6 +72,11 @@ func (m *Machine) readHead(d *decoder) counts {
 	if d.version >= 2 {
 		m.rulesVersion, m.stamps.issued, m.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
 		m.upgraded = d.upTo(m.index)
+	}
+	if d.version >= 3 {
+		m.version = uint8(d.upTo(wire.EntryVersion))
+	} else {
+		m.version = wire.FirstEntryVersion + uint8(one(m.upgraded != 0))
 	}
 	return n
 }

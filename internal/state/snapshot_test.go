@@ -107,7 +107,7 @@ func TestLoadRefusesDamage(t *testing.T) {
 				t.Fatalf("cut at %d: %v", i, err)
 			}
 			bad := bytes.Clone(good)
-			if bad[i] ^= 1 << rand.N(8); i == len(snapshotMagic) {
+			if bad[i] ^= 1 << rand.N(8); i == len(snapshotMagic) && (bad[i] == 0 || bad[i] > snapshotVersion) {
 				want = wire.ErrVersion
 			}
 			if _, err := Load(bytes.NewReader(bad)); !errors.Is(err, want) {

@@ -24,7 +24,7 @@ const (
 	// typeFirstHello opens version 1 of the protocol between nodes, which names no receiver.
 	typeFirstHello wire.Type = 255
 	// protocolVersion covers the handshake and all services.
-	protocolVersion = 2
+	protocolVersion = 3
 	helloFixed      = 2 + 3*8
 )
 

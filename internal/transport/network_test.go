@@ -130,7 +130,8 @@ func TestBadHellosGetAReason(t *testing.T) {
 	for want, sent := range map[string][]byte{
 		"clients use its door address": wire.AppendFrame(nil, wire.TypeHello, nil),
 		"and the other version 1":      wire.AppendFrame(nil, typeFirstHello, make([]byte, 10)),
-		"and the other version 3":      wire.AppendFrame(nil, typeHello, []byte{3}),
+		"and the other version 2":      wire.AppendFrame(nil, typeHello, []byte{2}),
+		"and the other version 99":     wire.AppendFrame(nil, typeHello, []byte{99}),
 		"needs at least":               wire.AppendFrame(nil, typeHello, []byte{protocolVersion}),
 		"unknown format version":       {9},
 		"checksum":                     {wire.Version, byte(typeHello), 0, 0, 0, 0, 1, 2, 3, 4},

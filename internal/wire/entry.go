@@ -24,10 +24,11 @@ const (
 const TickCap = 250 * time.Millisecond
 
 // The formats of log entries. Their layout is the same. In version 2 an append's secret is bound to its
-// sender's key (see Secret.Bound), and administrative commands have stamps.
+// sender's key (see Secret.Bound), and administrative commands have stamps. The first entry of version 3 raises
+// the cluster's version, by which the state machine chooses among the rules of different releases.
 const (
 	FirstEntryVersion = 1
-	EntryVersion      = 2
+	EntryVersion      = 3
 )
 
 // EntryHeader is the size of what precedes an entry's body:
