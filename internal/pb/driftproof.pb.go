@@ -1147,7 +1147,9 @@ type Change struct {
 	Error     *Error `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
 	// Set for a block of a pool with partitions. pool_index is then the block's number, its name is
 	// "<pool>/block/<pool_index>", and it has this many shards, from the index pool_index * block_shards on.
-	BlockShards   uint32 `protobuf:"varint,11,opt,name=block_shards,json=blockShards,proto3" json:"block_shards,omitempty"`
+	BlockShards uint32 `protobuf:"varint,11,opt,name=block_shards,json=blockShards,proto3" json:"block_shards,omitempty"`
+	// Granted: the shard's slot, which decides its storage set.
+	Slot          uint32 `protobuf:"varint,30,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1257,13 @@ func (x *Change) GetError() *Error {
 func (x *Change) GetBlockShards() uint32 {
 	if x != nil {
 		return x.BlockShards
+	}
+	return 0
+}
+
+func (x *Change) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
 	}
 	return 0
 }
@@ -5004,7 +5013,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eChangesRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xd2\x03\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xe6\x03\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.driftproof.v1.Change.KindR\x04kind\x12\x14\n" +
@@ -5018,7 +5027,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"pool_index\x18\t \x01(\rR\tpoolIndex\x12*\n" +
 	"\x05error\x18\n" +
 	" \x01(\v2\x14.driftproof.v1.ErrorR\x05error\x12!\n" +
-	"\fblock_shards\x18\v \x01(\rR\vblockShards\"\x88\x01\n" +
+	"\fblock_shards\x18\v \x01(\rR\vblockShards\x12\x12\n" +
+	"\x04slot\x18\x1e \x01(\rR\x04slot\"\x88\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_GRANTED\x10\x01\x12\x11\n" +

@@ -9,12 +9,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -90,7 +89,14 @@ type Welcome struct {
 	Self string `protobuf:"bytes,4,opt,name=self,proto3" json:"self,omitempty"`
 	// The leader's door, which a client takes last, since the leader has the most other work. It is set only in a
 	// connection's first Welcome, and only while two or more followers are well.
-	Spared        string `protobuf:"bytes,5,opt,name=spared,proto3" json:"spared,omitempty"`
+	Spared string `protobuf:"bytes,5,opt,name=spared,proto3" json:"spared,omitempty"`
+	// Clients that leave this door by choice spread their moves over this long. It grows with their number.
+	SpreadMs uint32 `protobuf:"varint,6,opt,name=spread_ms,json=spreadMs,proto3" json:"spread_ms,omitempty"`
+	// The doors that are much slower than the others. Clients leave and avoid them. A new Welcome is sent only when
+	// this door joins or leaves the list.
+	Slow []string `protobuf:"bytes,7,rep,name=slow,proto3" json:"slow,omitempty"`
+	// The storage set of each slot, or empty if set 0 has them all. A client keeps each set's appends apart.
+	SlotSets      []byte `protobuf:"bytes,8,opt,name=slot_sets,json=slotSets,proto3" json:"slot_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +164,27 @@ func (x *Welcome) GetSpared() string {
 		return x.Spared
 	}
 	return ""
+}
+
+func (x *Welcome) GetSpreadMs() uint32 {
+	if x != nil {
+		return x.SpreadMs
+	}
+	return 0
+}
+
+func (x *Welcome) GetSlow() []string {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+func (x *Welcome) GetSlotSets() []byte {
+	if x != nil {
+		return x.SlotSets
+	}
+	return nil
 }
 
 // Request is a command, which goes through the log, or a query, which one server answers.
@@ -2313,7 +2340,11 @@ type Topology struct {
 	// Those that take no appends, for that reason or because too few of their nodes answer.
 	StoppedSets []uint32 `protobuf:"varint,22,rep,packed,name=stopped_sets,json=stoppedSets,proto3" json:"stopped_sets,omitempty"`
 	// Random, and new each time that the sender starts. Doors derive passes from it.
-	PassSecret    []byte `protobuf:"bytes,70,opt,name=pass_secret,json=passSecret,proto3" json:"pass_secret,omitempty"`
+	PassSecret []byte `protobuf:"bytes,70,opt,name=pass_secret,json=passSecret,proto3" json:"pass_secret,omitempty"`
+	// The servers' secrets that the sender has kept on its disk. Clients may still have passes from them.
+	KeptPassSecrets [][]byte `protobuf:"bytes,71,rep,name=kept_pass_secrets,json=keptPassSecrets,proto3" json:"kept_pass_secrets,omitempty"`
+	// Only a leader sends this: the client addresses of the doors that are much slower than the others.
+	SlowDoors     []string `protobuf:"bytes,72,rep,name=slow_doors,json=slowDoors,proto3" json:"slow_doors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2428,6 +2459,20 @@ func (x *Topology) GetStoppedSets() []uint32 {
 func (x *Topology) GetPassSecret() []byte {
 	if x != nil {
 		return x.PassSecret
+	}
+	return nil
+}
+
+func (x *Topology) GetKeptPassSecrets() [][]byte {
+	if x != nil {
+		return x.KeptPassSecrets
+	}
+	return nil
+}
+
+func (x *Topology) GetSlowDoors() []string {
+	if x != nil {
+		return x.SlowDoors
 	}
 	return nil
 }
@@ -2557,13 +2602,16 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x7f\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xcd\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x12\n" +
 	"\x04self\x18\x04 \x01(\tR\x04self\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\tR\x06spared\"\xd5\x15\n" +
+	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
+	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
+	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\xd5\x15\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2709,7 +2757,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\x97\x03\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xe2\x03\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -2723,7 +2771,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tfull_sets\x18\x15 \x03(\rR\bfullSets\x12!\n" +
 	"\fstopped_sets\x18\x16 \x03(\rR\vstoppedSets\x12\x1f\n" +
 	"\vpass_secret\x18F \x01(\fR\n" +
-	"passSecretJ\x04\b\x01\x10\x02\"g\n" +
+	"passSecret\x12*\n" +
+	"\x11kept_pass_secrets\x18G \x03(\fR\x0fkeptPassSecrets\x12\x1d\n" +
+	"\n" +
+	"slow_doors\x18H \x03(\tR\tslowDoorsJ\x04\b\x01\x10\x02\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
