@@ -316,6 +316,8 @@ const (
 	ChangeSetsRequest_ACTION_FIND_LOSS ChangeSetsRequest_Action = 6
 	// Give those events up, and trim each of their streams through its last lost one.
 	ChangeSetsRequest_ACTION_ACCEPT_LOSS ChangeSetsRequest_Action = 7
+	// End the replacement or removal that is under way in `set`, which keeps the nodes that it had.
+	ChangeSetsRequest_ACTION_CANCEL ChangeSetsRequest_Action = 8
 )
 
 // Enum value maps for ChangeSetsRequest_Action.
@@ -329,6 +331,7 @@ var (
 		5: "ACTION_REMOVE",
 		6: "ACTION_FIND_LOSS",
 		7: "ACTION_ACCEPT_LOSS",
+		8: "ACTION_CANCEL",
 	}
 	ChangeSetsRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":  0,
@@ -339,6 +342,7 @@ var (
 		"ACTION_REMOVE":       5,
 		"ACTION_FIND_LOSS":    6,
 		"ACTION_ACCEPT_LOSS":  7,
+		"ACTION_CANCEL":       8,
 	}
 )
 
@@ -5241,12 +5245,12 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04lost\x18\x15 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x04lost\"\x11\n" +
 	"\x0fListSetsRequest\"A\n" +
 	"\x10ListSetsResponse\x12-\n" +
-	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xf2\x02\n" +
+	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\x85\x03\n" +
 	"\x11ChangeSetsRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.driftproof.v1.ChangeSetsRequest.ActionR\x06action\x12\x15\n" +
 	"\x03set\x18\x02 \x01(\rH\x00R\x03set\x88\x01\x01\x120\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1a.driftproof.v1.StorageNodeR\x05nodes\x12\x19\n" +
-	"\bold_node\x18\x04 \x01(\x04R\aoldNode\"\xaf\x01\n" +
+	"\bold_node\x18\x04 \x01(\x04R\aoldNode\"\xc2\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -5256,7 +5260,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rACTION_RESUME\x10\x04\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x05\x12\x14\n" +
 	"\x10ACTION_FIND_LOSS\x10\x06\x12\x16\n" +
-	"\x12ACTION_ACCEPT_LOSS\x10\aB\x06\n" +
+	"\x12ACTION_ACCEPT_LOSS\x10\a\x12\x11\n" +
+	"\rACTION_CANCEL\x10\bB\x06\n" +
 	"\x04_set\"l\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +

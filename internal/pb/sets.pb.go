@@ -37,6 +37,8 @@ const (
 	SetRequest_ACTION_REMOVE SetRequest_Action = 4
 	// Undo a drain.
 	SetRequest_ACTION_RESUME SetRequest_Action = 5
+	// End a replacement or a removal that is under way, and keep the present members.
+	SetRequest_ACTION_CANCEL SetRequest_Action = 6
 )
 
 // Enum value maps for SetRequest_Action.
@@ -48,6 +50,7 @@ var (
 		3: "ACTION_DRAIN",
 		4: "ACTION_REMOVE",
 		5: "ACTION_RESUME",
+		6: "ACTION_CANCEL",
 	}
 	SetRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -56,6 +59,7 @@ var (
 		"ACTION_DRAIN":       3,
 		"ACTION_REMOVE":      4,
 		"ACTION_RESUME":      5,
+		"ACTION_CANCEL":      6,
 	}
 )
 
@@ -261,6 +265,9 @@ type SetRecord struct {
 	// The indexes at which the set was added, and at which its change of members began.
 	Added       uint64 `protobuf:"varint,6,opt,name=added,proto3" json:"added,omitempty"`
 	ChangeBegan uint64 `protobuf:"varint,7,opt,name=change_began,json=changeBegan,proto3" json:"change_began,omitempty"`
+	// The slack that slow doors have lately needed, and the service time at which one last needed any.
+	SlackWanted   uint64 `protobuf:"varint,20,opt,name=slack_wanted,json=slackWanted,proto3" json:"slack_wanted,omitempty"`
+	SlackWantedMs int64  `protobuf:"varint,21,opt,name=slack_wanted_ms,json=slackWantedMs,proto3" json:"slack_wanted_ms,omitempty"`
 	// The members follow the voters.
 	OnServers bool   `protobuf:"varint,8,opt,name=on_servers,json=onServers,proto3" json:"on_servers,omitempty"`
 	Drained   bool   `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
@@ -346,6 +353,20 @@ func (x *SetRecord) GetAdded() uint64 {
 func (x *SetRecord) GetChangeBegan() uint64 {
 	if x != nil {
 		return x.ChangeBegan
+	}
+	return 0
+}
+
+func (x *SetRecord) GetSlackWanted() uint64 {
+	if x != nil {
+		return x.SlackWanted
+	}
+	return 0
+}
+
+func (x *SetRecord) GetSlackWantedMs() int64 {
+	if x != nil {
+		return x.SlackWantedMs
 	}
 	return 0
 }
@@ -791,7 +812,9 @@ type SetRecord_Window struct {
 	// The size of the bundles that rode with their heads.
 	Riding uint64 `protobuf:"varint,3,opt,name=riding,proto3" json:"riding,omitempty"`
 	// Some bundle went to the bundle log.
-	Stored        bool `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored bool `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
+	// A bundle counts in this window if it is named for it, for the one before, or for one of so many more before that.
+	Slack         uint64 `protobuf:"varint,5,opt,name=slack,proto3" json:"slack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +875,13 @@ func (x *SetRecord_Window) GetStored() bool {
 		return x.Stored
 	}
 	return false
+}
+
+func (x *SetRecord_Window) GetSlack() uint64 {
+	if x != nil {
+		return x.Slack
+	}
+	return 0
 }
 
 // ReleasedWindow adds up the open window of a log of format version 1.
@@ -920,7 +950,9 @@ type Layout_Set struct {
 	Members []*SetMember           `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	Next    []*SetMember           `protobuf:"bytes,2,rep,name=next,proto3" json:"next,omitempty"`
 	// The number of the open window.
-	Window        uint64 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
+	Window uint64 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
+	// Its slack: see SetRecord.Window.
+	Slack         uint64 `protobuf:"varint,4,opt,name=slack,proto3" json:"slack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +1004,13 @@ func (x *Layout_Set) GetNext() []*SetMember {
 func (x *Layout_Set) GetWindow() uint64 {
 	if x != nil {
 		return x.Window
+	}
+	return 0
+}
+
+func (x *Layout_Set) GetSlack() uint64 {
+	if x != nil {
+		return x.Slack
 	}
 	return 0
 }
@@ -1057,12 +1096,12 @@ var File_driftproof_internal_sets_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\n" +
-	"\x1edriftproof/internal/sets.proto\x12\x13driftproof.internal\x1a!driftproof/internal/storage.proto\"\x96\x02\n" +
+	"\x1edriftproof/internal/sets.proto\x12\x13driftproof.internal\x1a!driftproof/internal/storage.proto\"\xaa\x02\n" +
 	"\n" +
 	"SetRequest\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.driftproof.internal.SetRequest.ActionR\x06action\x12\x10\n" +
 	"\x03set\x18\x02 \x01(\rR\x03set\x128\n" +
-	"\amembers\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\"|\n" +
+	"\amembers\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\"\x8f\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1070,7 +1109,8 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x0eACTION_REPLACE\x10\x02\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x04\x12\x11\n" +
-	"\rACTION_RESUME\x10\x05\"\xb7\x04\n" +
+	"\rACTION_RESUME\x10\x05\x12\x11\n" +
+	"\rACTION_CANCEL\x10\x06\"\xb7\x04\n" +
 	"\bSetSteps\x12A\n" +
 	"\brestarts\x18\x01 \x03(\v2%.driftproof.internal.SetSteps.RestartR\brestarts\x126\n" +
 	"\x06voters\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x06voters\x12=\n" +
@@ -1087,7 +1127,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\aReached\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xf0\x03\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xd1\x04\n" +
 	"\tSetRecord\x123\n" +
 	"\x05state\x18\x01 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12?\n" +
 	"\awindows\x18\x02 \x03(\v2%.driftproof.internal.SetRecord.WindowR\awindows\x12#\n" +
@@ -1095,18 +1135,21 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\topened_ms\x18\x04 \x01(\x03R\bopenedMs\x12\x1b\n" +
 	"\tactive_ms\x18\x05 \x01(\x03R\bactiveMs\x12\x14\n" +
 	"\x05added\x18\x06 \x01(\x04R\x05added\x12!\n" +
-	"\fchange_began\x18\a \x01(\x04R\vchangeBegan\x12\x1d\n" +
+	"\fchange_began\x18\a \x01(\x04R\vchangeBegan\x12!\n" +
+	"\fslack_wanted\x18\x14 \x01(\x04R\vslackWanted\x12&\n" +
+	"\x0fslack_wanted_ms\x18\x15 \x01(\x03R\rslackWantedMs\x12\x1d\n" +
 	"\n" +
 	"on_servers\x18\b \x01(\bR\tonServers\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x1a\n" +
 	"\bverdicts\x18\n" +
 	" \x01(\x04R\bverdicts\x12\x1c\n" +
-	"\trestarted\x18\v \x01(\x04R\trestarted\x1ab\n" +
+	"\trestarted\x18\v \x01(\x04R\trestarted\x1ax\n" +
 	"\x06Window\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12\x16\n" +
 	"\x06riding\x18\x03 \x01(\x04R\x06riding\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\bR\x06stored\"N\n" +
+	"\x06stored\x18\x04 \x01(\bR\x06stored\x12\x14\n" +
+	"\x05slack\x18\x05 \x01(\x04R\x05slack\"N\n" +
 	"\n" +
 	"SlotOwners\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1122,15 +1165,16 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x0eReleasedWindow\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\x04R\aentries\"\x97\x03\n" +
+	"\aentries\x18\x03 \x01(\x04R\aentries\"\xad\x03\n" +
 	"\x06Layout\x123\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1f.driftproof.internal.Layout.SetR\x04sets\x12\x16\n" +
 	"\x06owners\x18\x02 \x01(\fR\x06owners\x12<\n" +
-	"\aextents\x18\x03 \x03(\v2\".driftproof.internal.Layout.ExtentR\aextents\x1a\x8b\x01\n" +
+	"\aextents\x18\x03 \x03(\v2\".driftproof.internal.Layout.ExtentR\aextents\x1a\xa1\x01\n" +
 	"\x03Set\x128\n" +
 	"\amembers\x18\x01 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x122\n" +
 	"\x04next\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x04next\x12\x16\n" +
-	"\x06window\x18\x03 \x01(\x04R\x06window\x1at\n" +
+	"\x06window\x18\x03 \x01(\x04R\x06window\x12\x14\n" +
+	"\x05slack\x18\x04 \x01(\x04R\x05slack\x1at\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +

@@ -45,7 +45,9 @@ type Verdict struct {
 	// A hash of all the set's verdicts through this one. It is 0 in a log of format version 1.
 	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	// For each save whose parts counted, as uvarints: its place in the bundle, then each part's shard id and first number.
-	Parts         []byte `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`
+	Parts []byte `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`
+	// At a cut, the slack of the window that follows: see SetRecord.Window.
+	Slack         uint64 `protobuf:"varint,12,opt,name=slack,proto3" json:"slack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *Verdict) GetParts() []byte {
 	return nil
 }
 
+func (x *Verdict) GetSlack() uint64 {
+	if x != nil {
+		return x.Slack
+	}
+	return 0
+}
+
 // SetMember is a storage node as its set lists it.
 type SetMember struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -230,6 +239,8 @@ type SetState struct {
 	SealedDigest uint64 `protobuf:"fixed64,4,opt,name=sealed_digest,json=sealedDigest,proto3" json:"sealed_digest,omitempty"`
 	// Every window with a lower number than this is sealed.
 	SealedWindows uint64 `protobuf:"varint,5,opt,name=sealed_windows,json=sealedWindows,proto3" json:"sealed_windows,omitempty"`
+	// The slack of the first window that is not sealed: see SetRecord.Window.
+	SealedSlack uint64 `protobuf:"varint,15,opt,name=sealed_slack,json=sealedSlack,proto3" json:"sealed_slack,omitempty"`
 	// The names of the runs in object storage.
 	Archived []string `protobuf:"bytes,6,rep,name=archived,proto3" json:"archived,omitempty"`
 	// A node that has other work and should sort last: the leader.
@@ -302,6 +313,13 @@ func (x *SetState) GetSealedDigest() uint64 {
 func (x *SetState) GetSealedWindows() uint64 {
 	if x != nil {
 		return x.SealedWindows
+	}
+	return 0
+}
+
+func (x *SetState) GetSealedSlack() uint64 {
+	if x != nil {
+		return x.SealedSlack
 	}
 	return 0
 }
@@ -1220,7 +1238,7 @@ var File_driftproof_internal_storage_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\n" +
-	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\"\x81\x02\n" +
+	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\"\x97\x02\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x1d\n" +
@@ -1234,17 +1252,19 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x03cut\x18\t \x01(\bR\x03cut\x12\x16\n" +
 	"\x06digest\x18\n" +
 	" \x01(\x06R\x06digest\x12\x14\n" +
-	"\x05parts\x18\v \x01(\fR\x05parts\"Z\n" +
+	"\x05parts\x18\v \x01(\fR\x05parts\x12\x14\n" +
+	"\x05slack\x18\f \x01(\x04R\x05slack\"Z\n" +
 	"\tSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xe2\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x85\x03\n" +
 	"\bSetState\x128\n" +
 	"\amembers\x18\x01 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x122\n" +
 	"\x04next\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x04next\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\x04R\x06sealed\x12#\n" +
 	"\rsealed_digest\x18\x04 \x01(\x06R\fsealedDigest\x12%\n" +
-	"\x0esealed_windows\x18\x05 \x01(\x04R\rsealedWindows\x12\x1a\n" +
+	"\x0esealed_windows\x18\x05 \x01(\x04R\rsealedWindows\x12!\n" +
+	"\fsealed_slack\x18\x0f \x01(\x04R\vsealedSlack\x12\x1a\n" +
 	"\barchived\x18\x06 \x03(\tR\barchived\x12\x16\n" +
 	"\x06spared\x18\a \x01(\x04R\x06spared\x12;\n" +
 	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12\x13\n" +
