@@ -3,6 +3,7 @@ package driftproof_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,6 +51,27 @@ func TestALeaseOutlivesEveryConnectionAndALeader(t *testing.T) {
 	if seq := must(lease.Append(nil, event(1)))(t); seq != 1 {
 		t.Fatalf("the append got the number %d", seq)
 	}
+}
+
+func TestAPassOutlivesARestartOfEveryNodeAndTheLossOfItsServer(t *testing.T) {
+	ctx, cluster := start(t, driftprooftest.Options{Gateways: 1, Secure: true})
+	var network driftprooftest.Network
+	client := cluster.Client(network.Attach, plainUDP, quiet, func(c *driftproof.Config) { c.Lease = 3 * time.Second })
+	lease := must(client.Acquire(ctx, "a"))(t)
+	network.Cut()
+	defer network.Heal()
+	awaitRenewals(t, lease, 1)
+
+	leader := cluster.Leader()
+	followers := slices.DeleteFunc(cluster.Servers(), func(addr string) bool { return addr == leader })
+	// The leader stops last, so that no other can give the client a pass.
+	for _, addr := range slices.Concat(cluster.Gateways(), followers, []string{leader}) {
+		cluster.Stop(addr)
+	}
+	for _, addr := range slices.Concat(followers, cluster.Gateways()) {
+		cluster.Start(addr)
+	}
+	awaitRenewals(t, lease, 4)
 }
 
 func TestAWorkerWithNoConnectionHearsOfARevoke(t *testing.T) {

@@ -32,7 +32,9 @@ and the state machine. A datagram is a copy of a renewal, with the same number a
 - **Datagrams only when the connection is late.** An idle worker then has no second socket and sends nothing more. The first copy follows after T/40.
 - **The key.** One derived from the API key would let any worker read the secrets of all the others' sessions, and a backup would hold it. One in the
   replicated state needs a new format. So each server makes a random secret and tells its doors, and a door derives a key for each client from the leader's.
-  A confirmation brings a new pass after each change of leader. A door that starts after a leader has died cannot open that leader's passes, and the client tries the next door.
+  A confirmation brings a new pass after each change of leader.
+- **Secrets outlast restarts.** At 3835a9c they were only in memory, so once every door had restarted, a worker with no connection lost its lease. Each server now keeps on its disk the
+  last 32 secrets that its door has heard from any server. Keeping only its own would fail when the last leader stays down. One fixed secret for the cluster would stay good for ever after a leak.
 - **Servers and gateways in turn.** While the service works most servers are up, however many gateways are lost.
 - **A datagram's answer does not clear the connection.** Otherwise an idle client would stay at a hung door for ever.
 - **Copies must not feed an outage.** Each door could collect every session's renewal for the next leader. So a door takes none once its own have gone unanswered for 2 s.

@@ -37,8 +37,9 @@ const (
 	MaxSize = 1200
 	// amplification bounds a reply's size by its request's, since a copy of a request can have a false sender.
 	amplification = 3
-	// keptSecrets is how many of the servers' secrets a door remembers.
-	keptSecrets = 64
+	// KeptByAServer is how many of the servers' secrets each has on its disk. A door has room for those of seven.
+	KeptByAServer = 32
+	keptSecrets   = 8 * KeptByAServer
 )
 
 var (

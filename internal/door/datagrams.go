@@ -39,6 +39,16 @@ func (d *Door) ServeDatagrams(conn socket.Receiver) {
 	})
 }
 
+func (d *Door) learnPassSecrets(t *pb.Topology) {
+	for _, secret := range t.GetKeptPassSecrets() {
+		d.passes.Learn(secret, false)
+	}
+	d.passes.Learn(t.GetPassSecret(), t.GetLeading())
+	if d.cfg.Voter != nil {
+		d.cfg.Voter.KeepPassSecret(t.GetPassSecret())
+	}
+}
+
 func (d *Door) onDatagram(r *datagram.Request, from socket.Peer) {
 	req := &pb.Request{KeyId: r.Ticket.KeyID(), Body: &pb.Request_Renew{Renew: r.Renew}}
 	d.renewals.addDatagram(r.Ticket, req, func(response []byte) {

@@ -36,6 +36,8 @@ type Config struct {
 	Cluster string
 	// Server is the id of the server that the door belongs to, or 0 in a gateway.
 	Server uint64
+	// Voter is that server, or nil.
+	Voter Voter
 	// Addr is where clients reach the door.
 	Addr string
 	// Seeds are the members to link to until one of them tells the present membership.
@@ -51,6 +53,12 @@ type Config struct {
 	Clock       clock.Clock
 	Faults      *fault.Injector
 	Logger      *slog.Logger
+}
+
+// Voter is what a door needs of the server whose process it shares.
+type Voter interface {
+	// KeepPassSecret takes the secret that some server now has, which must outlast a restart.
+	KeepPassSecret(secret []byte)
 }
 
 // Door serves clients.

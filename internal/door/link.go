@@ -172,7 +172,7 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 		case wire.TypeTopology:
 			topology := new(pb.Topology)
 			if err = wire.ParseMessage(body, topology); err == nil {
-				d.passes.Learn(topology.GetPassSecret(), topology.GetLeading())
+				d.learnPassSecrets(topology)
 				d.sets.onTopology(topology)
 				d.upstream.onTopology(l, topology)
 				d.followRollback()

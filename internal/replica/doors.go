@@ -28,8 +28,6 @@ type doors struct {
 	links map[uint32]*doorLink
 	// renewals are the doors' connections for renewals, which get only results. They are numbered with the links.
 	renewals map[uint32]*doorLink
-	// passSecret is what doors derive clients' passes from. It never changes.
-	passSecret []byte
 }
 
 type doorLink struct {
@@ -118,7 +116,8 @@ func (r *Replica) announce() {
 	defer r.doors.mu.Unlock()
 	s := r.standing.Load()
 	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
-		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), PassSecret: r.doors.passSecret}
+		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
+		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all()}
 	if s.Leading {
 		t.Layout = r.layout.Load()
 	}

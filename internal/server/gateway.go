@@ -40,7 +40,7 @@ func StartGateway(c GatewayConfig) (*Gateway, error) {
 	undo.add(clients.Close)
 	network := c.network(nil)
 	undo.addFunc(network.Close)
-	undo.addFunc(c.openDoor(network, 0, c.Advertise, clients, nil))
+	undo.addFunc(c.openDoor(network, 0, nil, c.Advertise, clients, nil))
 	c.Logger.Info("gateway started", "cluster", c.Cluster, "clients", c.Advertise)
 	return &Gateway{stop: sync.OnceValue(undo.run)}, nil
 }

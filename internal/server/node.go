@@ -147,9 +147,9 @@ func (n *Node) siteConfig(d *door.Door, parts ...prometheus.Collector) web.Confi
 }
 
 // openDoor serves clients, natively and over HTTP on one port, and returns what closes it.
-func (n *Node) openDoor(network *transport.Network, server uint64, addr string, clients net.Listener, backup web.BackupFunc, more ...prometheus.Collector) func() {
+func (n *Node) openDoor(network *transport.Network, server uint64, voter door.Voter, addr string, clients net.Listener, backup web.BackupFunc, more ...prometheus.Collector) func() {
 	config := n.doorConfig(network, clients)
-	config.Server, config.Addr = server, addr
+	config.Server, config.Voter, config.Addr = server, voter, addr
 	d := door.Start(config)
 	pages := n.siteConfig(d, append(more, d.Metrics())...)
 	pages.Backup = backup
