@@ -17,6 +17,7 @@ whose design has been replaced since, in that change or another.
 | [sick-workers](sick-workers.md) | A worker that crashes in a loop | |
 | [failing-handlers](failing-handlers.md) | A live worker whose handlers fail | |
 | [blocks](blocks.md) | One lease and one cursor for many shards | |
+| [source-cursors](source-cursors.md) | A cursor names its source's history and last item, so that reused numbers skip nothing | |
 | [moving-in](moving-in.md) | Paused pools, and pools that adopt existing streams | |
 | [state-layout](state-layout.md) | Millions of shards in memory, and their snapshots | |
 | **Replication** | | |

@@ -13,11 +13,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"strconv"
-	"strings"
 	"syscall"
-
-	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/driftproof/driftproof"
 )
@@ -39,43 +35,13 @@ func run(config driftproof.Config) error {
 
 	return client.WorkBlocks(ctx, "scans", func(b *driftproof.Block) error {
 		log.Printf("partition %d: token %d resumes from %q", b.Index(), b.Token(), b.Cursor())
-		return readFrom(b.Draining(), b.Index(), b.Cursor(), func(position []byte, r *kgo.Record) error {
-			hash := fnv.New32a()
-			hash.Write(r.Key)
-			return b.Send(context.Background(), position, driftproof.Item{Shard: b.First() + int(hash.Sum32())%b.Len(), Data: r.Value})
-		})
+		return copyPartition(b)
 	})
 }
 
-// readFrom gives each of a partition's records from a position on to take, until ctx ends. A position is the next
-// offset to read. There is no consumer group: Driftproof deals the partitions and keeps the offsets.
-func readFrom(ctx context.Context, partition int, position []byte, take func(position []byte, r *kgo.Record) error) error {
-	from := kgo.NewOffset().AtStart()
-	if position != nil {
-		offset, err := strconv.ParseInt(string(position), 10, 64)
-		if err != nil {
-			return err
-		}
-		from = kgo.NewOffset().At(offset)
-	}
-	kafka, err := kgo.NewClient(kgo.SeedBrokers(strings.Split(os.Getenv("KAFKA_BROKERS"), ",")...),
-		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{"scans": {int32(partition): from}}),
-		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
-		kgo.ConsumeResetOffset(kgo.NoResetOffset())) // fail if Kafka has dropped scans that were not yet stored
-	if err != nil {
-		return err
-	}
-	defer kafka.Close()
-	for ctx.Err() == nil {
-		fetches := kafka.PollRecords(ctx, 1000)
-		if err := fetches.Err(); err != nil {
-			return err
-		}
-		for r := range fetches.RecordsAll() {
-			if err := take(strconv.AppendInt(nil, r.Offset+1, 10), r); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+// itemOf puts all of a parcel's scans in one shard.
+func itemOf(b *driftproof.Block, parcel []byte, scan []byte) driftproof.Item {
+	hash := fnv.New32a()
+	hash.Write(parcel)
+	return driftproof.Item{Shard: b.First() + int(hash.Sum32())%b.Len(), Data: scan}
 }

@@ -47,10 +47,13 @@ func run(config driftproof.Config) error {
 
 	return client.WorkBlocks(ctx, "scans", func(b *driftproof.Block) error {
 		log.Printf("partition %d: token %d resumes from %q", b.Index(), b.Token(), b.Cursor())
-		return readAfter(b.Draining(), js, b.Index(), b.Cursor(), func(position []byte, parcel string, scan []byte) error {
-			hash := fnv.New32a()
-			hash.Write([]byte(parcel))
-			return b.Send(context.Background(), position, driftproof.Item{Shard: b.First() + int(hash.Sum32())%b.Len(), Data: scan})
-		})
+		return copyPartition(b, js)
 	})
+}
+
+// itemOf puts all of a parcel's scans in one shard.
+func itemOf(b *driftproof.Block, parcel string, scan []byte) driftproof.Item {
+	hash := fnv.New32a()
+	hash.Write([]byte(parcel))
+	return driftproof.Item{Shard: b.First() + int(hash.Sum32())%b.Len(), Data: scan}
 }

@@ -2,36 +2,55 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
-	"strconv"
 	"strings"
+	"time"
 
 	"github.com/nats-io/nats.go/jetstream"
+
+	"github.com/driftproof/driftproof"
 )
 
-// readAfter gives each of a partition's messages after a position to take, until ctx ends. A position is a
-// message's number in its stream. NATS keeps no position for us, so there is nothing to acknowledge.
-func readAfter(ctx context.Context, js jetstream.JetStream, partition int, position []byte, take func(position []byte, parcel string, scan []byte) error) error {
-	var config jetstream.OrderedConsumerConfig
-	if position != nil {
-		last, err := strconv.ParseUint(string(position), 10, 64)
-		if err != nil {
-			return err
-		}
-		config.DeliverPolicy, config.OptStartSeq = jetstream.DeliverByStartSequencePolicy, last+1
-	}
-	stream := fmt.Sprint("SCANS_", partition)
-	consumer, err := js.OrderedConsumer(ctx, stream, config)
+// patience is how long NATS may be silent. The handler then fails, so that a worker that can reach NATS gets the block.
+const patience = 5 * time.Second
+
+var errLostOnItsWay = errors.New("a message from NATS was lost on its way, and the next grant reads it again")
+
+// copyPartition stores a partition's messages from the block's cursor on, until the block is draining.
+// NATS keeps no position for us, so there is nothing to acknowledge.
+func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
+	opening, cancel := context.WithTimeout(b.Draining(), patience)
+	defer cancel()
+	stream, err := js.Stream(opening, fmt.Sprint("SCANS_", b.Index()))
 	if err != nil {
-		return fmt.Errorf("opening %s: %w", stream, err)
+		return fmt.Errorf("opening the stream: %w", err)
+	}
+	info := stream.CachedInfo()
+	source, err := driftproof.ResumeSource(b, driftproof.SourceInfo{
+		History: fmt.Sprint(info.Created.UnixNano()), Origin: 1, First: info.State.FirstSeq, End: info.State.LastSeq + 1,
+	})
+	if err != nil {
+		return err
+	}
+	// This consumer is in memory, so it ends with its server or its stream, and the next grant checks the cursor again.
+	// An ordered consumer would carry on by number, and skip the messages that have reused a number.
+	consumer, err := stream.CreateConsumer(opening, jetstream.ConsumerConfig{
+		DeliverPolicy: jetstream.DeliverByStartSequencePolicy, OptStartSeq: source.Next(),
+		AckPolicy: jetstream.AckNonePolicy, MemoryStorage: true, Replicas: 1, InactiveThreshold: time.Minute,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the stream: %w", err)
 	}
 	messages, err := consumer.Messages()
 	if err != nil {
 		return err
 	}
 	defer messages.Stop()
-	for due := config.OptStartSeq; ctx.Err() == nil; due++ {
-		msg, err := messages.Next(jetstream.NextContext(ctx))
+
+	for delivery := uint64(1); b.Draining().Err() == nil; delivery++ {
+		msg, err := next(b.Draining(), consumer, messages, delivery)
 		if err != nil {
 			return err
 		}
@@ -39,14 +58,36 @@ func readAfter(ctx context.Context, js jetstream.JetStream, partition int, posit
 		if err != nil {
 			return err
 		}
-		if due != 0 && meta.Sequence.Stream != due {
-			return fmt.Errorf("%s gave message %d where %d was due: it has dropped scans that were not yet stored", stream, meta.Sequence.Stream, due)
+		if meta.Sequence.Consumer != delivery {
+			return errLostOnItsWay
 		}
-		due = meta.Sequence.Stream
+		identity := append(binary.AppendVarint(nil, meta.Timestamp.UnixNano()), msg.Data()...)
 		parcel := msg.Subject()[strings.LastIndexByte(msg.Subject(), '.')+1:]
-		if err := take(strconv.AppendUint(nil, due, 10), parcel, msg.Data()); err != nil {
+		if err := source.Send(context.Background(), meta.Sequence.Stream, identity, itemOf(b, parcel, msg.Data())); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// next waits for the consumer's delivery with this number, for as long as NATS answers and has not sent it.
+func next(ctx context.Context, consumer jetstream.Consumer, messages jetstream.MessagesContext, delivery uint64) (jetstream.Msg, error) {
+	for sent := false; ; {
+		waiting, cancel := context.WithTimeout(ctx, patience)
+		msg, err := messages.Next(jetstream.NextContext(waiting))
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return msg, err
+		}
+		if sent {
+			return nil, errLostOnItsWay
+		}
+		asking, cancel := context.WithTimeout(ctx, patience)
+		info, err := consumer.Info(asking)
+		cancel()
+		if err != nil {
+			return nil, fmt.Errorf("asking NATS about the consumer: %w", err)
+		}
+		sent = info.Delivered.Consumer >= delivery
+	}
 }

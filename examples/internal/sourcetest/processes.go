@@ -65,7 +65,7 @@ func Start(t *testing.T, cmd *exec.Cmd) (output string) {
 
 func (r *trial) startWorker(name string) *exec.Cmd {
 	cmd := exec.Command(os.Args[0])
-	cmd.Env = append(os.Environ(), "TEST_WORKER="+name, "DRIFTPROOF_ADDR="+strings.Join(r.cluster.Servers(), ","))
+	cmd.Env = append(os.Environ(), r.env, "TEST_WORKER="+name, "DRIFTPROOF_ADDR="+strings.Join(r.cluster.Servers(), ","))
 	r.outputs = append(r.outputs, Start(r.t, cmd))
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -28,19 +29,28 @@ const (
 	parcels     = 200 // of a partition
 )
 
+// Publish adds a scan to the source.
+type Publish func(partition int, parcel string, scan []byte) error
+
 type trial struct {
 	t       *testing.T
 	cluster *driftprooftest.Cluster
 	client  *driftproof.Client
+	env     string   // tells a worker where the source is, as NAME=VALUE
 	outputs []string // of the workers
 }
 
-// Run publishes scans without a pause while workers fail, and then checks what was stored.
-// The example's position must be, in decimal, the count of the partition's scans so far.
-func Run(t *testing.T, publish func(partition int, parcel string, scan []byte) error) {
-	r := &trial{t: t, cluster: driftprooftest.New(t, driftprooftest.Options{})}
+func newTrial(t *testing.T, options driftprooftest.Options, partitions int, env string) *trial {
+	r := &trial{t: t, cluster: driftprooftest.New(t, options), env: env}
 	r.client = r.cluster.Client()
-	Check(t, r.client.Admin().PutPool(t.Context(), driftproof.Pool{Name: "scans", Shards: Partitions * blockShards, Partitions: Partitions}))
+	Check(t, r.client.Admin().PutPool(t.Context(), driftproof.Pool{Name: "scans", Shards: partitions * blockShards, Partitions: partitions}))
+	return r
+}
+
+// Run publishes scans without a pause while workers fail, and then checks what was stored.
+// The example's cursor must begin with the count of the partition's scans so far.
+func Run(t *testing.T, env string, publish Publish) {
+	r := newTrial(t, driftprooftest.Options{}, Partitions, env)
 
 	var published [Partitions]int
 	var publishers errgroup.Group
@@ -76,7 +86,7 @@ func Run(t *testing.T, publish func(partition int, parcel string, scan []byte) e
 	stop()
 	Check(t, publishers.Wait())
 	for p := range Partitions {
-		Await(t, "every scan is stored", func() bool { return string(r.block(p).Cursor) == strconv.Itoa(published[p]) })
+		Await(t, "every scan is stored", func() bool { return strings.HasPrefix(string(r.block(p).Cursor), fmt.Sprint(published[p], " ")) })
 	}
 	r.checkResumptions(r.checkScans(published))
 }
@@ -140,7 +150,7 @@ func (r *trial) checkScans(published [Partitions]int) (tokens [Partitions][]drif
 	return tokens
 }
 
-var resumption = regexp.MustCompile(`partition (\d+): token (\d+) resumes from "(\d*)"`)
+var resumption = regexp.MustCompile(`partition (\d+): token (\d+) resumes from "(\d*)[ "]`)
 
 // checkResumptions checks that each holder began just after all that earlier ones had stored, and so read none of it again.
 func (r *trial) checkResumptions(tokens [Partitions][]driftproof.Token) {

@@ -1,0 +1,108 @@
+package driftproof_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof"
+)
+
+var (
+	_ driftproof.Appender[driftproof.Item] = (*driftproof.Block)(nil)
+	_ driftproof.Appender[[]byte]          = (*driftproof.Lease)(nil)
+)
+
+// letters is a stream whose events are letters.
+type letters struct {
+	cursor []byte
+	stored string
+	saves  int
+}
+
+func (l *letters) Cursor() []byte { return l.cursor }
+
+func (l *letters) Send(_ context.Context, cursor []byte, events ...byte) error {
+	l.cursor, l.stored = cursor, l.stored+string(events)
+	l.saves++
+	return nil
+}
+
+// read is one grant. The source's items are letters, numbered from origin, and a dot is one that it has dropped.
+func (l *letters) read(history, items string, origin uint64) error {
+	end := origin + uint64(len(items))
+	first := end - uint64(len(strings.TrimLeft(items, ".")))
+	source, err := driftproof.ResumeSource(l, driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end})
+	if err != nil {
+		return err
+	}
+	for n := source.Next(); n < end && err == nil; n++ {
+		if item := items[n-origin]; item != '.' {
+			err = source.Send(context.Background(), n, []byte{item}, item)
+		}
+	}
+	return err
+}
+
+func TestSourceResumesOrSaysWhyNot(t *testing.T) {
+	for _, c := range []struct{ name, cursor, history, items, stored, reason string }{
+		{name: "grown", items: "abcde", stored: "abcde"},
+		{name: "stored items dropped", items: "...de", stored: "abcde"},
+		{name: "last stored item deleted", items: "ab.de", stored: "abcde"},
+		{name: "copied whole", history: "new", items: "abcde", stored: "abcde"},
+		{name: "unstored items dropped", items: "....e", reason: "has dropped"},
+		{name: "compacted", items: "abcd.f", stored: "abcd", reason: "has dropped"},
+		{name: "tail lost", items: "a", reason: "has lost items"},
+		{name: "tail lost and written again", items: "avwxy", reason: "is not the one"},
+		{name: "created again", history: "new", items: "vwxyz", reason: "created again"},
+		{name: "created again, and short", history: "new", items: "v", reason: "created again"},
+		{name: "created again, and trimmed", history: "new", items: "...yz", reason: "created again"},
+		{name: "created again, and compacted", history: "new", items: "vw.yz", reason: "created again"},
+		{name: "a count alone", cursor: "3", items: "abcde", stored: "abcde"},
+		{name: "a count alone, past the end", cursor: "3", items: "ab", reason: "has lost items"},
+		{name: "a count alone, before the first", cursor: "3", items: "....e", reason: "has dropped"},
+		{name: "moved to the start", cursor: "0", history: "new", items: "vw", stored: "abcvw"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			for origin := range uint64(2) {
+				var l letters
+				if err := l.read("", "abc", origin); err != nil {
+					t.Fatal(err)
+				}
+				if c.cursor != "" {
+					l.cursor = []byte(c.cursor)
+				}
+				for range 2 { // the next grant must come to the same end
+					err := l.read(c.history, c.items, origin)
+					if c.reason == "" && err != nil || c.reason != "" && (!errors.Is(err, driftproof.ErrSourceChanged) || !strings.Contains(err.Error(), c.reason)) {
+						t.Fatalf("got %v, and wanted %q", err, c.reason)
+					}
+					if want := max(c.stored, "abc"); l.stored != want {
+						t.Fatalf("stored %q, and wanted %q", l.stored, want)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestACountAloneGainsItsChecksumsWithNoNewItem(t *testing.T) {
+	l := letters{cursor: []byte("3")}
+	for range 2 {
+		if err := l.read("", "abc", 1); err != nil || l.stored != "" || l.saves != 1 {
+			t.Fatalf("%+v, %v", l, err)
+		}
+	}
+	if err := l.read("", "awxyz", 1); !errors.Is(err, driftproof.ErrSourceChanged) {
+		t.Fatal(err)
+	}
+}
+
+func TestSourceRefusesAnotherKindOfCursor(t *testing.T) {
+	for _, cursor := range []string{"x", "-1", "3 a", "18446744073709551615"} {
+		if err := (&letters{cursor: []byte(cursor)}).read("", "abc", 1); !errors.Is(err, driftproof.ErrInvalid) {
+			t.Errorf("%q: %v", cursor, err)
+		}
+	}
+}
