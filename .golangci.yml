@@ -12,12 +12,17 @@ linters:
           msg: all time goes through internal/clock
         - pattern: '^context\.With(Timeout|Deadline)(Cause)?$'
           msg: all time goes through internal/clock
+        - pattern: '^(catalog\.Catalog\.(Install|Abandon|Remove|Sweep)|bundlelog\.Log\.(Drop|Purge)|archive\.Archive\.Delete)$'
+          msg: only internal/storage/gate.go removes or replaces events
   exclusions:
     presets: [std-error-handling]
     rules:
       # The clock package wraps real time. Tests, examples, benchmarks and the lab stand outside the product and measure it.
       - path: '(^internal/clock/|^internal/testing/lab/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
         linters: [forbidigo]
+      - path: '^internal/storage/(gate\.go$|catalog/|bundlelog/|archive/)'
+        linters: [forbidigo]
+        text: only internal/storage/gate.go
 formatters:
   enable: [gofmt]
 issues:

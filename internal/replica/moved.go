@@ -23,17 +23,6 @@ type stretch struct {
 // stretches are by stream.
 type stretches map[wire.ShardID][]stretch
 
-// add joins a stretch to one that it touches. A set tells of them run by run, so this keeps the lists short.
-func (all stretches) add(id wire.ShardID, s stretch) {
-	for i, known := range all[id] {
-		if known.set == s.set && (known.first == s.end || known.end == s.first) {
-			all[id][i] = stretch{s.set, min(known.first, s.first), max(known.end, s.end), known.bytes + s.bytes}
-			return
-		}
-	}
-	all[id] = append(all[id], s)
-}
-
 // overflow returns the newest stretch that does not wholly fit a limit, and how many newer bytes other sets have.
 func overflow(list []stretch, limit uint64) (last stretch, elsewhere uint64, found bool) {
 	slices.SortFunc(list, func(a, b stretch) int { return cmp.Compare(b.first, a.first) })
@@ -66,7 +55,7 @@ func (r *Replica) expireSets(ctx context.Context, sources []source, rules storag
 		err := r.ask(ctx, src, false, func(h storage.History) error {
 			own = stretches{}
 			rules.Holds = func(id wire.ShardID, first, end wire.Seq, bytes uint64) error {
-				own.add(id, stretch{src.set, first, end, bytes})
+				own[id] = append(own[id], stretch{src.set, first, end, bytes})
 				return nil
 			}
 			return h.Expire(ctx, src.at, rules)

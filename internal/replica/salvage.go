@@ -35,10 +35,12 @@ type lostPiece struct {
 	storage.Holding
 }
 
-// heldStretch is consecutive events of a stream that some node has. The first is in the piece `in`.
+// heldStretch is consecutive events of a stream that some node of a set has. The first is in the piece `in`,
+// and the last in one that begins after the log index `last`.
 type heldStretch struct {
 	first, end wire.Seq
 	in         run.Extent
+	last       uint64
 	set        wire.SetID
 }
 
@@ -172,28 +174,39 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 	return v, nil
 }
 
-// lastStretch returns the held events with which a stream ends, if any, and a log index at or after the first of them.
-func (v *survey) lastStretch(id wire.ShardID) (_ heldStretch, index uint64) {
-	if i := slices.IndexFunc(v.held[id], func(s heldStretch) bool { return s.end >= v.ends[id] }); i >= 0 {
-		return v.held[id][i], v.held[id][i].in.Through
+// lastStretch returns the stretch from which a stream is held to its end, if any, and a log index at or after its first event.
+func (v *survey) lastStretch(id wire.ShardID) (whole heldStretch, index uint64) {
+	whole, index = heldStretch{first: v.ends[id]}, math.MaxUint64
+	slices.SortFunc(v.held[id], func(a, b heldStretch) int { return cmp.Compare(b.end, a.end) })
+	for _, s := range v.held[id] {
+		if s.first < whole.first && whole.first <= s.end {
+			whole, index = s, s.in.Through
+		}
 	}
-	return heldStretch{first: v.ends[id]}, math.MaxUint64
+	return whole, index
 }
 
-// add joins a piece's stretches with those that they touch.
+// fitsGap reports whether a set's events of a stream stay in order if a lost piece holds the one before number `before`.
+func (v *survey) fitsGap(p lostPiece, id wire.ShardID, before wire.Seq) bool {
+	return !slices.ContainsFunc(v.held[id], func(s heldStretch) bool {
+		return s.set == p.set && (s.first < before && s.last >= p.Through || s.first >= before && s.in.Through <= p.After)
+	})
+}
+
+// add joins a piece's stretches with those of its set that they touch.
 func (v *survey) add(set wire.SetID, h storage.Holding) {
 	for _, span := range h.Spans {
 		if int(span.Shard) >= len(v.ends) || span.First >= v.ends[span.Shard] {
 			continue // it is newer than the state
 		}
-		joined := heldStretch{span.First, span.End, h.Extent, set}
+		joined := heldStretch{span.First, span.End, h.Extent, h.After, set}
 		apart := slices.DeleteFunc(v.held[span.Shard], func(o heldStretch) bool {
-			if o.end < span.First || span.End < o.first {
+			if o.set != set || o.end < span.First || span.End < o.first {
 				return false
 			} else if o.first < joined.first {
-				joined.first, joined.in, joined.set = o.first, o.in, o.set
+				joined.first, joined.in = o.first, o.in
 			}
-			joined.end = max(joined.end, o.end)
+			joined.end, joined.last = max(joined.end, o.end), max(joined.last, o.last)
 			return true
 		})
 		v.held[span.Shard] = append(apart, joined)
@@ -242,9 +255,14 @@ func (r *Replica) markGap(ctx context.Context, v *survey, id wire.ShardID) (befo
 			})
 		})
 	}
+	return v.mark(id, holders, whole, index)
+}
+
+// mark is markGap for a stream that is whole from a stretch on, whose first event is at or before a log index.
+func (v *survey) mark(id wire.ShardID, holders []wire.SetID, whole heldStretch, index uint64) (before wire.Seq) {
 	for _, set := range holders {
 		for i, p := range slices.Backward(v.lost) {
-			if p.set == set && p.After+1 < index {
+			if p.set == set && p.After+1 < index && v.fitsGap(p, id, whole.first) {
 				v.lost[i].Spans, before = append(p.Spans, run.Span{Shard: id, First: whole.first - 1, End: whole.first}), whole.first
 				break
 			}

@@ -117,7 +117,7 @@ type Retention struct {
 	BySize bool
 	// Trim is told that a stream's events below a number are past its limits, maybe more than once.
 	Trim func(id wire.ShardID, before wire.Seq) error
-	// Holds is told of each stretch of consecutive events of a Moved stream, unless all of it is trimmed.
+	// Holds is told once of each stretch of consecutive events of a Moved stream, unless all of it is trimmed.
 	Holds func(id wire.ShardID, first, end wire.Seq, bytes uint64) error
 }
 

@@ -243,7 +243,7 @@ func (s *set) collect(ctx context.Context, committed []string, archived catalog.
 	}
 	for name, since := range c.needless {
 		if now-since >= min(deleteGrace, s.cfg.KeepLocal).Milliseconds() {
-			if err := s.node.archive.Delete(ctx, name); err != nil {
+			if err := s.deleteObject(ctx, name); err != nil {
 				return err
 			}
 			delete(c.needless, name)

@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -36,7 +35,7 @@ type erasure struct {
 	// ending is the erasure for whose last step the node takes only clean runs from its peers.
 	ending atomic.Uint64
 	// floor is the lowest window whose bundles are still stored. The log refuses older ones, which a paused door
-	// or a slow fetch from a peer may bring at any time.
+	// or a slow fetch from a peer may bring at any time. So may the doors of a cluster whose log has gone back.
 	floor atomic.Uint64
 	// forgotten is a cut through which the node needs no bundle. Together with floor, it changes under the set's lock.
 	forgotten uint64
@@ -86,10 +85,8 @@ func (s *set) erasing() bool {
 
 // noteDropped takes the planner's word on the bundles that are no longer needed. It needs s.mu.
 func (s *set) noteDropped(below uint64, current bool) {
-	if s.erasure.forgotten = s.windows[0].After; !current || s.state.GetErasure() == nil {
-		s.erasure.forgotten, below = 0, 0
-	}
-	if current { // only a current ledger can show that the log has gone back to earlier windows
+	if s.erasure.forgotten = 0; current { // only a current ledger can show that the log has gone back to earlier windows
+		s.erasure.forgotten = s.windows[0].After
 		s.setFloor(below)
 	}
 }
@@ -155,6 +152,10 @@ func (s *set) endOnDisk(ctx context.Context, e *pb.ErasureState) error {
 	if e.GetCut() == 0 || forgotten < e.GetCut() || s.runs().Reach(catalog.Origin) < forgotten {
 		return nil
 	}
+	// A bundle that failed to read is still in its file, which stays until a peer's copy is here.
+	if _, lacking := s.unsynced(); slices.ContainsFunc(lacking, func(v *pb.Verdict) bool { written, _ := s.inLog(v); return !written }) {
+		return nil
+	}
 	s.erasure.ending.Store(index)
 	return s.purge(ctx, index, below, func(r catalog.Run) bool { return r.Archived || s.erasure.isClean(index, r.Info) })
 }
@@ -169,11 +170,8 @@ func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog
 	if busy || s.anyRepair() || slices.ContainsFunc(s.catalog.Runs().Overlap(0, index), func(r catalog.Run) bool { return !stays(r) }) {
 		return nil
 	}
-	damaged, err := s.log.Purge(ctx, below)
-	if damaged {
-		s.damaged.Store(true)
-	}
-	if err = errors.Join(err, s.catalog.Sweep(index)); err == nil {
+	err := s.purgeFiles(ctx, index, below)
+	if err == nil {
 		err = disk.PurgeSpares(s.cfg.FS, func() error { return clock.Sleep(ctx, s.cfg.Clock, sparePause) })
 	}
 	if err == nil {
@@ -224,10 +222,8 @@ func (s *set) removeLeft(index, below uint64) error {
 	defer s.tidying.Unlock()
 	defer s.runsChanged()
 	s.setFloor(below)
-	for _, r := range s.catalog.Runs().Overlap(0, index) {
-		if err := s.catalog.Remove(r); err != nil {
-			return fmt.Errorf("this node has left the set: %w", err)
-		}
+	if err := s.removeRunsBefore(index); err != nil {
+		return fmt.Errorf("this node has left the set: %w", err)
 	}
 	return s.purge(s.ctx, index, below, func(catalog.Run) bool { return false })
 }

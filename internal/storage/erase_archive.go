@@ -39,7 +39,7 @@ func (s *set) endInArchive(ctx context.Context, index uint64) error {
 		switch {
 		case !ours || s.erasure.isClean(index, info) || err != nil:
 		case name != s.objectName(info): // a broken upload, or one that must fail now
-			err = s.node.archive.Delete(ctx, name)
+			err = s.deleteObject(ctx, name)
 		case covered && (a.Info == info || a.Supersedes(info)):
 			clean = false
 		case s.isOfThisHistory(info):

@@ -84,7 +84,7 @@ func TestNoPeerCopiesErasedEventsFromAnOldDisk(t *testing.T) {
 	v.until("a copy has been refused", func() bool {
 		wiped.mu.Lock()
 		defer wiped.mu.Unlock()
-		return len(wiped.resting) > 0 || wiped.runs().Reach(catalog.Origin) >= v.sealed
+		return wiped.anyFailed() || wiped.runs().Reach(catalog.Origin) >= v.sealed
 	})
 	old.eraseDisk()
 	if v.apply(); wiped.dirtyRuns() > 0 {

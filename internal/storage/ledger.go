@@ -64,6 +64,9 @@ func (s *set) feed(u *pb.LedgerUpdate) bool {
 		if contradicts {
 			s.problems.logger.Warn("the ledger has gone back, as can happen after a vouch, and is taken afresh", "from", s.chain.Known, "to", u.GetThrough())
 			s.node.drawIncarnation()
+			if s.state.GetErasure() == nil { // doors will name earlier windows again, and no erased event can come with them
+				s.setFloor(0)
+			}
 		}
 		s.restart(state)
 	}

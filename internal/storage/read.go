@@ -103,7 +103,8 @@ func (r *streamRead) seekStream(in catalog.Run) (c runCursor, may bool, _ error)
 		h.Release()
 		return c, false, nil
 	}
-	return runCursor{h.Seek(r.blocks(r.ctx, in, h, oneStream), r.id, r.from), h}, true, nil
+	blocks := r.blocks(r.ctx, in, h, oneStream)
+	return runCursor{h.Seek(blocks, r.id, r.from), h, blocks}, true, nil
 }
 
 // fromRun reports whether later runs may go on where it left off.

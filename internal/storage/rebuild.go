@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -19,6 +20,14 @@ func rebuiltName(v *pb.Verdict) wire.BundleName {
 	name := nameOf(v)
 	name.Door ^= hash(v.GetDigest())
 	return name
+}
+
+// anyRebuilt reports whether a bundle in a run's stretch of the job's window has been made again.
+func (j job) anyRebuilt(r catalog.Run) bool {
+	return slices.ContainsFunc(j.window.Verdicts(r.After, r.Through), func(v *pb.Verdict) bool {
+		written, _ := j.log.Has(rebuiltName(v), bundlelog.AnySum)
+		return written
+	})
 }
 
 // rebuildBundles stores the bundles that held verdicts lack, as far as a run has their events.

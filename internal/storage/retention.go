@@ -20,8 +20,9 @@ func (s *set) expire(ctx context.Context, through uint64, rules Retention) error
 	if rules.MinAge == 0 && !rules.BySize {
 		return s.problems.report(expiring, nil)
 	}
-	return s.problems.report(expiring, s.attempt(ctx, func(l *layout) error {
-		e := expiry{set: s, Retention: rules, ctx: ctx}
+	var e expiry
+	err := s.attempt(ctx, func(l *layout) error {
+		e = expiry{set: s, Retention: rules, ctx: ctx, through: through, held: map[wire.ShardID][]run.Span{}}
 		ss, err := l.sources(catalog.Origin, through)
 		if err != nil {
 			return err
@@ -41,7 +42,14 @@ func (s *set) expire(ctx context.Context, through uint64, rules Retention) error
 			}
 		}
 		return nil
-	}))
+	})
+	// A merge may have made the walk begin again. A trim can be repeated, but bytes must be told of once.
+	for _, stretches := range e.held {
+		for i := 0; i < len(stretches) && err == nil; i++ {
+			err = rules.Holds(stretches[i].Shard, stretches[i].First, stretches[i].End, stretches[i].Bytes)
+		}
+	}
+	return s.problems.report(expiring, err)
 }
 
 type expiry struct {
@@ -49,7 +57,11 @@ type expiry struct {
 	Retention
 	ctx      context.Context
 	nowMilli int64
-	newer    []uint64 // by stream: its bytes in the sources walked so far
+	// through is as far as the caller's log goes. What a run holds beyond it may be of entries that the log has lost.
+	through uint64
+	// held has the stretches of each Moved stream, newest first.
+	held  map[wire.ShardID][]run.Span
+	newer []uint64 // by stream: its bytes in the sources walked so far
 	// stretches are those of the stream being judged. Between them its events went to other sets.
 	stretches []run.Span
 }
@@ -83,13 +95,16 @@ func (e *expiry) walk(ss *sources) error {
 	if err != nil {
 		return err
 	}
-	ahead := source.Spans
+	ahead := spansThrough{source.Spans, e.through}
 	defer ahead.Close()
-	behind, err := e.open(e.ctx, ss, len(ss.list)-1, 0, 0)
-	if err != nil {
-		return err
+	// Both must read the same file. In a rewritten one, the bytes that the first has counted may be gone.
+	var behind run.Cursor
+	if c, ok := source.Spans.(runCursor); ok {
+		behind = c.handle.Seek(c.blocks, 0, 0)
+	} else {
+		behind = ss.list[len(ss.list)-1].sorted.Seek(0, 0)
 	}
-	defer behind.Spans.Close()
+	defer behind.Close()
 	for more := ahead.Next(); more && e.ctx.Err() == nil; {
 		stream := ahead.Span()
 		e.stretches = append(e.stretches[:0], stream)
@@ -101,7 +116,7 @@ func (e *expiry) walk(ss *sources) error {
 				e.stretches = append(e.stretches, ahead.Span())
 			}
 		}
-		if err := e.judge(source.Header, stream, behind.Spans); err != nil {
+		if err := e.judge(source.Header, stream, behind); err != nil {
 			return err
 		}
 	}
@@ -109,6 +124,31 @@ func (e *expiry) walk(ss *sources) error {
 		return ahead.Err()
 	}
 	return e.ctx.Err()
+}
+
+// spansThrough passes over the spans that end after a log index.
+type spansThrough struct {
+	run.Cursor
+	index uint64
+}
+
+func (c spansThrough) Next() bool {
+	for c.Cursor.Next() {
+		if c.Span().LastIndex <= c.index {
+			return true
+		}
+	}
+	return false
+}
+
+// hold notes a stretch that is older than all those noted of its stream.
+func (e *expiry) hold(s run.Span) {
+	held := e.held[s.Shard]
+	if n := len(held) - 1; n >= 0 && held[n].First == s.End {
+		held[n].First, held[n].Bytes = s.First, held[n].Bytes+s.Bytes
+	} else {
+		e.held[s.Shard] = append(held, s)
+	}
 }
 
 // judge trims what a source holds of one stream, as far as its limits ask.
@@ -121,11 +161,9 @@ func (e *expiry) judge(h run.Header, stream run.Span, spans run.Cursor) (err err
 	if stream.End <= first {
 		return nil
 	}
-	for _, s := range e.stretches {
+	for _, s := range slices.Backward(e.stretches) {
 		if limit.Moved && s.End > first {
-			if err := e.Holds(s.Shard, s.First, s.End, s.Bytes); err != nil {
-				return err
-			}
+			e.hold(s)
 		}
 	}
 	var excess uint64

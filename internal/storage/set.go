@@ -73,10 +73,10 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
 	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(),
 		problems: problems{logger: logger}, repairs: repairs{wake: wake.NewBell()}}
-	s.resting, s.watched = map[plan.Task]clock.Instant{}, map[uint64]*watch{}
+	s.resting, s.watched = map[plan.Task]rest{}, map[uint64]*watch{}
 	s.layout.Store(new(layout))
 	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
-	if s.catalog, err = catalog.Open(s.fs); err != nil {
+	if s.catalog, err = catalog.Open(s.fs, logger); err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
 	var began clock.Instant
@@ -124,24 +124,8 @@ func (s *set) runsChanged() {
 	s.publish()
 }
 
-// install makes drafts current.
-func (s *set) install(drafts ...*catalog.Draft) error {
-	defer s.runsChanged()
-	return s.catalog.Install(drafts...)
-}
-
 // runs returns the runs of this history.
 func (s *set) runs() catalog.Runs { return s.layout.Load().runs }
-
-// settled returns the runs that may be rewritten: the sealed ones, once the ledger is current.
-func (s *set) settled() catalog.Runs {
-	l := s.layout.Load()
-	if !l.chain.Current {
-		return nil
-	}
-	runs := l.runs.Overlap(catalog.Origin, l.chain.Sealed)
-	return runs[:len(runs)-len(runs.From(l.chain.Sealed))]
-}
 
 // peers returns the set's other nodes, the leader last.
 func (s *set) peers() (peers []*pb.Member) {

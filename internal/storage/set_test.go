@@ -144,9 +144,8 @@ func TestADamagedBundleComesFromAPeer(t *testing.T) {
 	n.check()
 }
 
-// A node whose memory is faulty makes a run with sound checksums.
-func TestAWrongRunIsNeverSealed(t *testing.T) {
-	t.Parallel()
+// withWrongRun starts a set whose first node has a run with sound checksums and a wrong event, as faulty memory would make.
+func withWrongRun(t *testing.T, wrap func(disk.FS) disk.FS) (_ *voter, wrong catalog.Run) {
 	h, other := newHistory(9, 10), newHistory(9, 10)
 	for _, h := range []*history{h, other} {
 		h.windowWeight = 1 << 30
@@ -159,7 +158,7 @@ func TestAWrongRunIsNeverSealed(t *testing.T) {
 	fs := newMem(1)
 	faulty := newNode(t, other, fs, small)
 	faulty.seal()
-	wrong := faulty.runs()[0]
+	wrong = faulty.runs()[0]
 	faulty.shut()
 	for _, name := range fs.Files() {
 		if name != fileOf(wrong) {
@@ -169,16 +168,25 @@ func TestAWrongRunIsNeverSealed(t *testing.T) {
 
 	v := &voter{t: t, history: h, sealed: catalog.Origin}
 	v.applied.Store(catalog.Origin)
-	for _, fs := range []disk.FS{fs, newMem(2), newMem(3)} {
+	for _, fs := range []disk.FS{wrap(fs), newMem(2), newMem(3)} {
 		v.add(fs, small)
 	}
 	v.nodes[0].deaf = true // so that it leaves the window to its run, and must go back for the bundles
 	v.send()
+	return v, wrong
+}
+
+func TestAWrongRunIsNeverSealed(t *testing.T) {
+	t.Parallel()
+	v, wrong := withWrongRun(t, func(fs disk.FS) disk.FS { return fs })
 	v.seal()
 	v.until("the wrong run is gone", func() bool { return !v.nodes[0].catalog.Has(wrong) })
 	v.seal()
 	sameRuns(t, v.nodes)
 	checkAll(v.nodes)
+	if aside := v.nodes[0].setAside(); !slices.Equal(aside, []string{wrong.File()}) {
+		t.Errorf("it has set aside %v, and not %s", aside, wrong.File())
+	}
 }
 
 func TestReleasedRunsAreServedAsTheyAreAndMergeWithNewOnes(t *testing.T) {

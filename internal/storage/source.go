@@ -28,6 +28,7 @@ const (
 type runCursor struct {
 	*run.FileCursor
 	handle *catalog.Handle
+	blocks io.ReaderAt
 }
 
 func (c runCursor) Close() {
@@ -41,7 +42,8 @@ func (s *set) seek(ctx context.Context, r catalog.Run, shard wire.ShardID, seq w
 	if err != nil {
 		return runCursor{}, err
 	}
-	return runCursor{h.Seek(s.blocks(ctx, r, h, scan), shard, seq), h}, nil
+	blocks := s.blocks(ctx, r, h, scan)
+	return runCursor{h.Seek(blocks, shard, seq), h, blocks}, nil
 }
 
 func (s *set) blocks(ctx context.Context, r catalog.Run, h *catalog.Handle, how access) io.ReaderAt {

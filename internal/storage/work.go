@@ -19,7 +19,7 @@ import (
 const (
 	// The planner also looks this often, for what only time changes.
 	planEvery = 200 * time.Millisecond
-	// Failed work rests this long.
+	// Work that has ended is not begun again for this long. That holds even if it succeeded, since other work may undo it.
 	taskRetry = 500 * time.Millisecond
 	// Work that has made no progress for this long tells the peers not to wait for this node.
 	stalledAfter = 1500 * time.Millisecond
@@ -32,7 +32,7 @@ const (
 // work is what a set is doing toward its runs. It needs the set's lock, but for its atomic fields.
 type work struct {
 	busy           []*running
-	resting        map[plan.Task]clock.Instant
+	resting        map[plan.Task]rest
 	wrong, checked []run.Info
 	watched        map[uint64]*watch
 	lostSince      clock.Instant
@@ -42,6 +42,12 @@ type work struct {
 	// behindSince is when the indexer took up its present verdict, or zero.
 	behindSince  atomic.Int64
 	awaitsBundle atomic.Bool
+}
+
+// rest says when a task ended, and how.
+type rest struct {
+	since  clock.Instant
+	failed bool
 }
 
 type running struct {
@@ -59,7 +65,7 @@ func (s *set) planAll() {
 	s.tasks.Go(func() { // a stalled disk must not hold up decisions
 		for dropping.Wait(s.ctx) {
 			short.Store(!s.hasRoom(shortOfSpace))
-			_ = s.problems.report(droppingLog, s.log.Drop(below.Load(), !short.Load()))
+			_ = s.problems.report(droppingLog, s.dropBundles(below.Load(), !short.Load()))
 		}
 	})
 	for s.toPlan.Wait(s.ctx) {
@@ -98,7 +104,7 @@ func (s *set) planOnce(short bool) uint64 {
 	for _, t := range p.Start {
 		s.begin(t, now)
 	}
-	if len(s.busy)+len(s.resting) == 0 { // whatever failed is no longer needed
+	if len(s.busy) == 0 && !s.anyFailed() { // whatever failed is no longer needed
 		for _, a := range []activity{sealing, copying, abandoning} {
 			_ = s.problems.report(a, nil)
 		}
@@ -118,6 +124,11 @@ func (s *set) planOnce(short bool) uint64 {
 		s.news.Fire()
 	}
 	return p.DropBelow
+}
+
+// anyFailed reports whether a task failed a moment ago. It needs s.mu.
+func (s *set) anyFailed() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.resting)), func(r rest) bool { return r.failed })
 }
 
 func (s *set) noteLost(after uint64, now clock.Instant) {
@@ -157,7 +168,7 @@ func (s *set) view(now clock.Instant, short bool) *plan.View {
 	for _, r := range s.busy {
 		v.Busy = append(v.Busy, r.Task)
 	}
-	maps.DeleteFunc(s.resting, func(_ plan.Task, since clock.Instant) bool { return now.Sub(since).Abs() >= taskRetry })
+	maps.DeleteFunc(s.resting, func(_ plan.Task, r rest) bool { return now.Sub(r.since).Abs() >= taskRetry })
 	v.Resting = slices.Collect(maps.Keys(s.resting))
 	return v
 }
@@ -186,12 +197,13 @@ func (s *set) begin(t plan.Task, now clock.Instant) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.busy = slices.DeleteFunc(s.busy, func(other *running) bool { return other == r })
-		if errors.Is(err, errWrong) {
+		s.resting[t] = rest{s.cfg.Clock.Now(), err != nil}
+		if errors.Is(err, errTrimmed) {
+			s.wrong = append(s.wrong, t.Run.Info) // the peer knows that it is sealed, and this node will soon
+		} else if errors.Is(err, errWrong) {
 			s.wrong = append(s.wrong, t.Run.Info)
 			s.problems.logger.Error("a run does not hold its window's events, so a node's memory or disk may be faulty", "run", t.Run.Name(), "node", t.From, "error", err)
-		} else if err != nil {
-			s.resting[t] = s.cfg.Clock.Now()
-		} else if t.Kind != plan.Copy {
+		} else if err == nil && t.Kind != plan.Copy {
 			s.checked = append(s.checked, t.Run.Info)
 		}
 		// A peer may have merged the run or gone, and then another task takes this one's place.

@@ -33,6 +33,11 @@ func store(l *Log, n uint64) error {
 	return <-done
 }
 
+func drop(l *Log, below uint64, keepSpares bool) error {
+	l.SetFloor(below)
+	return l.Drop(below, keepSpares)
+}
+
 func has(l *Log, n uint64) bool {
 	name, sum, body := bundle(n)
 	got, err := l.Get(name, sum, nil)
@@ -47,7 +52,7 @@ func TestACrashAtAnyStepKeepsEveryConfirmedBundle(t *testing.T) {
 		fs.StopAfter(step)
 		for confirmed = 0; confirmed < bundles && store(l, confirmed) == nil; confirmed++ {
 			below = max(confirmed/5, 1) - 1
-			_ = l.Drop(below, true)
+			_ = drop(l, below, true)
 		}
 		l.Close()
 		fs.Restart()
@@ -91,7 +96,7 @@ func TestReuseSparesAHardLinkAndDroppingLeavesNoBytes(t *testing.T) {
 	defer l.Close()
 	var before []byte
 	for n := range uint64(100) {
-		if err := errors.Join(store(l, n), l.Drop(n/5, true)); err != nil {
+		if err := errors.Join(store(l, n), drop(l, n/5, true)); err != nil {
 			t.Fatal(err)
 		}
 		if n == 0 {
@@ -102,7 +107,7 @@ func TestReuseSparesAHardLinkAndDroppingLeavesNoBytes(t *testing.T) {
 	if after, _ := os.ReadFile(path.Join(dir, "link")); len(before) == 0 || !bytes.Equal(before, after) || l.Bytes() > 30_000 {
 		t.Errorf("the link has %d bytes for %d, and the log %d", len(after), len(before), l.Bytes())
 	}
-	if err := l.Drop(100, false); err != nil || l.Bytes() != 0 {
+	if err := drop(l, 100, false); err != nil || l.Bytes() != 0 {
 		t.Errorf("%d bytes are left: %v", l.Bytes(), err)
 	}
 }

@@ -15,19 +15,18 @@ const purgeBytes = 1 << 20
 // Purge leaves no byte of a bundle that names a window below the given one. A segment may mix such bundles with
 // later ones, or have them behind its end from an earlier use. So the later ones move to new files, and all old files go.
 // Appends go on meanwhile, so the caller sets the floor first.
-// It reports whether a bundle turned out to be damaged, which then counts as missing.
-func (l *Log) Purge(ctx context.Context, below uint64) (damaged bool, err error) {
+// If a later bundle cannot be read, it fails and keeps the old files. That bundle then counts as missing.
+func (l *Log) Purge(ctx context.Context, below uint64) error {
 	if err := l.storeAll([]stored{{name: wire.BundleName{}}}); err != nil { // whatever was queued is in an old file now
-		return false, err
+		return err
 	}
 	files, old, spares, err := l.retire()
 	if err != nil {
-		return false, err
+		return err
 	}
+	below = l.belowFloor(below)
 	for i := 0; i < len(old) && err == nil; i++ {
-		var found bool
-		found, err = l.moveOut(ctx, old[i], below)
-		damaged = damaged || found
+		err = l.moveOut(ctx, old[i], below)
 	}
 	l.mu.Lock()
 	if err != nil {
@@ -41,9 +40,9 @@ func (l *Log) Purge(ctx context.Context, below uint64) (damaged bool, err error)
 		err = errors.Join(err, s.remove(l.cfg.FS))
 	}
 	if err != nil {
-		return damaged, err
+		return err
 	}
-	return damaged, disk.RemoveAll(l.cfg.FS, Dir, func(name string) bool { return slices.Contains(files, name) })
+	return disk.RemoveAll(l.cfg.FS, Dir, func(name string) bool { return slices.Contains(files, name) })
 }
 
 // retire takes all segments out of use, though their bundles can still be read. It lists the folder as it is then.
@@ -67,7 +66,7 @@ type stored struct {
 	body []byte
 }
 
-func (l *Log) moveOut(ctx context.Context, s *segment, below uint64) (damaged bool, _ error) {
+func (l *Log) moveOut(ctx context.Context, s *segment, below uint64) error {
 	var batch []stored
 	size := 0
 	for _, name := range s.names {
@@ -77,17 +76,16 @@ func (l *Log) moveOut(ctx context.Context, s *segment, below uint64) (damaged bo
 		}
 		body, err := l.Get(name, p.sum, nil)
 		if err != nil {
-			damaged = true
-			continue
+			return err
 		}
 		if batch, size = append(batch, stored{name, body}), size+len(body); size >= purgeBytes {
 			if err := errors.Join(l.storeAll(batch), ctx.Err()); err != nil {
-				return damaged, err
+				return err
 			}
 			batch, size = nil, 0
 		}
 	}
-	return damaged, l.storeAll(batch)
+	return l.storeAll(batch)
 }
 
 func (l *Log) storeAll(bundles []stored) (err error) {

@@ -8,6 +8,11 @@ import (
 	"github.com/driftproof/driftproof/internal/disk"
 )
 
+func purge(t *testing.T, l *Log, below uint64) error {
+	l.SetFloor(below)
+	return l.Purge(t.Context(), below)
+}
+
 func TestPurgingKeepsLaterBundlesAndNothingElseThroughACrashAtAnyStep(t *testing.T) {
 	const bundles, firstKept = 40, 30
 	for step, done := 0, false; !done; step++ {
@@ -17,15 +22,14 @@ func TestPurgingKeepsLaterBundlesAndNothingElseThroughACrashAtAnyStep(t *testing
 			if err := store(l, n); err != nil {
 				t.Fatal(err)
 			}
-			_ = l.Drop(max(n/5, 3)-3, true) // so that segments are reused
+			_ = drop(l, max(n/5, 3)-3, true) // so that segments are reused
 		}
 		fs.StopAfter(step)
-		_, err := l.Purge(t.Context(), firstKept/5)
-		done = err == nil
+		done = purge(t, l, firstKept/5) == nil
 		l.Close()
 		fs.Crash()
 		if l = open(t, fs); !done {
-			if _, err := l.Purge(t.Context(), firstKept/5); err != nil {
+			if err := purge(t, l, firstKept/5); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"path"
 
@@ -81,7 +82,7 @@ func openSegment(fsys disk.FS, salt uint64, found func(*segment, header, int64))
 	s.written, s.synced = s.size, s.size
 	var b [headerSize]byte
 	for at := int64(0); at+headerSize <= s.size; {
-		n, _ := s.file.ReadAt(b[:], at) // what cannot be read is missing, and comes from a peer
+		n := s.scan(b[:], at)
 		if h, ok := parseHeader(&b, salt); ok && n == headerSize && at+headerSize+int64(h.size) <= s.size {
 			found(s, h, at+headerSize)
 			at += headerSize + int64(h.size)
@@ -92,11 +93,21 @@ func openSegment(fsys disk.FS, salt uint64, found func(*segment, header, int64))
 	return s, nil
 }
 
+// scan reads what it can. The bundles that it misses come from a peer. The next start may read them, and
+// their windows are unknown, so the segment is not dropped until then.
+func (s *segment) scan(b []byte, at int64) int {
+	n, err := s.file.ReadAt(b, at)
+	if err != nil && !errors.Is(err, io.EOF) {
+		s.lastWindow = math.MaxUint64
+	}
+	return n
+}
+
 // findSalt returns the next offset at which a record may start.
 func (s *segment) findSalt(at int64) int64 {
 	salt := le.AppendUint64(nil, s.salt)
 	for buf := make([]byte, min(s.size-at, 1<<20)); at+headerSize <= s.size; at += int64(len(buf) - len(salt)) {
-		n, _ := s.file.ReadAt(buf, at)
+		n := s.scan(buf, at)
 		if i := bytes.Index(buf[:n], salt); i >= 0 {
 			return at + int64(i)
 		}

@@ -10,7 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"log/slog"
 	"path"
 	"slices"
 	"strings"
@@ -30,6 +30,7 @@ const (
 // Catalog is safe for concurrent use.
 type Catalog struct {
 	fs     disk.FS
+	logger *slog.Logger
 	drafts atomic.Uint64
 	open   handles
 
@@ -37,8 +38,8 @@ type Catalog struct {
 	runs       atomic.Pointer[Runs] // a published slice never changes
 }
 
-// Open lists the runs, and removes what a crash left behind. It opens no file.
-func Open(fsys disk.FS) (*Catalog, error) {
+// Open lists the runs, and removes what a crash left behind. It opens only the runs whose installation was cut short.
+func Open(fsys disk.FS, logger *slog.Logger) (*Catalog, error) {
 	if err := fsys.MkdirAll(Dir); err != nil {
 		return nil, err
 	}
@@ -50,13 +51,13 @@ func Open(fsys disk.FS) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
+	c := &Catalog{fs: fsys, logger: logger, open: newHandles()}
 	var found, runs Runs
-	var leftovers []string
 	for _, name := range names {
 		if r, ok := ParseFile(name); ok {
 			found = append(found, r)
 		} else if strings.HasSuffix(name, draftExt) {
-			leftovers = append(leftovers, name)
+			err = errors.Join(err, fsys.Remove(path.Join(Dir, name)))
 		}
 	}
 	// Stable, so that an archived run's index comes before its local copy, as in the listing.
@@ -66,17 +67,15 @@ func Open(fsys disk.FS) (*Catalog, error) {
 		case n == 0 || runs[n-1].Through <= r.After:
 			runs = append(runs, r)
 		case runs[n-1].Covers(r.Extent):
-			leftovers = append(leftovers, r.File())
+			ends, _ := c.endsOf(runs[n-1], path.Join(Dir, runs[n-1].File())) // one that cannot be read has none
+			err = errors.Join(err, c.retire(r, ends))
 		default:
 			return nil, errOverlap(runs[n-1].Info, r.Info)
 		}
 	}
-	for _, name := range leftovers {
-		if err := fsys.Remove(path.Join(Dir, name)); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
-	c := &Catalog{fs: fsys, open: newHandles()}
 	c.runs.Store(&runs)
 	return c, nil
 }
@@ -159,14 +158,20 @@ func (c *Catalog) Install(drafts ...*Draft) error {
 	for _, d := range drafts {
 		defer d.Discard()
 	}
+	var ends []run.Cut
+	for _, d := range drafts {
+		own, err := c.endsOf(d.Run, d.name)
+		if err != nil {
+			return err
+		}
+		ends = append(ends, own...)
+	}
 	replaced, err := c.publish(drafts)
 	// Removing a large file is slow, so sealing does not wait for it.
 	for _, r := range replaced {
 		c.open.forget(r)
 		if !slices.ContainsFunc(drafts, func(d *Draft) bool { return d.Run == r }) {
-			if failed := c.fs.Remove(path.Join(Dir, r.File())); !errors.Is(failed, fs.ErrNotExist) {
-				err = errors.Join(err, failed)
-			}
+			err = errors.Join(err, c.retire(r, ends))
 		}
 	}
 	return err

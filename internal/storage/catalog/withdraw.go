@@ -2,16 +2,52 @@ package catalog
 
 import (
 	"errors"
+	"io/fs"
 	"path"
 	"slices"
+
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// AbandonedDir holds the runs that the log has lost. The server never reads them.
+// AbandonedDir holds the runs that the log has lost, and those that were found wrong. The server never reads them.
 const AbandonedDir = "abandoned"
+
+// endsOf returns where a run ends, and where each run that was merged into it did.
+func (c *Catalog) endsOf(r Run, name string) ([]run.Cut, error) {
+	h, err := c.openFile(r, name, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer h.Release()
+	return append(slices.Clone(h.Cuts()), run.Cut{Index: r.Through, Digest: r.Digest}), nil
+}
+
+// retire disposes of a run that others have replaced, given their ends. Log indexes do not show that they hold its events,
+// since a log can lose entries and use their indexes again. So it is deleted only if a digest shows that, and otherwise
+// set aside. A run of format version 1 has no digest.
+func (c *Catalog) retire(r Run, ends []run.Cut) (err error) {
+	name := path.Join(Dir, r.File())
+	if slices.ContainsFunc(ends, func(end run.Cut) bool { return r.Digest == 0 || end.Index == r.Through && end.Digest == r.Digest }) {
+		err = c.fs.Remove(name)
+	} else if err = c.moveAside(name); err == nil {
+		c.logger.Warn("a run was replaced by one that may not hold its events, and was set aside", "run", r.Name(), "folder", AbandonedDir)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (c *Catalog) moveAside(name string) error {
+	if err := errors.Join(c.fs.MkdirAll(AbandonedDir), c.fs.SyncDir(".")); err != nil {
+		return err
+	}
+	return errors.Join(c.fs.Rename(name, path.Join(AbandonedDir, path.Base(name))), c.fs.SyncDir(AbandonedDir))
+}
 
 // Remove deletes a run that nothing replaces.
 func (c *Catalog) Remove(r Run) error {
-	return c.withdraw(r, nil, func(name string) error { return c.fs.Remove(name) })
+	return c.withdraw(r, nil, c.fs.Remove)
 }
 
 // Abandon moves a run to AbandonedDir. The drafts are its first parts, and take its place.
@@ -19,12 +55,7 @@ func (c *Catalog) Abandon(r Run, parts ...*Draft) error {
 	for _, d := range parts {
 		defer d.Discard()
 	}
-	if err := c.fs.MkdirAll(AbandonedDir); err != nil {
-		return err
-	}
-	return c.withdraw(r, parts, func(name string) error {
-		return errors.Join(c.fs.Rename(name, path.Join(AbandonedDir, r.File())), c.fs.SyncDir(AbandonedDir))
-	})
+	return c.withdraw(r, parts, c.moveAside)
 }
 
 func (c *Catalog) withdraw(r Run, parts []*Draft, takeAway func(name string) error) error {

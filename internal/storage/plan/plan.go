@@ -39,7 +39,7 @@ type View struct {
 	Runs    catalog.Runs
 	// Peers are the other nodes that have answered lately, in a fixed order.
 	Peers []Peer
-	// Busy is the work under way, and Resting the work that failed a moment ago.
+	// Busy is the work under way, and Resting the work that ended a moment ago.
 	Busy, Resting []Task
 	// Wrong are peers' runs that failed a check, and Checked own ones that have passed one.
 	Wrong, Checked []run.Info
@@ -81,7 +81,7 @@ const (
 	Sort Kind = iota
 	// Check fetches a peer's run of a window, and keeps it if it holds exactly the window's events.
 	Check
-	// Recheck holds the node's own run of a window against it, and removes the run if it is wrong.
+	// Recheck holds the node's own run of a window against it, and sets the run aside if it is wrong.
 	Recheck
 	// Copy fetches a sealed run.
 	Copy
@@ -222,7 +222,9 @@ func (p *planner) disputed(w Window, own catalog.Run) (disputed bool) {
 		case slices.Contains(p.Wrong, o.Run.Info):
 			disputed = disputed || w.Waited < disputeFor
 		case w.Digest != 0 && !slices.Contains(p.Checked, own.Info):
-			p.start(Task{Kind: Recheck, Run: own})
+			if p.Current { // an older ledger may not know that the run was sealed, and trimmed since
+				p.start(Task{Kind: Recheck, Run: own})
+			}
 			disputed = disputed || w.Waited < disputeFor
 		}
 	}
@@ -317,7 +319,7 @@ func (p *planner) fill(after, through uint64) {
 		inTheWay := slices.ContainsFunc(p.Runs.Overlap(o.Run.After, o.Run.Through), func(r catalog.Run) bool {
 			// A run that ends inside the offer may be of a lost history, whose levels say nothing, and no cut will judge it.
 			judged := p.trusts(r) || r.Through == o.Run.Through
-			return !o.Run.Covers(r.Extent) || judged && r.Level >= o.Run.Level || !p.Current && !p.trusts(r)
+			return !o.Run.Covers(r.Extent) || judged && r.Level >= o.Run.Level || !p.Current
 		})
 		if !inTheWay && p.start(o) {
 			p.Learned = append(p.Learned, run.Cut{Index: o.Run.Through, Digest: o.Run.Digest})

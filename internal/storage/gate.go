@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"context"
+	"errors"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+)
+
+// This file is the only one that removes, replaces or moves a set's events, which the linter enforces. Each function
+// names the committed fact that allows it, and asks allow at the last moment, since the work before it may have been long.
+//
+// A node that has just started replays old ledgers, in which its sealed runs are unsealed and its merged ones unknown.
+// So a fact counts only if the ledger is current. See journal/deletion-gate.md.
+
+var errNotAllowed = unavailable(errors.New("its ledger does not allow it to remove files yet"))
+
+// allow fails unless the ledger is current, and shows a fact.
+func (s *set) allow(fact func(*layout) bool) error {
+	if l := s.layout.Load(); !l.chain.Current || !s.node.current(l.chain.Known) || !fact(l) {
+		return errNotAllowed
+	}
+	return nil
+}
+
+func (s *set) allowIfCurrent() error { return s.allow(func(*layout) bool { return true }) }
+
+// settled returns the runs that may be rewritten or archived: the sealed ones.
+func (s *set) settled() (runs catalog.Runs) {
+	_ = s.allow(func(l *layout) bool { // or else there are none
+		runs = l.runs.Overlap(catalog.Origin, l.chain.Sealed)
+		runs = runs[:len(runs)-len(runs.From(l.chain.Sealed))]
+		return true
+	})
+	return runs
+}
+
+// install makes drafts current. They are synced and checked, and lack only events whose trim is committed.
+// The catalog deletes a run that they replace only if their digests show that it is a part of them.
+func (s *set) install(drafts ...*catalog.Draft) error {
+	defer s.runsChanged()
+	if replaced := s.catalog.Runs().Overlap(drafts[0].After, drafts[len(drafts)-1].Through); len(replaced) > 0 {
+		if err := s.allowIfCurrent(); err != nil {
+			discard(drafts)
+			return err
+		}
+	}
+	return s.catalog.Install(drafts...)
+}
+
+// setAsideWrong moves a run that differs from its window's bundles to the folder of abandoned runs. A sealed run has
+// passed that check at a majority, and may differ because it has been trimmed since.
+func (s *set) setAsideWrong(r catalog.Run) error {
+	if err := s.allow(func(l *layout) bool { return r.After >= l.chain.Sealed }); err != nil {
+		return err
+	}
+	return s.catalog.Abandon(r)
+}
+
+// setAsideLost moves a run that reaches into entries that the log has lost. The parts, which do not, take its place.
+func (s *set) setAsideLost(r catalog.Run, parts []*catalog.Draft) error {
+	if err := s.allow(func(l *layout) bool { own, _ := l.runs.Next(r.After); return own != r }); err != nil {
+		discard(parts)
+		return err
+	}
+	return s.catalog.Abandon(r, parts...)
+}
+
+// dropBundles frees the bundles that name a window below the given one. That window is sealed, so apply refuses them for good.
+func (s *set) dropBundles(below uint64, keepSpares bool) error {
+	if s.allow(func(l *layout) bool { return below < l.state.GetSealedWindows() }) != nil {
+		below = 0 // spares, which hold no bundle, may still go
+	}
+	return s.log.Drop(below, keepSpares)
+}
+
+// allowErasure asks for a committed erasure. A node that has left the set gets no ledger, so eraseLeft judges its state.
+func (s *set) allowErasure(index uint64) error {
+	s.mu.Lock()
+	leaving := s.erasure.leaving
+	s.mu.Unlock()
+	if leaving {
+		return nil
+	}
+	return s.allow(func(l *layout) bool { return l.state.GetErasure().GetIndex() >= index })
+}
+
+// purgeFiles removes, for an erasure, the bundles that name a window below the given one, and the runs that are not current.
+func (s *set) purgeFiles(ctx context.Context, index, below uint64) error {
+	if err := s.allowErasure(index); err != nil {
+		return err
+	}
+	if err := s.log.Purge(ctx, below); err != nil {
+		s.damaged.Store(true) // so that a bundle that could not be moved is fetched again
+		return err
+	}
+	return s.catalog.Sweep(index)
+}
+
+// removeRunsBefore removes, for an erasure, the runs of a set that this node has left. The set's members have sealed them.
+func (s *set) removeRunsBefore(index uint64) error {
+	err := s.allowErasure(index)
+	for _, r := range s.catalog.Runs().Overlap(0, index) {
+		if err == nil {
+			err = s.catalog.Remove(r)
+		}
+	}
+	return err
+}
+
+// deleteObject deletes an object from the archive, unless it is that of a committed run that no other supersedes.
+// The caller has found that it is superseded, or that it is left over from a broken upload.
+func (s *set) deleteObject(ctx context.Context, name string) error {
+	if err := s.allow(func(l *layout) bool {
+		info, ours := s.parseObject(name)
+		archived, _ := sortLedger(l.state.GetArchived())
+		a, covered := archived.Next(info.After)
+		return ours && (name != s.objectName(info) || covered && a.Supersedes(info))
+	}); err != nil {
+		return err
+	}
+	return s.node.archive.Delete(ctx, name)
+}

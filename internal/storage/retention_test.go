@@ -1,0 +1,58 @@
+package storage
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestAMergeDuringASweepMakesItCountNoByteTwice(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1, 10)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(200)
+	n.seal()
+	var merge sync.Once
+	held, before := make([]uint64, len(h.streams)), len(n.runs())
+	must(t, n.node.Set(0).Expire(t.Context(), n.latest(), Retention{First: h.first, Now: h.now, BySize: true,
+		Limit: func(wire.ShardID) Limit {
+			merge.Do(n.mergeAlone)
+			return Limit{Bytes: 1 << 40, Moved: true}
+		},
+		Holds: func(id wire.ShardID, _, _ wire.Seq, bytes uint64) error {
+			held[id] += bytes
+			return nil
+		}}))
+	for id, s := range h.streams {
+		want := uint64(0)
+		for _, e := range s.events {
+			want += uint64(len(e.Data))
+		}
+		if held[id] != want || len(n.runs()) == before {
+			t.Errorf("stream %d has %d bytes, and was said to have %d, in %d runs that were %d", id, want, held[id], len(n.runs()), before)
+		}
+	}
+}
+
+// The caller's log may have lost the later entries that a node's runs hold.
+func TestASweepCountsNothingBeyondItsCallersLog(t *testing.T) {
+	t.Parallel()
+	h, limit := newHistory(2, 10), Limit{Bytes: 500}
+	n := newNode(t, h, newMem(1), small)
+	h.grow(50)
+	n.apply()
+	at, most := n.latest(), map[wire.ShardID]wire.Seq{}
+	for id := range wire.ShardID(len(h.streams)) {
+		most[id] = h.within(id, limit)
+	}
+	h.grow(300)
+	n.settle()
+	must(t, n.call().Expire(t.Context(), at, Retention{First: h.first, BySize: true, Limit: func(wire.ShardID) Limit { return limit },
+		Trim: func(id wire.ShardID, before wire.Seq) error {
+			if before > most[id] {
+				t.Errorf("stream %d is trimmed before %d, though its events from %d on fit", id, before, most[id])
+			}
+			return nil
+		}}))
+}
