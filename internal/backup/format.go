@@ -11,7 +11,10 @@
 // written anew, without its trimmed events, has none until then. If its source fails first, a void record
 // takes the name's place, and those pieces count for nothing.
 //
-// In version 1 each run is one piece, and follows its name.
+// Each event that the state keeps is in some run, or lies below the end of a trimmed span. A trimmed span may
+// overlap its stream's other spans, and reach past the stream's end.
+//
+// Version 2 could lack the trimmed spans that reach past the end. In version 1 each run is one piece, and follows its name.
 package backup
 
 import (
@@ -33,7 +36,7 @@ import (
 
 const (
 	magic   = "DPBACKUP"
-	version = 2
+	version = 3
 
 	recordHeader = 9
 	// maxSmall bounds the records that are read into memory.
@@ -191,6 +194,7 @@ func (f runFile) ReadAt(b []byte, offset int64) (n int, err error) {
 // contents is what a scan found.
 type contents struct {
 	Manifest
+	version   byte
 	state     []place
 	runs      []run.Info
 	runPlaces []pieces
@@ -213,6 +217,7 @@ func scan(src io.Reader) (c contents, err error) {
 	case start[len(magic)] < 1 || start[len(magic)] > version:
 		return c, fmt.Errorf("%w %d: this program reads versions 1 to %d of the backup format", wire.ErrVersion, start[len(magic)], version)
 	}
+	c.version = start[len(magic)]
 	for previous := kind(0); ; {
 		head := s.read(recordHeader)
 		if s.err != nil {

@@ -66,7 +66,12 @@ func (c backupCmd) Run(a *app) error {
 	for _, from = range doors {
 		// A file can be begun again from the next server. What went to standard output cannot be taken back.
 		if c.File != "-" {
-			err = writeWhole(c.File, take)
+			err = writeWhole(c.File, func(f *os.File) error {
+				if err := take(f); err != nil {
+					return err
+				}
+				return checkRestorable(a.ctx, f, from)
+			})
 		} else if err = privateStdout(); err == nil {
 			err = take(os.Stdout)
 		}
@@ -78,6 +83,18 @@ func (c backupCmd) Run(a *app) error {
 		fmt.Fprintf(os.Stderr, "Copied from %s: %s.\n", from, describeBackup(manifest))
 	}
 	return err
+}
+
+// checkRestorable reads a new backup as a restore would.
+func checkRestorable(ctx context.Context, file io.ReaderAt, from string) error {
+	b, err := backup.Open(ctx, file)
+	if err != nil {
+		return fmt.Errorf("the backup from %s would not restore: %w", from, err)
+	}
+	if err := b.Whole(); err != nil {
+		return fmt.Errorf("no backup was taken from %s: %w. See `driftproof set accept-loss`", from, err)
+	}
+	return nil
 }
 
 func describeBackup(m backup.Manifest) string {
@@ -164,7 +181,7 @@ func (w watched) Read(p []byte) (int, error) {
 }
 
 // writeWhole makes a file that only its owner can read, and that appears only once it is whole and synced.
-func writeWhole(path string, write func(io.Writer) error) error {
+func writeWhole(path string, write func(*os.File) error) error {
 	dir := filepath.Dir(path)
 	f, err := os.CreateTemp(dir, filepath.Base(path)+".*.partial")
 	if err != nil {

@@ -29,6 +29,8 @@ type restoreCmd struct {
 	Port     int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
 	Above    uint64       `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. The restore asks for it when it cannot tell."`
 	KeepKeys []string     `placeholder:"ID" help:"The backup's keys that stay valid, or 'all'. The others are revoked, as they may have been since the backup."`
+
+	AcceptLoss bool `help:"If the backup lacks events, trim each of their streams through the last of them."`
 	issueFlags
 }
 
@@ -76,7 +78,9 @@ func (c restoreCmd) Run(a *app) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	a.out.printf("The backup is sound: %s.\n", describeBackup(b.Manifest))
+	if err := c.judge(a, b); err != nil {
+		return err
+	}
 	kept, err := c.keptKeys(b)
 	if err != nil {
 		return err
@@ -99,6 +103,26 @@ func (c restoreCmd) Run(a *app) error {
 	if err != nil {
 		return fmt.Errorf("%w\nRemove %s before you try again", err, c.Dir)
 	}
+	return nil
+}
+
+// judge says whether the backup is sound, and fails if it lacks events whose loss nobody has accepted.
+func (c restoreCmd) judge(a *app, b *backup.Backup) error {
+	if len(b.Holes) == 0 {
+		a.out.printf("The backup is sound: %s.\n", describeBackup(b.Manifest))
+		return nil
+	}
+	rows := [][]any{{"SHARD", "WHOLE_FROM"}}
+	for _, h := range b.Holes {
+		rows = append(rows, []any{string(b.State.AppendName(nil, h.Shard)), h.End})
+	}
+	if a.out.table(rows); c.AcceptLoss {
+		b.AcceptLoss()
+	}
+	if err := b.Whole(); err != nil {
+		return fmt.Errorf("%s: %w. Use another backup, or add --accept-loss to trim those streams through their last missing event", c.File, err)
+	}
+	a.out.printf("The backup lacks events of the streams above, which a restore records as trimmed. All else is sound: %s.\n", describeBackup(b.Manifest))
 	return nil
 }
 

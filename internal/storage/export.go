@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // export gives add each run between two cuts. Archived runs are read from object storage, and every checksum is
@@ -59,7 +61,7 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, a
 	}
 	for _, part := range parts {
 		if err := add(func(dst io.Writer) (run.Info, error) {
-			contents := h.Part(blocks, part)
+			contents := h.Part(blocks, part, unknownNext)
 			defer contents.Spans.Close()
 			contents.First = first
 			return run.Write(ctx, dst, contents)
@@ -69,6 +71,10 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, a
 	}
 	return nil
 }
+
+// unknownNext has every part keep the whole of each trimmed span that may begin in it. Any part may be the last that
+// comes from this node, and a span that is left out would be a hole. The restore cuts the spans to fit.
+func unknownNext(wire.ShardID) wire.Seq { return math.MaxInt64 }
 
 func copyWhole(ctx context.Context, blocks *teeAt, r catalog.Run, h *catalog.Handle) error {
 	if err := h.Verify(ctx, blocks); blocks.failed != nil {

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Hole is a stream's events from First up to, not including, End, which the state keeps and no run holds.
+type Hole struct {
+	Shard      wire.ShardID
+	First, End wire.Seq
+	// run is the one in which the stream goes on, or the last of set 0 if it does not.
+	run int
+}
+
+// stretch is some kept events of a stream, and the run that holds them.
+type stretch struct {
+	first, end wire.Seq
+	run        int
+}
+
+// Whole fails if the backup has holes, unless their loss has been accepted.
+func (b *Backup) Whole() error {
+	if len(b.Holes) == 0 || b.accepted {
+		return nil
+	}
+	h := b.Holes[0]
+	return fmt.Errorf("the backup lacks events %d to %d of %q (streams that lack events: %d)", h.First, h.End-1, b.State.AppendName(nil, h.Shard), len(b.Holes))
+}
+
+// AcceptLoss trims each stream through its last hole, since a stream has no gaps.
+func (b *Backup) AcceptLoss() {
+	for _, h := range b.Holes {
+		b.State.RestoreTrim(h.Shard, h.End)
+	}
+	b.accepted = true
+}
+
+// eachKept visits the events that the runs hold and the state has not trimmed.
+func (b *Backup) eachKept(visit func(wire.ShardID, stretch)) error {
+	for i := range b.runs {
+		if _, err := b.walk(i, func(span run.Span) {
+			if first := b.firstKept(span.Shard); !span.Trimmed && span.End > first {
+				visit(span.Shard, stretch{max(span.First, first), span.End, i})
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findHoles holds the runs against the state. It counts each stream's events first, and lists only those of the
+// streams whose count is wrong, so that a sound backup takes little memory.
+func (b *Backup) findHoles() error {
+	counts, suspects := make([]wire.Seq, b.State.Shards()), map[wire.ShardID][]stretch{}
+	if err := b.eachKept(func(id wire.ShardID, s stretch) {
+		if s.end > b.next(id) {
+			suspects[id] = nil
+		} else {
+			counts[id] += s.end - s.first
+		}
+	}); err != nil {
+		return err
+	}
+	for id := range wire.ShardID(len(counts)) {
+		if first, next := b.bounds(id); counts[id] != next-first {
+			suspects[id] = nil
+		}
+	}
+	if len(suspects) == 0 {
+		return nil
+	}
+	if err := b.eachKept(func(id wire.ShardID, s stretch) {
+		if held, suspect := suspects[id]; suspect {
+			suspects[id] = append(held, s)
+		}
+	}); err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(suspects)) {
+		hole, err := b.lastHole(id, suspects[id])
+		if err != nil {
+			return err
+		}
+		b.Holes = append(b.Holes, hole)
+	}
+	return nil
+}
+
+func (b *Backup) lastHole(id wire.ShardID, held []stretch) (last Hole, _ error) {
+	slices.SortFunc(held, func(x, y stretch) int { return cmp.Compare(x.first, y.first) })
+	reach, next := b.bounds(id)
+	lastOfSet0 := slices.IndexFunc(b.runs, func(r run.Info) bool { return r.Through == b.Index })
+	for _, s := range append(held, stretch{next, next, lastOfSet0}) {
+		if s.first < reach {
+			return last, damaged("it holds event %d of stream %d twice, or past the stream's end", reach-1, id)
+		} else if s.first > reach {
+			last = Hole{id, reach, s.first, s.run}
+		}
+		reach = s.end
+	}
+	return last, nil
+}
