@@ -286,7 +286,7 @@ func TestDamagedBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 	}
 	for why, data := range map[string][]byte{
 		"cut short": sound[:len(sound)-1], "checksum does not match": changed(len(sound) - 100), "more bytes follow": append(bytes.Clone(sound), 0),
-		"not a Driftproof backup": changed(0), "reads versions 1 to 2 of the backup format": changed(8),
+		"not a Driftproof backup": changed(0), "reads versions 1 to 3 of the backup format": changed(8),
 	} {
 		dir := t.TempDir()
 		check(t, os.WriteFile(filepath.Join(dir, "bad"), data, 0o600))
