@@ -36,7 +36,7 @@ An erasure goes by the log index of its request.
 - **A hold looked like a clean run.** During a backup, every stream's first number was given as 1. It is now 0, which a survey recognizes.
 - **A clean node can copy a dirty run,** to repair one or to fill a wiped disk. So a fetch names the erasure that it requires, and the peer refuses a run that it
   does not know to be clean. Hiding such runs from the list instead would have made the planner give them up for lost.
-- **A paused door can deliver an old bundle at any time.** After an erasure, nodes refuse names that can no longer count. Doors rename those anyway.
+- **A paused door can deliver an old bundle at any time.** After an erasure, nodes refuse names that can no longer count.
 - **An object that a former leader uploaded and never committed must not be deleted.** A deposed leader cannot tell it from its successor's committed one.
   It is committed instead, and then superseded and collected like any other.
 - **Deleting the files of a set that a node has left** is the rule that the [model](storage-model.md) rejects: the state may be old, and receipts may still count.
@@ -63,7 +63,7 @@ The seed did not fail again, so that this was its cause is an inference. Reading
 
 The first two have tests that failed every time. Checking in each caller would have left the third. So the log itself checks, under the lock that it takes anyway.
 The floor is kept in `erased-below`, and only a current ledger moves it. It cannot just rise, since a cluster that goes back to an old log uses earlier windows again.
-Another cause is not ruled out: a door that still waits for a bundle stores it anew under the open window, which no floor refuses.
+There was another way: a door that still waited for a bundle stored it anew under the open window, which no floor refuses. [Doors no longer do](slow-door.md).
 
 ## A bug on the way
 

@@ -72,7 +72,7 @@ func (r *Replica) nextUpdate(node uint64, set wire.SetID, fed *fedSet, beat bool
 	u := &pb.LedgerUpdate{Set: uint32(set), After: s.Sealed, Through: s.Sealed, ServiceMs: m.ServiceTime().Milliseconds()}
 	if changed {
 		u.State = &pb.SetState{Members: s.Members, Next: s.Next, Sealed: s.Sealed, SealedDigest: s.SealedDigest, SealedWindows: s.SealedWindows,
-			Spared: spared, Erasure: m.ErasureOf(set), AsOf: r.index}
+			SealedSlack: s.SealedSlack, Spared: spared, Erasure: m.ErasureOf(set), AsOf: r.index}
 		if listed {
 			u.State.Archived = archivedRuns(m, set)
 		}

@@ -43,6 +43,16 @@ func (q Quorum) All() []wire.Receipt {
 	return all
 }
 
-// Accepts reports whether apply takes a bundle that was named in one window while another is open. Once
-// it does not, it never will, and a storage node may drop the bundle unless it has a verdict.
-func Accepts(named, open uint64) bool { return named == open || named+1 == open }
+// Window is a set's open window.
+type Window struct {
+	Number uint64
+	// Slack is for slow doors: see Oldest.
+	Slack uint64
+}
+
+// Oldest returns the lowest number that a bundle may be named with to count in the window. It never falls from one
+// window to the next, so a storage node may drop a bundle with a lower one, unless it has a verdict.
+func (w Window) Oldest() uint64 { return w.Number - min(w.Number, 1+w.Slack) }
+
+// Accepts reports whether apply takes a bundle that was named for a window while this one is open.
+func (w Window) Accepts(named uint64) bool { return w.Oldest() <= named && named <= w.Number }

@@ -68,32 +68,41 @@ func TestAPipelineSubmitsInOrderAndStoresAgainWhatMayBeLost(t *testing.T) {
 
 	p.Add("a", false)
 	want()
-	p.SetView(1, Quorum{Members: members(1, 2, 3)})
-	want("a/0.1>1", "a/0.1>2", "a/0.1>3")
+	p.SetView(Window{Number: 1}, Quorum{Members: members(1, 2, 3)})
+	want("a/1.1>1", "a/1.1>2", "a/1.1>3")
 	p.Add("b", false)
 	p.Add("c", true)
 	want("b/1.2>1", "b/1.2>2", "b/1.2>3")
 	p.Receive(name(1, 2), receipt(1, 10))
 	p.Receive(name(1, 2), receipt(2, 20))
-	p.Receive(name(0, 1), receipt(1, 10))
+	p.Receive(name(1, 1), receipt(1, 10))
 	want()
 	p.Connected(1)
 	p.Connected(2)
-	want("a/0.1>2")
+	want("a/1.1>2")
 
-	// Node 2 restarts, which voids its receipt for b, and the window of a closes.
+	// Node 2 restarts, which voids its receipt for b.
 	restarted := Quorum{Members: []wire.Receipt{receipt(1, 10), receipt(2, 21), receipt(3, 30)}}
-	p.SetView(1, restarted)
-	want("a/0.1>2", "b/1.2>2")
-	p.SetView(2, restarted)
-	want("a/2.3>1", "a/2.3>2", "a/2.3>3")
-	p.Receive(name(0, 1), receipt(3, 30))
-	p.Receive(name(2, 3), receipt(1, 10))
-	want()
-	p.Receive(name(2, 3), receipt(2, 21))
+	p.SetView(Window{Number: 3, Slack: 1}, restarted)
+	want("a/1.1>2", "b/1.2>2")
+	p.Receive(name(1, 1), receipt(2, 21))
 	want("submit a/2")
 	p.Receive(name(1, 2), receipt(2, 21))
 	want("submit b/3", "submit c/0")
+}
+
+// Its events may have been stored through another door since, and trimmed, and erased.
+func TestABundleThatIsTooOldIsNeverStoredAgain(t *testing.T) {
+	o := new(outlet)
+	p := NewPipeline[string](9, o)
+	p.SetView(Window{Number: 1}, Quorum{Members: members(1, 2, 3)})
+	p.Add("a", false)
+	o.did = nil
+	p.SetView(Window{Number: 3}, Quorum{Members: members(1, 2, 4)})
+	p.Connected(1)
+	if want := []string{"submit a/0"}; !slices.Equal(o.did, want) {
+		t.Errorf("got %q, want %q", o.did, want)
+	}
 }
 
 func TestBalanceIsEvenAndMovesOnlyWhatItMust(t *testing.T) {

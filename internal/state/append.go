@@ -43,7 +43,10 @@ func (m *Machine) applyHeads(e wire.Entry) {
 		return
 	}
 	l := m.ledger(uint32(h.Set))
-	if l == nil || !l.quorum.Met(h.Receipts) || !sets.Accepts(h.Name.Window, l.window()) || !l.hasRoom() {
+	if l != nil {
+		m.noteAge(l, h.Name.Window)
+	}
+	if l == nil || !l.quorum.Met(h.Receipts) || !l.window().Accepts(h.Name.Window) || !l.hasRoom() {
 		m.refuseBundle(l)
 	} else {
 		m.applyBundle(e.Version, h.Set)
@@ -52,7 +55,7 @@ func (m *Machine) applyHeads(e wire.Entry) {
 			return
 		}
 	}
-	if l != nil && sets.Accepts(h.Name.Window, l.window()) { // an older one needs no further cut to be dropped
+	if l != nil && l.window().Accepts(h.Name.Window) { // an older one needs no further cut to be dropped
 		m.weighWaste(l, h.EventBytes+len(h.Bundle))
 	}
 }

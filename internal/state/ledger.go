@@ -87,13 +87,15 @@ func (m *Machine) editState(l *ledger, edit func(*pb.SetState)) {
 }
 
 func copyState(s *pb.SetState) *pb.SetState {
-	return &pb.SetState{Members: s.Members, Next: s.Next, Sealed: s.Sealed, SealedDigest: s.SealedDigest, SealedWindows: s.SealedWindows}
+	return &pb.SetState{Members: s.Members, Next: s.Next, Sealed: s.Sealed, SealedDigest: s.SealedDigest, SealedWindows: s.SealedWindows, SealedSlack: s.SealedSlack}
 }
 
 func (l *ledger) open() *pb.SetRecord_Window { return l.Windows[len(l.Windows)-1] }
 
-// window returns the number of the open window.
-func (l *ledger) window() uint64 { return l.State.SealedWindows + uint64(len(l.Windows)-1) }
+// window returns the open window.
+func (l *ledger) window() sets.Window {
+	return sets.Window{Number: l.State.SealedWindows + uint64(len(l.Windows)-1), Slack: l.open().Slack}
+}
 
 func (l *ledger) latest() sets.Mark {
 	if n := len(l.verdicts); n > 0 {
@@ -225,9 +227,12 @@ func (m *Machine) weigh(l *ledger, v *pb.Verdict) {
 	}
 	w.Weight += uint64(m.out.Weight + len(v.Ended)/4*endedWeight + verdictWeight)
 	w.Riding, w.Stored = w.Riding+uint64(len(v.Body)+len(v.Parts)+4*len(v.Skipped)), w.Stored || v.Name != nil
-	if v.Cut = v.Cut || w.Weight >= m.windowWeight || w.Riding >= windowRiding; v.Cut {
+	if w.Weight >= m.windowWeight || w.Riding >= windowRiding {
+		v.Cut, v.Slack = true, m.nextSlack(l)
+	}
+	if v.Cut {
 		w.Cut, l.StoredBefore = v.Index, w.Stored
-		l.Windows, m.out.Sets = append(l.Windows, new(pb.SetRecord_Window)), true
+		l.Windows, m.out.Sets = append(l.Windows, &pb.SetRecord_Window{Slack: v.Slack}), true
 	}
 }
 
@@ -267,6 +272,7 @@ func (m *Machine) seal(l *ledger, cut uint64, nodes []wire.Receipt) {
 	l.verdicts, l.Windows = slices.Clone(rest), slices.Delete(l.Windows, 0, windows)
 	m.editState(l, func(s *pb.SetState) {
 		s.Sealed, s.SealedDigest, s.SealedWindows = cut, gone[len(gone)-1].Digest, s.SealedWindows+uint64(windows)
+		s.SealedSlack = l.Windows[0].Slack
 	})
 }
 

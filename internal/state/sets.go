@@ -242,7 +242,7 @@ func (m *Machine) Sets() []sets.View {
 func (m *Machine) Layout() *pb.Layout {
 	layout := &pb.Layout{Owners: m.slotOwners()}
 	for _, l := range m.ledgers {
-		layout.Sets = append(layout.Sets, &pb.Layout_Set{Members: l.State.Members, Next: l.State.Next, Window: l.window()})
+		layout.Sets = append(layout.Sets, &pb.Layout_Set{Members: l.State.Members, Next: l.State.Next, Window: l.window().Number, Slack: l.window().Slack})
 	}
 	for i := 0; i < len(m.extents) && len(m.owners) > 0; i++ {
 		e := m.extents[i].placed()

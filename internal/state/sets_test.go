@@ -121,7 +121,7 @@ func TestVerdictsStayUntilAMajorityHasSealedThem(t *testing.T) {
 
 	// With two nodes away, the ledger grows to its bound and no further. Both bundles above count toward that.
 	stored := 0
-	for ; f.heads(0, f.m.ledgers[0].window(), nodes(1, 2), f.nextAppend(0))[0] == wire.Stored; stored++ {
+	for ; f.heads(0, f.m.ledgers[0].window().Number, nodes(1, 2), f.nextAppend(0))[0] == wire.Stored; stored++ {
 		f.report(nodes(1, 2, 3), nodes(1))
 	}
 	if want := unsealedWindows*defaultWindowWeight/(8<<20) - 2; stored != want || f.m.SetState(0).Sealed != Origin {
@@ -139,7 +139,7 @@ func TestAFullSetAmongSeveralPushesBackOnlyItsOwnShards(t *testing.T) {
 	f := startSets(t)
 	fill := func(id wire.ShardID) wire.Status {
 		for {
-			if status := f.heads(0, f.m.ledgers[0].window(), nodes(1, 2), f.nextAppend(id))[0]; status != wire.Stored {
+			if status := f.heads(0, f.m.ledgers[0].window().Number, nodes(1, 2), f.nextAppend(id))[0]; status != wire.Stored {
 				return status
 			}
 		}
@@ -159,7 +159,7 @@ func TestAFullSetAmongSeveralPushesBackOnlyItsOwnShards(t *testing.T) {
 	f.wantStatus("in the other set", wire.Stored, 1, 0, nodes(11, 12), shardIn[1])
 	f.wantStatus("with too few receipts in the other set", wire.Busy, 1, 0, nodes(11), shardIn[1])
 	f.sealAll()
-	f.wantStatus("with room again", wire.Stored, 0, f.m.ledgers[0].window(), nodes(1, 2), shardIn[0])
+	f.wantStatus("with room again", wire.Stored, 0, f.m.ledgers[0].window().Number, nodes(1, 2), shardIn[0])
 }
 
 func TestAChangeOfMembersNeedsBothMajoritiesUntilTheNewOneHasCopied(t *testing.T) {
@@ -247,5 +247,44 @@ func TestAReleasedLogIsCutAsItWasAndLeavesTheSameLedger(t *testing.T) {
 	f.report(nodes(1, 2, 3), nodes(1, 2))
 	if s := early.SetState(0); s.Sealed != cuts[1]+1 || s.SealedDigest != 0 || !slices.Equal(snapshotOf(early), snapshotOf(late)) {
 		t.Errorf("the servers have %v and %v", s, late.SetState(0))
+	}
+}
+
+// fillWindow has a fast door fill set 0's open window, and seals it.
+func (f *fleet) fillWindow() {
+	l := f.m.ledgers[0]
+	for open := l.window().Number; l.window().Number == open; {
+		f.wantStatus("a fast door", wire.Stored, 0, open, nodes(1, 2), 0)
+	}
+	f.report(nodes(1, 2, 3), nodes(1, 2, 3))
+}
+
+func TestASlowDoorsBundleCountsOnceTheSetHasSeenOneComeLate(t *testing.T) {
+	f := startSets(t)
+	l, oldest := f.m.ledgers[0], uint64(0)
+	sendSlowly := func(what string, want wire.Status) uint64 {
+		named := l.window().Number
+		for range 5 {
+			if f.fillWindow(); l.window().Oldest() < oldest || l.State.SealedSlack != l.window().Slack {
+				t.Fatalf("window %v follows one that refused names below %d, and nodes are told a slack of %d", l.window(), oldest, l.State.SealedSlack)
+			}
+			oldest = l.window().Oldest()
+		}
+		f.wantStatus(what, want, 0, named, nodes(1, 2), 1)
+		return named
+	}
+	first := sendSlowly("the first try", wire.Busy)
+	f.twin = reload(t, snapshotOf(f.m))
+	sendSlowly("the second try", wire.Stored)
+	f.wantStatus("a bundle that nodes may have dropped", wire.Busy, 0, first, nodes(1, 2), 1)
+
+	before := l.window().Number
+	f.must(&pb.EraseRequest{})
+	f.run(2 * secondCutAfter)
+	f.wantStatus("a bundle from before an erasure", wire.Busy, 0, before, nodes(1, 2), 1)
+
+	f.m.clock.now, f.twin = f.m.clock.now+slackLasts, nil
+	if got := f.m.nextSlack(l); got != 0 {
+		t.Errorf("with no slow door left, the next window gets a slack of %d", got)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -209,7 +210,7 @@ func (s *set) eraseLeft(state *pb.SetState) {
 		s.calls.RLock()
 		defer s.calls.RUnlock()
 		if s.ctx.Err() == nil {
-			_ = s.problems.report(erasingRuns, s.removeLeft(e.GetIndex(), max(state.GetSealedWindows(), 1)-1))
+			_ = s.problems.report(erasingRuns, s.removeLeft(e.GetIndex(), sets.Window{Number: state.GetSealedWindows(), Slack: state.GetSealedSlack()}.Oldest()))
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -39,6 +39,7 @@ type ledger struct {
 // held is a window that the node holds.
 type held struct {
 	window.Window
+	slack uint64        // see sets.Window
 	cutAt clock.Instant // needs the set's lock
 	// passed says that the indexer has left the window to a run.
 	passed atomic.Bool
@@ -114,7 +115,7 @@ func (s *set) contradicts(u *pb.LedgerUpdate) bool {
 func (s *set) restart(state *pb.SetState) {
 	sealed, digest := state.GetSealed(), state.GetSealedDigest()
 	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
-		windows: []*held{{Window: window.Window{After: sealed, AfterDigest: digest}}}}
+		windows: []*held{{Window: window.Window{After: sealed, AfterDigest: digest}, slack: state.GetSealedSlack()}}}
 	if digest == 0 {
 		s.chain.Undigested = sealed
 	}
@@ -132,7 +133,7 @@ func (s *set) add(v *pb.Verdict, now clock.Instant) {
 	}
 	if s.digest = v.GetDigest(); v.GetCut() {
 		open.cutAt, s.chain.Cuts[v.GetIndex()] = now, s.digest
-		next := &held{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}}
+		next := &held{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}, slack: v.GetSlack()}
 		next.SizeLike(&open.Window)
 		s.windows = append(s.windows, next)
 	}

@@ -110,6 +110,7 @@ func (s *set) planOnce(short bool) uint64 {
 		}
 	}
 	s.windows = slices.Clone(s.windows[p.Forget:])
+	p.DropBelow -= min(p.DropBelow, s.windows[0].slack)
 	// Once the runs join up, they say all that the earlier cuts did.
 	if s.runs().Reach(catalog.Origin) >= s.chain.Sealed {
 		maps.DeleteFunc(s.chain.Cuts, func(index, _ uint64) bool { return index < s.windows[0].After && len(s.busy) == 0 })

@@ -106,7 +106,7 @@ type Plan struct {
 	Sealable run.Cut
 	// Forget is how many of the oldest windows the node lets go of.
 	Forget int
-	// DropBelow is the lowest window whose bundles may still be needed.
+	// DropBelow is the lowest window whose bundles may still be needed, if the oldest one that is kept has no slack.
 	DropBelow uint64
 	// Lost is an index after which a run is missing that no peer offers, or zero.
 	Lost uint64
