@@ -197,6 +197,10 @@ type Request struct {
 	// An administrative command's place in their order, from take_stamp; for a vouch, the server's incarnation.
 	// The door fills it in if the client has not.
 	Stamp uint64 `protobuf:"varint,60,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The door took the stamp, so the command may be a late copy of one that its caller has since undone.
+	StampedByDoor bool `protobuf:"varint,120,opt,name=stamped_by_door,json=stampedByDoor,proto3" json:"stamped_by_door,omitempty"`
+	// This renewal came as a datagram, so it does not show that the worker has a connection.
+	ByDatagram bool `protobuf:"varint,121,opt,name=by_datagram,json=byDatagram,proto3" json:"by_datagram,omitempty"`
 	// The door's number for the connection that sent a query. A server shares its time evenly among these.
 	Caller uint64 `protobuf:"varint,90,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Asks for a smaller page of a read or the feed than the usual one.
@@ -299,6 +303,20 @@ func (x *Request) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *Request) GetStampedByDoor() bool {
+	if x != nil {
+		return x.StampedByDoor
+	}
+	return false
+}
+
+func (x *Request) GetByDatagram() bool {
+	if x != nil {
+		return x.ByDatagram
+	}
+	return false
 }
 
 func (x *Request) GetCaller() uint64 {
@@ -2611,11 +2629,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
-	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\xd5\x15\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\x9e\x16\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
-	"\x05stamp\x18< \x01(\x04R\x05stamp\x12\x16\n" +
+	"\x05stamp\x18< \x01(\x04R\x05stamp\x12&\n" +
+	"\x0fstamped_by_door\x18x \x01(\bR\rstampedByDoor\x12\x1f\n" +
+	"\vby_datagram\x18y \x01(\bR\n" +
+	"byDatagram\x12\x16\n" +
 	"\x06caller\x18Z \x01(\x04R\x06caller\x12\x1d\n" +
 	"\n" +
 	"page_bytes\x18[ \x01(\rR\tpageBytes\x12F\n" +
