@@ -182,12 +182,14 @@ type Role string
 
 // The roles.
 const (
-	RoleRead  Role = "read"
-	RoleWrite Role = "write"
-	RoleAdmin Role = "admin"
+	// RoleMonitor sees the status and the metrics, and no stream.
+	RoleMonitor Role = "monitor"
+	RoleRead    Role = "read"
+	RoleWrite   Role = "write"
+	RoleAdmin   Role = "admin"
 )
 
-var roles = map[Role]pb.Role{RoleRead: pb.Role_ROLE_READ, RoleWrite: pb.Role_ROLE_WRITE, RoleAdmin: pb.Role_ROLE_ADMIN}
+var roles = map[Role]pb.Role{RoleMonitor: pb.Role_ROLE_MONITOR, RoleRead: pb.Role_ROLE_READ, RoleWrite: pb.Role_ROLE_WRITE, RoleAdmin: pb.Role_ROLE_ADMIN}
 
 // Key describes an API key.
 type Key struct {
@@ -195,8 +197,8 @@ type Key struct {
 	ID   uint64
 	Name string
 	Role Role
-	// Prefix limits the key to the shards and pools whose names start with it. End it with a
-	// separator: "scans/" reaches the pool "scans", and unlike "scans" it does not reach "scans-hr/1".
+	// Prefix limits the key to the shards and pools under it. "scans" and "scans/" both reach the pool "scans", and
+	// not "scans-hr/1". "scans*" reaches every name that starts with "scans". Every prefix in this package has this meaning.
 	Prefix string
 }
 

@@ -179,6 +179,14 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.pool }} have no owner."
           runbook: docs/runbook.md#driftproofshardsunowned
 
+      - alert: DriftproofPoolsHidden
+        expr: max by (job) (driftproof_series_hidden) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The prefix of Prometheus's key hides pools, so the alerts on them cannot fire."
+          runbook: docs/runbook.md#driftproofpoolshidden
+
       - alert: DriftproofConsumersBehind
         expr: max by (job, pool) (driftproof_consumer_lag_seconds and driftproof_pool_paused == 0 and on (job, instance) driftproof_leader == 1) > 300
         for: 10m

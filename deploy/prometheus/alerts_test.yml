@@ -438,6 +438,20 @@ tests:
               summary: "The consumer group billing is more than five minutes behind."
               runbook: docs/runbook.md#driftproofconsumersbehind
 
+  - name: PoolsHidden
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_series_hidden{job="driftproof",instance="a"}', values: '0x19 1x20'}
+    alert_rule_test:
+      - {alertname: DriftproofPoolsHidden, eval_time: 19m}
+      - alertname: DriftproofPoolsHidden
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: ticket}
+            exp_annotations:
+              summary: "The prefix of Prometheus's key hides pools, so the alerts on them cannot fire."
+              runbook: docs/runbook.md#driftproofpoolshidden
+
   - name: SlowDisk, on a storage node
     interval: 1m
     input_series:

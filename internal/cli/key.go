@@ -2,10 +2,9 @@ package cli
 
 import (
 	"context"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/prefix"
 )
 
 type keyCmd struct {
@@ -15,7 +14,7 @@ type keyCmd struct {
 }
 
 func (keyCmd) Help() string {
-	return `A read key can read and describe, a write key can also hold leases and append, and an admin key can do everything. The cluster keeps only a hash of each secret. From its first key on, a cluster lets in no client without one.
+	return `A monitor key sees only the status and the metrics. A read key can also read and describe, a write key can also hold leases and append, and an admin key can do everything. The cluster keeps only a hash of each secret. From its first key on, a cluster lets in no client without one.
 
 Examples:
 
@@ -25,29 +24,24 @@ Examples:
 
 type keyCreateCmd struct {
 	Name    string `arg:"" help:"A name for people."`
-	Role    string `required:"" enum:"read,write,admin" placeholder:"ROLE" help:"One of ${enum}."`
-	Prefix  string `help:"Reach only the shards and pools whose names start with this. If it ends in a letter or digit, a slash is added."`
-	Partial bool   `help:"Add no slash to the prefix, so that 'scans' also reaches 'scans-hr/1'."`
-}
-
-// prefix ends at a boundary between names, so that a key for "scans" does not open "scans-hr".
-func (c keyCreateCmd) prefix() string {
-	if last, _ := utf8.DecodeLastRuneInString(c.Prefix); !c.Partial && (unicode.IsLetter(last) || unicode.IsDigit(last)) {
-		return c.Prefix + "/"
-	}
-	return c.Prefix
+	Role    string `required:"" enum:"monitor,read,write,admin" placeholder:"ROLE" help:"One of ${enum}."`
+	Prefix  string `help:"Reach only the shards and pools under this prefix: 'scans' reaches 'scans/1', but not 'scans-hr/1'."`
+	Partial bool   `help:"Reach every name that starts with the prefix, as a '*' after it does."`
 }
 
 func (c keyCreateCmd) Run(a *app) error {
 	if err := privateStdout(); err != nil {
 		return err
 	}
+	if c.Partial {
+		c.Prefix = prefix.Partial(prefix.Parse(c.Prefix).Stem).String()
+	}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		key, secret, err := client.Admin().CreateKey(ctx, driftproof.Key{Name: c.Name, Role: driftproof.Role(c.Role), Prefix: c.prefix()})
+		key, secret, err := client.Admin().CreateKey(ctx, driftproof.Key{Name: c.Name, Role: driftproof.Role(c.Role), Prefix: c.Prefix})
 		if err == nil {
 			notef("made key %d; keep its secret, which cannot be shown again", key.ID)
-			if key.Prefix != c.Prefix {
-				notef("it reaches the pool %q and names that start with %q; for every name that starts with %[1]q, give --partial", c.Prefix, key.Prefix)
+			if prefix.Parse(key.Prefix).Whole {
+				notef("it reaches %q and names that start with %q; for every name that starts with %[1]q, give --partial", key.Prefix, key.Prefix+"/")
 			}
 			a.out.printf("%s\n", secret)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/prefix"
 )
 
 type trimCmd struct {
@@ -60,8 +61,8 @@ Examples:
 }
 
 type ruleName struct {
-	Name   string `arg:"" help:"A stream's name, or with --prefix the start of names."`
-	Prefix bool   `help:"The name is a prefix. The empty one matches every stream."`
+	Name   string `arg:"" help:"A stream's name, or with --prefix a prefix of names."`
+	Prefix bool   `help:"The name is a prefix: 'scans' matches 'scans/1', and only 'scans*' also 'scans-hr/1'. The empty one matches every stream."`
 }
 
 type retentionSetCmd struct {
@@ -88,7 +89,9 @@ func (c retentionRemoveCmd) Run(a *app) error {
 			return err
 		}
 		// A slip here would leave in force a rule that goes on deleting.
-		if !slices.ContainsFunc(rules, func(r driftproof.Retention) bool { return r.Name == c.Name && r.IsPrefix == c.Prefix }) {
+		if !slices.ContainsFunc(rules, func(r driftproof.Retention) bool {
+			return r.IsPrefix == c.Prefix && (r.Name == c.Name || c.Prefix && prefix.Parse(r.Name).Stem == prefix.Parse(c.Name).Stem)
+		}) {
 			return fmt.Errorf("there is no such rule for %q; `driftproof retention list` shows the rules, and which need --prefix", c.Name)
 		}
 		return client.Admin().PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix})

@@ -50,7 +50,7 @@ func (d *Door) learnPassSecrets(t *pb.Topology) {
 }
 
 func (d *Door) onDatagram(r *datagram.Request, from socket.Peer) {
-	req := &pb.Request{KeyId: r.Ticket.KeyID(), Body: &pb.Request_Renew{Renew: r.Renew}}
+	req := &pb.Request{KeyId: r.Ticket.KeyID(), ByDatagram: true, Body: &pb.Request_Renew{Renew: r.Renew}}
 	d.renewals.addDatagram(r.Ticket, req, func(response []byte) {
 		if codeOf(response) == pb.Code_CODE_UNAVAILABLE {
 			return // the client tries another door in any case

@@ -17,7 +17,8 @@ const maxAdminBytes = 2 << 10
 //
 // The command may have lain unread while the door was paused, and a stamp taken now would put it after
 // whatever its caller has done since. But a caller who is still waiting once the stamp is taken has
-// done nothing since. So the door looks then, and drops the command of one who has left.
+// done nothing since. So the door looks then, and drops the command of one who has left. A proxy can hide
+// that, so the command is also marked, and the state machine refuses it if a late copy could delete events.
 func (d *Door) stampFor(from caller, req *pb.Request, reply replyFunc) {
 	if size := proto.Size(req); size > maxAdminBytes {
 		reply(failure(pb.Code_CODE_INVALID, "an administrative command is at most %d bytes, and this one has %d", maxAdminBytes, size))
@@ -35,7 +36,7 @@ func (d *Door) stampFor(from caller, req *pb.Request, reply replyFunc) {
 			reply(failure(pb.Code_CODE_UNAVAILABLE, "the caller had stopped waiting, so the command was dropped"))
 			return
 		}
-		req.Stamp = resp.GetStamp().GetStamp()
+		req.Stamp, req.StampedByDoor = resp.GetStamp().GetStamp(), true
 		d.route(from.conn, req, func(response []byte) {
 			if codeOf(response) == pb.Code_CODE_SUPERSEDED {
 				response = failure(pb.Code_CODE_UNAVAILABLE, "another command overtook this one: send it again")

@@ -43,7 +43,7 @@ func TestPrometheusScrapesASecuredCluster(t *testing.T) {
 	config := strings.ReplaceAll(readFile(t, filepath.Join(filepath.Dir(alertsFile), "prometheus.yml")), "15s", "500ms")
 	for name, text := range map[string]string{
 		"prometheus.yml": regexp.MustCompile(`targets: .*`).ReplaceAllString(config, "targets: "+string(targets)),
-		"alerts.yml":     readFile(t, alertsFile), "ca.pem": readFile(t, c.CAFile), "prometheus.key": c.newKey(driftproof.RoleRead, "none") + "\n",
+		"alerts.yml":     readFile(t, alertsFile), "ca.pem": readFile(t, c.CAFile), "prometheus.key": c.newKey(driftproof.RoleMonitor, "") + "\n",
 	} {
 		check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}

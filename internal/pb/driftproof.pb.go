@@ -185,21 +185,25 @@ type Role int32
 
 const (
 	Role_ROLE_UNSPECIFIED Role = 0
-	Role_ROLE_READ        Role = 1
-	Role_ROLE_WRITE       Role = 2
-	Role_ROLE_ADMIN       Role = 3
+	// Sees the status and the metrics, and no stream. Each role includes those with lower numbers.
+	Role_ROLE_MONITOR Role = -1
+	Role_ROLE_READ    Role = 1
+	Role_ROLE_WRITE   Role = 2
+	Role_ROLE_ADMIN   Role = 3
 )
 
 // Enum value maps for Role.
 var (
 	Role_name = map[int32]string{
-		0: "ROLE_UNSPECIFIED",
-		1: "ROLE_READ",
-		2: "ROLE_WRITE",
-		3: "ROLE_ADMIN",
+		0:  "ROLE_UNSPECIFIED",
+		-1: "ROLE_MONITOR",
+		1:  "ROLE_READ",
+		2:  "ROLE_WRITE",
+		3:  "ROLE_ADMIN",
 	}
 	Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
+		"ROLE_MONITOR":     -1,
 		"ROLE_READ":        1,
 		"ROLE_WRITE":       2,
 		"ROLE_ADMIN":       3,
@@ -2540,8 +2544,9 @@ func (x *PoolSpec) GetStartPaused() bool {
 
 // GroupSpec says what a consumer group reads. It cannot change.
 type GroupSpec struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With no prefix, only keys that have none can consume. "*" lends every stream to the keys that may join.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Begin with the events that follow the group's creation, and not with the oldest.
 	FromNow       bool `protobuf:"varint,2,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3581,7 +3586,9 @@ type Key struct {
 	Id   uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Role Role   `protobuf:"varint,3,opt,name=role,proto3,enum=driftproof.v1.Role" json:"role,omitempty"`
-	// The key reaches only shards and pools whose names start with this.
+	// The key reaches only the shards and pools under this prefix. A prefix that ends in a letter or digit is a
+	// whole name: "scans" covers "scans" and "scans/7", but not "scans-hr/7". Any other covers the names that
+	// start with it, and so does one that is followed by "*". Every prefix in this API has this meaning.
 	Prefix string `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// SHA-256 of the secret. Replies leave it out.
 	Hash          []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -5353,9 +5360,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x16POOL_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11POOL_STATE_ACTIVE\x10\x01\x12\x15\n" +
 	"\x11POOL_STATE_PAUSED\x10\x02\x12\x16\n" +
-	"\x12POOL_STATE_RETIRED\x10\x03*K\n" +
+	"\x12POOL_STATE_RETIRED\x10\x03*f\n" +
 	"\x04Role\x12\x14\n" +
-	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\fROLE_MONITOR\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x12\r\n" +
 	"\tROLE_READ\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +

@@ -47,7 +47,7 @@ func (a asked) activity() (*pb.Response, error) {
 		counts[id]++
 	}
 	resp := &pb.ActivityResponse{Pools: a.poolsInUse(func(m *state.Machine, name string) bool {
-		return m.Authorize(a.key, pb.Role_ROLE_READ, name+"/") == nil
+		return m.Authorize(a.key, pb.Role_ROLE_MONITOR, name+"/") == nil
 	})}
 	for _, id := range slices.SortedFunc(maps.Keys(counts), func(x, y wire.ShardID) int { return cmp.Or(counts[y]-counts[x], cmp.Compare(x, y)) }) {
 		if len(resp.GetHotShards()) == shownShards {
@@ -57,7 +57,7 @@ func (a asked) activity() (*pb.Response, error) {
 			resp.HotShards = append(resp.HotShards, &pb.ActivityResponse_HotShard{Shard: name, Share: float64(counts[id]) / float64(len(recent))})
 		}
 	}
-	if a.authorize(pb.Role_ROLE_READ, "") == nil {
+	if a.authorize(pb.Role_ROLE_MONITOR, "") == nil {
 		for _, c := range oddest(a.clockRates()) {
 			resp.OddClocks = append(resp.OddClocks, &pb.ActivityResponse_OddClock{Worker: c.Worker, Rate: c.Rate})
 		}

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"strings"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -24,8 +24,9 @@ func (r *Replica) appendName(b []byte, id wire.ShardID) []byte {
 	return r.machine.AppendName(b, id)
 }
 
-func (r *Replica) hasPrefix(prefix string) func(wire.ShardID) bool {
-	if prefix == "" {
+func (r *Replica) hasPrefix(text string) func(wire.ShardID) bool {
+	want := prefix.Parse(text)
+	if want.Stem == "" {
 		return nil
 	}
 	var name []byte
@@ -34,12 +35,12 @@ func (r *Replica) hasPrefix(prefix string) func(wire.ShardID) bool {
 		slot := &r.names[int(id)%len(r.names)]
 		known := slot.Load()
 		if known != nil && known.id == id {
-			return strings.HasPrefix(known.name, prefix)
+			return prefix.Covers(want, known.name)
 		}
 		name = r.appendName(name[:0], id)
 		if misses++; len(name) > 0 && (known == nil || misses%replaceOneIn == 0) {
 			slot.Store(&shardName{id, string(name)})
 		}
-		return len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix
+		return prefix.Covers(want, name)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/state"
 )
 
@@ -13,7 +14,13 @@ import (
 // reach the group, or else the streams.
 func (a asked) joinGroup(req *pb.FeedRequest) (group *state.Group, authorize func() error, err error) {
 	if req.GetGroup() == "" {
-		authorize = func() error { return a.authorize(pb.Role_ROLE_READ, req.GetPrefix()) }
+		req.Prefix = resumedPrefix(req)
+		authorize = func() error {
+			_, err := a.view(func(m *state.Machine) error {
+				return m.AuthorizePrefix(a.key, pb.Role_ROLE_READ, prefix.Parse(req.GetPrefix()))
+			})
+			return err
+		}
 		return nil, authorize, authorize()
 	}
 	if req.GetPrefix() != "" || req.GetParts() != 0 || req.GetFromNow() {

@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -43,7 +43,7 @@ type positionHead struct {
 	Cluster uint32 // the CRC-32 of its id
 	// Began is the log index at which the feed began. What was trimmed by then, it never missed.
 	Began  uint64
-	Prefix [8]byte // the start of its SHA-256
+	Prefix [8]byte // see prefixSum
 	// Share is InBlocks if the position descends from one of version 1.
 	Share storage.Share
 }
@@ -78,9 +78,8 @@ func placeOf(p *pb.FeedPlace) place {
 
 // newPosition returns a position that has no place yet.
 func newPosition(cluster string, req *pb.FeedRequest) position {
-	prefix := sha256.Sum256([]byte(req.GetPrefix()))
 	return position{positionHead: positionHead{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)),
-		Prefix: [8]byte(prefix[:]), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1)}}}
+		Prefix: prefixSum(prefix.Parse(req.GetPrefix())), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1)}}}
 }
 
 func (p *position) encode() []byte {

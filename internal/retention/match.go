@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 )
 
 // Ask sends a query to the cluster.
@@ -22,7 +23,12 @@ func Warning(rule *pb.RetentionRule, ask Ask) (string, error) {
 		if other, err := firstWithPrefix(name, ask); err != nil || other != "" {
 			return "", err
 		}
-		return fmt.Sprintf("the retention rule is set, but matches nothing yet: no stream's name starts with %+q", name), nil
+		scope := prefix.Parse(name)
+		if scope.Whole {
+			return fmt.Sprintf("the retention rule is set, but matches nothing yet: no stream is named %+q or starts with %+q; %+q matches every name that starts with %+[1]q",
+				name, name+"/", prefix.Partial(name)), nil
+		}
+		return fmt.Sprintf("the retention rule is set, but matches nothing yet: no stream's name starts with %+q", scope.Stem), nil
 	}
 	described, err := ask(&pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{Shard: name}}})
 	if s := described.GetShard(); err != nil || s.GetToken() != 0 || s.GetPool() != "" {
@@ -36,10 +42,10 @@ func Warning(rule *pb.RetentionRule, ask Ask) (string, error) {
 	return warning, err
 }
 
-// firstWithPrefix returns the name of a shard, or "" if none starts with the prefix.
-func firstWithPrefix(prefix string, ask Ask) (string, error) {
+// firstWithPrefix returns the name of a shard, or "" if none is under the prefix.
+func firstWithPrefix(text string, ask Ask) (string, error) {
 	for page := []byte(nil); ; {
-		reply, err := ask(&pb.Request{Body: &pb.Request_ListShards{ListShards: &pb.ListShardsRequest{Prefix: prefix, Page: page, Limit: 1}}})
+		reply, err := ask(&pb.Request{Body: &pb.Request_ListShards{ListShards: &pb.ListShardsRequest{Prefix: text, Page: page, Limit: 1}}})
 		if shards := reply.GetShards().GetShards(); len(shards) > 0 {
 			return shards[0].GetShard(), nil
 		}

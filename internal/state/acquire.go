@@ -47,7 +47,7 @@ func (m *Machine) acquireOne(s *session, name string, wait bool) error {
 		return err
 	}
 	if p, index := m.poolNamed(name); p != nil {
-		if err := m.checkByName(p, name, index); err != nil {
+		if err := cmp.Or(m.checkBlockAccess(s.key, pb.Role_ROLE_WRITE, p), m.checkByName(p, name, index)); err != nil {
 			return err
 		}
 	}
@@ -164,6 +164,10 @@ func (m *Machine) revokeByName(key uint64, r *pb.RevokeRequest) error {
 		return err
 	}
 	id = m.LeaseOf(id)
+	p, _ := m.poolOf(id)
+	if err := m.checkBlockAccess(key, pb.Role_ROLE_ADMIN, p); err != nil {
+		return err
+	}
 	switch sh, token := m.shard(id), wire.Token(r.GetToken()); {
 	case token == 0 || token > sh.token:
 		return invalid("%q was never granted with token %d; its latest token is %d", r.GetShard(), token, sh.token)

@@ -96,9 +96,49 @@ func (m *Machine) raiseBlockTokens(p *pool) {
 	}
 }
 
+// adopted says whether a pool's shard was a stream before the pool was created.
+func (m *Machine) adopted(id wire.ShardID) bool { return m.extentOf(id).adopted != 0 }
+
+// A stream's cursor says nothing about where its block's partition should be read from, and a block that was dealt
+// with no cursor would store the source's retained items again. So such a pool starts paused, and stays so until the operator has set them.
+
+const setBlockCursors = "acquire each block by name, save the source's position as its cursor, and then resume the pool"
+
+// checkAdoptedCursors says why a new pool with partitions cannot start active.
+func (m *Machine) checkAdoptedCursors(spec *pb.PoolSpec, plan []stretch) error {
+	if m.version < 3 || spec.GetPartitions() == 0 || spec.GetStartPaused() {
+		return nil
+	}
+	for _, s := range plan {
+		for id := s.id; s.exists && id < s.id+wire.ShardID(s.count); id++ {
+			if m.shard(id).cursorLen > 0 {
+				return pb.Errorf(pb.Code_CODE_REFUSED, "the stream %q has a cursor, but its block would start with none and store its items again: create the pool paused, %s",
+					m.name(id), setBlockCursors)
+			}
+		}
+	}
+	return nil
+}
+
+// checkBlockCursors says why a pool cannot be resumed.
+func (m *Machine) checkBlockCursors(p *pool) error {
+	if m.version < 3 || p.adoptedToken == 0 || p.inner.active() {
+		return nil
+	}
+	for block := range p.inner.size {
+		for index, end := p.span(block); index < end && m.shard(p.inner.id(block)).cursorLen == 0; index++ {
+			if m.shard(p.id(index)).cursorLen > 0 {
+				return pb.Errorf(pb.Code_CODE_REFUSED, "the block %q has no cursor, so it would store the items of %q again: %s",
+					p.inner.nameOf(block), p.nameOf(index), setBlockCursors)
+			}
+		}
+	}
+	return nil
+}
+
 // GrantedAs returns the shard that a token of a stream was granted for. That is its block, if it had one then.
 func (m *Machine) GrantedAs(id wire.ShardID, token wire.Token) wire.ShardID {
-	if p, _ := m.poolOf(id); p != nil && token <= p.adoptedToken {
+	if p, _ := m.poolOf(id); p != nil && token <= p.adoptedToken && m.adopted(id) {
 		return id
 	}
 	return m.LeaseOf(id)

@@ -36,6 +36,15 @@ func (m *Machine) LeaseOf(id wire.ShardID) wire.ShardID {
 	return id
 }
 
+// checkBlockAccess says why a key may not hold or revoke a shard of p, which may be nil. A block's lease covers
+// streams with other names than its own, so the key must reach the whole pool.
+func (m *Machine) checkBlockAccess(key uint64, role pb.Role, p *pool) error {
+	if m.version < 3 || p == nil || p.outer == nil {
+		return nil
+	}
+	return m.checkPoolAccess(key, role, p.outer.name)
+}
+
 // holds says whether all of a save's parts are for a block. A nil pool holds none.
 func (p *pool) holds(block uint32, s *wire.Save) bool {
 	if p == nil {

@@ -21,7 +21,7 @@ const (
 type change struct {
 	kind    pb.Change_Kind
 	shard   wire.ShardID
-	byName  bool // a grant of a pool's shard that answers an acquire
+	byName  bool // a grant that answers an acquire
 	token   wire.Token
 	next    wire.Seq
 	cursor  string

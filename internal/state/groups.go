@@ -2,10 +2,10 @@ package state
 
 import (
 	"iter"
-	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -29,7 +29,7 @@ type Group struct {
 func (m *Machine) WidestRange(name string) (first wire.ShardID, count uint32) {
 	p := m.poolsBy[name]
 	for _, e := range m.extents {
-		if e.id < p.id(0) && e.adopted < p.group.Index && e.count > count && e.pool.outer == nil && e.pool.group == nil && strings.HasPrefix(e.pool.name+"/", p.group.Prefix) {
+		if e.id < p.id(0) && e.adopted < p.group.Index && e.count > count && e.pool.outer == nil && e.pool.group == nil && prefix.Covers(prefix.Parse(p.group.Prefix), e.pool.name+"/") {
 			first, count = e.id, e.count
 		}
 	}
@@ -42,7 +42,7 @@ func (m *Machine) checkGroup(key uint64, p *pool, spec *pb.PoolSpec) error {
 	switch {
 	case p != nil && p.group == nil && g != nil:
 		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%q is a pool, and cannot become a consumer group: choose another name", name)
-	case p != nil && p.group != nil && (g == nil || g.GetPrefix() != p.group.Prefix || g.GetFromNow() != p.group.FromNow || spec.GetShards() != p.size):
+	case p != nil && p.group != nil && (g == nil || m.prefixOf(g.GetPrefix()).Stem != prefix.Parse(p.group.Prefix).Stem || g.GetFromNow() != p.group.FromNow || spec.GetShards() != p.size):
 		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%q is a consumer group with %d shares of the prefix %q, and what it reads cannot change: choose another name",
 			name, p.size, p.group.Prefix)
 	case g == nil:
@@ -52,10 +52,10 @@ func (m *Machine) checkGroup(key uint64, p *pool, spec *pb.PoolSpec) error {
 	case spec.GetBlock() > 1 || spec.GetPartitions() > 0 || spec.GetAdopt():
 		return invalid("a consumer group has no blocks or partitions, and adopts no streams")
 	}
-	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, g.GetPrefix()); err != nil {
+	if err := m.AuthorizePrefix(key, pb.Role_ROLE_ADMIN, m.prefixOf(g.GetPrefix())); err != nil {
 		return err
 	}
-	return checkPrefix(g.GetPrefix())
+	return checkPrefix(m.prefixOf(g.GetPrefix()))
 }
 
 // checkConsumer keeps consumers and other workers to their own kind of pool.
@@ -78,7 +78,7 @@ func (m *Machine) Group(key uint64, name string) (Group, error) {
 	if p.group == nil {
 		return Group{}, invalid("%q is a pool, and not a consumer group", name)
 	}
-	return *p.group, nil
+	return *p.group, m.checkLending(key, p)
 }
 
 // Positions returns a consumer group, which must exist, and the cursor of each of its shares.

@@ -128,7 +128,8 @@ func (m *Machine) grant(h *holding, id wire.ShardID) {
 	}
 	sh.token, sh.before, sh.granted = max(sh.token, m.floor)+1, sh.last, m.seconds()
 	m.totals.Grants++
-	m.record(h.session, change{kind: pb.Change_KIND_GRANTED, shard: id, token: sh.token, next: sh.last + 1, cursor: string(m.cursors.get(sh)), byName: sh.byName()})
+	byName := sh.byName() || h.pool == nil && m.version >= 3 // a pool may adopt the shard before the worker has fetched this
+	m.record(h.session, change{kind: pb.Change_KIND_GRANTED, shard: id, token: sh.token, next: sh.last + 1, cursor: string(m.cursors.get(sh)), byName: byName})
 }
 
 // recordToken gives the history what an edited shard's token has stored, before it is replaced. It returns the number of its saves.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 )
 
 // maxKeys counts revoked keys too.
@@ -42,7 +43,7 @@ func (r *keyring) use(id uint64, role pb.Role) (*pb.Key, error) {
 	if k == nil {
 		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "this cluster needs an API key, and the one given is missing, unknown or revoked")
 	}
-	if k.GetRole() < role {
+	if role != pb.Role_ROLE_UNSPECIFIED && k.GetRole() < role {
 		return nil, pb.Errorf(pb.Code_CODE_DENIED, "this needs the %s role, and the key %q has the %s role", roleName(role), k.GetName(), roleName(k.GetRole()))
 	}
 	return k, nil
@@ -71,15 +72,23 @@ func keyResponse(k *pb.Key) *pb.Response {
 	return &pb.Response{Body: &pb.Response_Key{Key: withoutHash(k)}}
 }
 
-// Authorize says why a key may not act in a role on a name, or on all names with that prefix. The
-// empty name thus stands for the whole cluster. With ROLE_UNSPECIFIED any key that is not revoked
-// passes. In a cluster that never had a key, everyone does.
+// Authorize says why a key may not act in a role on a name. The empty name stands for the whole cluster. With
+// ROLE_UNSPECIFIED any key that is not revoked passes. In a cluster that never had a key, everyone does.
 func (m *Machine) Authorize(keyID uint64, role pb.Role, name string) error {
+	return m.AuthorizePrefix(keyID, role, prefix.Prefix{Stem: name, Whole: true})
+}
+
+// AuthorizePrefix is Authorize for all the names under a prefix.
+func (m *Machine) AuthorizePrefix(keyID uint64, role pb.Role, names prefix.Prefix) error {
 	k, err := m.keys.use(keyID, role)
-	if err == nil && role != pb.Role_ROLE_UNSPECIFIED && !strings.HasPrefix(name, k.GetPrefix()) {
-		return pb.Errorf(pb.Code_CODE_DENIED, "the key %q reaches only names that start with %q", k.GetName(), k.GetPrefix())
+	switch reach := reachOf(k); {
+	case err != nil || role == pb.Role_ROLE_UNSPECIFIED || reach.Includes(names):
+		return err
+	case reach.Whole:
+		return pb.Errorf(pb.Code_CODE_DENIED, "the key %q reaches only %q and names that start with %q", k.GetName(), reach.Stem, reach.Stem+"/")
+	default:
+		return pb.Errorf(pb.Code_CODE_DENIED, "the key %q reaches only names that start with %q", k.GetName(), reach.Stem)
 	}
-	return err
 }
 
 // Barred says why a key will never be good again. Unlike Authorize, it is right even if the state is
@@ -99,21 +108,16 @@ func (m *Machine) checkAccess(key uint64, role pb.Role, name string) error {
 	return checkName(name)
 }
 
-func checkPrefix(prefix string) error {
-	if prefix == "" {
-		return nil
-	}
-	return checkName(prefix)
-}
-
 func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 	// A repeat is answered whoever sends it, since the first key locks out the caller who made it. Only
 	// one who has the key's secret can know its hash.
 	id, known := m.keys.byHash[string(k.GetHash())]
-	if old := m.keys.get(id); known && old != nil && old.GetName() == k.GetName() && old.GetRole() == k.GetRole() && old.GetPrefix() == k.GetPrefix() {
+	reach := m.prefixOf(k.GetPrefix())
+	k = &pb.Key{Name: k.GetName(), Role: k.GetRole(), Prefix: reach.String(), Hash: k.GetHash()}
+	if old := m.keys.get(id); known && old != nil && old.GetName() == k.GetName() && old.GetRole() == k.GetRole() && reachOf(old).Stem == reach.Stem {
 		return keyResponse(old), nil
 	}
-	for _, err := range []error{m.Authorize(by, pb.Role_ROLE_ADMIN, k.GetPrefix()), checkName(k.GetName()), checkPrefix(k.GetPrefix())} {
+	for _, err := range []error{m.AuthorizePrefix(by, pb.Role_ROLE_ADMIN, reach), checkName(k.GetName()), checkPrefix(reach)} {
 		if err != nil {
 			return nil, err
 		}
@@ -123,8 +127,8 @@ func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 	}
 	first := !m.keys.required()
 	switch {
-	case k.GetRole() < pb.Role_ROLE_READ || k.GetRole() > pb.Role_ROLE_ADMIN:
-		return nil, invalid("a key's role is read, write or admin")
+	case k.GetRole() < pb.Role_ROLE_READ && (k.GetRole() != pb.Role_ROLE_MONITOR || m.version < 3) || k.GetRole() > pb.Role_ROLE_ADMIN:
+		return nil, invalid("a key's role is monitor, read, write or admin")
 	case len(k.GetHash()) != sha256.Size:
 		return nil, invalid("a key's hash is the %d bytes of a SHA-256, and this one has %d", sha256.Size, len(k.GetHash()))
 	case first && !isRoot(k):
@@ -150,7 +154,7 @@ func (m *Machine) revokeKey(by, id uint64) error {
 		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no key with the id %d", id)
 	}
 	k := m.keys.all[id-1]
-	if err := m.Authorize(by, pb.Role_ROLE_ADMIN, k.GetPrefix()); err != nil {
+	if err := m.AuthorizePrefix(by, pb.Role_ROLE_ADMIN, reachOf(k)); err != nil {
 		return err
 	}
 	roots := 0
@@ -178,7 +182,7 @@ func (m *Machine) barSessions(key uint64) {
 }
 
 func (m *Machine) authenticate(hash []byte) (*pb.Response, error) {
-	k, err := m.keys.use(m.keys.byHash[string(hash)], pb.Role_ROLE_READ)
+	k, err := m.keys.use(m.keys.byHash[string(hash)], pb.Role_ROLE_MONITOR)
 	return keyResponse(k), err
 }
 
@@ -192,7 +196,7 @@ func (m *Machine) listKeys(by uint64, r *pb.ListKeysRequest) (*pb.Response, erro
 		if r.GetLimit() > 0 && len(list.Keys) == int(r.GetLimit()) {
 			break
 		}
-		if m.keys.valid(k.GetId()) && strings.HasPrefix(k.GetPrefix(), caller.GetPrefix()) {
+		if m.keys.valid(k.GetId()) && reachOf(caller).Includes(reachOf(k)) {
 			list.Keys = append(list.Keys, withoutHash(k))
 		}
 	}

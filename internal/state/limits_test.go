@@ -151,7 +151,7 @@ func TestNamesAndListing(t *testing.T) {
 			t.Fatalf("%q is shard %d, named %q; want %d", name, id, r.m.name(id), i)
 		}
 	}
-	for _, prefix := range []string{"n63", "po", "pool/1", "none"} {
+	for _, prefix := range []string{"n63*", "po*", "pool/1*", "pool/", "none*"} {
 		var got []string
 		for page := []byte(nil); ; {
 			list := r.m.Query(request(&pb.ListShardsRequest{Prefix: prefix, Page: page, Limit: 100})).GetShards()
@@ -162,7 +162,7 @@ func TestNamesAndListing(t *testing.T) {
 				break
 			}
 		}
-		if !slices.Equal(got, slices.DeleteFunc(slices.Clone(want), func(name string) bool { return !strings.HasPrefix(name, prefix) })) {
+		if !slices.Equal(got, slices.DeleteFunc(slices.Clone(want), func(name string) bool { return !strings.HasPrefix(name, strings.TrimSuffix(prefix, "*")) })) {
 			t.Errorf("the prefix %q lists %d shards", prefix, len(got))
 		}
 	}

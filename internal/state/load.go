@@ -45,9 +45,15 @@ func Load(r io.Reader) (*Machine, error) {
 
 func (m *Machine) loadMessages(d *decoder, n counts) {
 	for _, k := range readMessages[pb.Key](d, n.keys) {
+		k.Prefix = d.prefix(k.GetPrefix())
 		m.keys.add(k)
 	}
 	m.rules = readMessages[pb.RetentionRule](d, n.rules)
+	for _, r := range m.rules {
+		if r.GetIsPrefix() {
+			r.Name = d.prefix(r.GetName())
+		}
+	}
 	m.archive = readMessages[pb.ArchivedRun](d, n.runs)
 	m.stamps.latest = readMessages[pb.Stamps](d, n.subjects)
 	d.require(ascending(m.rules, compareRules) && ascending(m.archive, compareRuns) && ascending(m.stamps.latest, compareSubjects),

@@ -30,6 +30,11 @@ func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool
 	if r.GetState() < pb.PoolState_POOL_STATE_ACTIVE || r.GetState() > pb.PoolState_POOL_STATE_RETIRED {
 		return nil, invalid("a pool's state is POOL_STATE_ACTIVE, POOL_STATE_PAUSED or POOL_STATE_RETIRED")
 	}
+	if apply && r.GetState() == pb.PoolState_POOL_STATE_ACTIVE {
+		if err := m.checkBlockCursors(p); err != nil {
+			return nil, err
+		}
+	}
 	if dealt := p.dealt(); apply {
 		if dealt.active() {
 			dealt.toRecall = uint32(dealt.blocksOf(int(dealt.size)))

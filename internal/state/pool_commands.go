@@ -39,6 +39,9 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 	if created {
 		p = m.createPool(spec, plan)
 	}
+	if p.group != nil {
+		m.setGroupPrefix(p.group, spec.GetGroup().GetPrefix())
+	}
 	p.dealt().delay = cmp.Or(time.Duration(spec.GetRebalanceDelayMs())*time.Millisecond, defaultRebalanceDelay)
 	m.resize(p, spec.GetShards(), spec.GetMaxPerWorker())
 	if p.inner != nil {
@@ -57,7 +60,7 @@ func (m *Machine) createPool(spec *pb.PoolSpec, plan []stretch) *pool {
 		p.setInner(m.addPool(p.name+blocksSuffix, 1))
 	}
 	if g := spec.GetGroup(); g != nil {
-		p.group = &Group{Prefix: g.GetPrefix(), Shares: spec.GetShards(), FromNow: g.GetFromNow(), Index: m.index, Created: m.clock.now}
+		p.group = &Group{Shares: spec.GetShards(), FromNow: g.GetFromNow(), Index: m.index, Created: m.clock.now}
 	}
 	if spec.GetStartPaused() {
 		p.dealt().state = pb.PoolState_POOL_STATE_PAUSED
@@ -114,7 +117,7 @@ func (m *Machine) checkSpec(key uint64, p *pool, spec *pb.PoolSpec) (plan []stre
 	for _, s := range plan {
 		adopted += int(s.count) * one(s.exists)
 	}
-	return plan, m.checkSize(p, spec, adopted)
+	return plan, cmp.Or(m.checkSize(p, spec, adopted), m.checkAdoptedCursors(spec, plan))
 }
 
 func (m *Machine) checkSize(p *pool, spec *pb.PoolSpec, adopted int) error {
@@ -152,6 +155,9 @@ func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 	p, err := m.findPool(s.key, pb.Role_ROLE_WRITE, r.GetPool())
 	if err == nil {
 		p, err = p.dealt(), p.checkJoin(r)
+	}
+	if err == nil && m.version >= 3 && !r.GetLeave() {
+		err = m.checkLending(s.key, p)
 	}
 	if err != nil {
 		if full := s.log.checkRoom(); full != nil {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"strings"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -87,11 +87,11 @@ func (m *Machine) info(id wire.ShardID) *pb.ShardInfo {
 
 // listShards shows a key with a prefix the part of the list that it reaches.
 func (m *Machine) listShards(key uint64, r *pb.ListShardsRequest) (*pb.Response, error) {
-	prefix := r.GetPrefix()
-	if own := m.keys.get(key).GetPrefix(); strings.HasPrefix(own, prefix) {
-		prefix = own
+	want := prefix.Parse(r.GetPrefix())
+	if own := reachOf(m.keys.get(key)); want.Includes(own) {
+		want = own
 	}
-	if err := m.Authorize(key, pb.Role_ROLE_READ, prefix); err != nil {
+	if err := m.AuthorizePrefix(key, pb.Role_ROLE_READ, want); err != nil {
 		return nil, err
 	}
 	var id wire.ShardID
@@ -101,18 +101,18 @@ func (m *Machine) listShards(key uint64, r *pb.ListShardsRequest) (*pb.Response,
 		return nil, invalid("the page is not one that an earlier reply gave")
 	}
 	limit := int(min(cmp.Or(r.GetLimit(), defaultListLimit), maxListLimit))
-	list, want := &pb.ListShardsResponse{}, []byte(prefix)
+	list := &pb.ListShardsResponse{}
 	var name []byte
 	for scanned := 0; int(id) < m.shardCount; scanned++ {
 		if scanned == maxListScan || len(list.Shards) == limit {
 			list.NextPage = binary.LittleEndian.AppendUint32(nil, uint32(id))
 			break
 		}
-		if e := m.extentOf(id); e != nil && !strings.HasPrefix(e.pool.name, prefix) && !strings.HasPrefix(prefix, e.pool.name) {
+		if e := m.extentOf(id); e != nil && !want.Overlaps(e.pool.shardPrefix()) {
 			id = e.id + wire.ShardID(e.count)
 			continue
 		}
-		if name = m.AppendName(name[:0], id); bytes.HasPrefix(name, want) {
+		if name = m.AppendName(name[:0], id); prefix.Covers(want, name) {
 			list.Shards = append(list.Shards, m.info(id))
 		}
 		id++
@@ -148,9 +148,10 @@ func poolsResponse(infos []*pb.PoolInfo) *pb.Response {
 	return &pb.Response{Body: &pb.Response_Pools{Pools: &pb.ListPoolsResponse{Pools: infos}}}
 }
 
-// Ranges returns ascending pairs of a first and an end id, which hold every shard whose name has a prefix, or nil for no prefix.
-func (m *Machine) Ranges(prefix string) []wire.ShardID {
-	if prefix == "" {
+// Ranges returns ascending pairs of a first and an end id, which hold every shard under a prefix, or nil for no prefix.
+func (m *Machine) Ranges(text string) []wire.ShardID {
+	want := prefix.Parse(text)
+	if want.Stem == "" {
 		return nil
 	}
 	ranges, first := []wire.ShardID{}, wire.ShardID(0)
@@ -160,7 +161,7 @@ func (m *Machine) Ranges(prefix string) []wire.ShardID {
 		}
 	}
 	for _, e := range m.extents {
-		if !strings.HasPrefix(e.pool.name, prefix) && !strings.HasPrefix(prefix, e.pool.name) {
+		if !want.Overlaps(e.pool.shardPrefix()) {
 			endAt(e.id)
 			first = e.id + wire.ShardID(e.count)
 		}

@@ -62,7 +62,7 @@ func (m *Machine) readHead(d *decoder) counts {
 			}
 			p.adoptedToken, p.state, p.toRecall = d.token(), pb.PoolState(d.upTo(uint64(pb.PoolState_POOL_STATE_RETIRED))), d.uint32()
 			if d.bool() {
-				p.group = &Group{d.text(wire.MaxNameBytes), uint32(d.upTo(maxShares)), d.bool(), d.upTo(m.index), d.duration()}
+				p.group = &Group{d.prefix(d.text(wire.MaxNameBytes + 1)), uint32(d.upTo(maxShares)), d.bool(), d.upTo(m.index), d.duration()}
 			}
 		}
 	}

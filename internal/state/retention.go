@@ -3,16 +3,11 @@ package state
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-const maxRules = 10_000
 
 func (m *Machine) trimByName(key uint64, r *pb.TrimRequest) (*pb.Response, error) {
 	id, err := m.findShard(key, pb.Role_ROLE_ADMIN, r.GetShard())
@@ -71,96 +66,6 @@ func (m *Machine) LastTrim() uint64 { return m.lastTrim }
 
 // LastTrimOf returns the log index of a stream's last trim, or zero. It may be too high only for an entry of version 1.
 func (m *Machine) LastTrimOf(id wire.ShardID) uint64 { return *m.trimmedAt.peek(uint32(id)) }
-
-// Rules returns the retention rules, which the caller must not change, and their version for a TrimMany.
-func (m *Machine) Rules() (rules []*pb.RetentionRule, version uint64) {
-	return slices.Clone(m.rules), m.rulesVersion
-}
-
-// compareRules puts exact names before prefixes.
-func compareRules(a, b *pb.RetentionRule) int {
-	return cmp.Or(one(a.GetIsPrefix())-one(b.GetIsPrefix()), strings.Compare(a.GetName(), b.GetName()))
-}
-
-func (m *Machine) checkRule(key uint64, r *pb.RetentionRule) error {
-	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, r.GetName()); err != nil {
-		return err
-	}
-	if r.GetIsPrefix() {
-		return checkPrefix(r.GetName())
-	}
-	return checkName(r.GetName())
-}
-
-func (m *Machine) putRetention(key, stamp uint64, r *pb.RetentionRule) error {
-	if err := m.checkRule(key, r); err != nil {
-		return err
-	}
-	rule := &pb.RetentionRule{Name: r.GetName(), IsPrefix: r.GetIsPrefix(), MaxAgeMs: r.GetMaxAgeMs(), MaxBytes: r.GetMaxBytes()}
-	i, found := slices.BinarySearchFunc(m.rules, rule, compareRules)
-	switch remove := rule.MaxAgeMs == 0 && rule.MaxBytes == 0; {
-	case remove && !found, found && proto.Equal(rule, m.rules[i]):
-		return nil
-	case remove:
-		m.rules = slices.Delete(m.rules, i, i+1)
-	case !found && len(m.rules) >= maxRules:
-		return invalid("the cluster has its limit of %d retention rules: use prefixes", maxRules)
-	default:
-		m.rules = slices.Replace(m.rules, i, i+one(found), rule)
-	}
-	m.rulesVersion = stamp
-	return nil
-}
-
-// Retention returns the rule for a stream, or nil if it keeps everything. The caller must not change it.
-func (m *Machine) Retention(id wire.ShardID) *pb.RetentionRule {
-	if len(m.rules) == 0 {
-		return nil
-	}
-	var buf [wire.MaxNameBytes]byte
-	name := m.AppendName(buf[:0], id)
-	split := sort.Search(len(m.rules), func(i int) bool { return m.rules[i].IsPrefix })
-	if r := lastRuleUpTo(m.rules[:split], name); r != nil && r.Name == string(name) {
-		return r
-	}
-	// If the last rule up to the name is not its prefix, any that is lies within what the two share.
-	for {
-		r := lastRuleUpTo(m.rules[split:], name)
-		if r == nil {
-			return nil
-		}
-		shared := 0
-		for shared < min(len(name), len(r.Name)) && name[shared] == r.Name[shared] {
-			shared++
-		}
-		if shared == len(r.Name) {
-			return r
-		}
-		name = name[:shared]
-	}
-}
-
-func lastRuleUpTo(rules []*pb.RetentionRule, name []byte) *pb.RetentionRule {
-	if i := sort.Search(len(rules), func(i int) bool { return rules[i].Name > string(name) }); i > 0 {
-		return rules[i-1]
-	}
-	return nil
-}
-
-// listRetention returns the rules that can apply to a stream within the key's reach.
-func (m *Machine) listRetention(key uint64) (*pb.Response, error) {
-	k, err := m.keys.use(key, pb.Role_ROLE_READ)
-	if err != nil {
-		return nil, err
-	}
-	list := &pb.ListRetentionResponse{}
-	for _, r := range m.rules {
-		if strings.HasPrefix(r.Name, k.GetPrefix()) || (r.IsPrefix && strings.HasPrefix(k.GetPrefix(), r.Name)) {
-			list.Rules = append(list.Rules, r)
-		}
-	}
-	return &pb.Response{Body: &pb.Response_Retention{Retention: list}}, nil
-}
 
 func compareRuns(a, b *pb.ArchivedRun) int {
 	return cmp.Or(cmp.Compare(a.GetSet(), b.GetSet()), strings.Compare(a.GetName(), b.GetName()))

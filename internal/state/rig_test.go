@@ -25,12 +25,16 @@ type rig struct {
 	twin *Machine
 	// applied, if set, is called after each entry.
 	applied func()
+	// version, if set, is that of the entries.
+	version uint8
 }
 
 func newRig(tb testing.TB) *rig { return &rig{tb: tb, m: New(nil)} }
 
 func (r *rig) apply(entry []byte) {
-	r.index++
+	if r.index++; r.version != 0 {
+		entry = append([]byte{r.version}, entry[1:]...)
+	}
 	if err := r.m.Apply(r.index, entry, &r.out); err != nil {
 		r.tb.Fatal(err)
 	}

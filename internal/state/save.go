@@ -66,7 +66,9 @@ func (m *Machine) numberParts(p *pool, s *wire.Save, token wire.Token, place int
 	for part := range s.Parts {
 		id := p.id(part.Index)
 		sh := m.editShard(id)
-		if sh.token <= p.adoptedToken { // the block's first event in this stream
+		// This is the block's first event in an adopted stream. Version 2 took it to be so for the first tokens of
+		// any block that was added later, and so recorded their ranges in pieces, one for each batch.
+		if sh.token <= p.adoptedToken && (m.version < 3 || m.adopted(id)) {
 			m.recordToken(id, sh)
 			sh.before, sh.earlier = sh.last, 0
 		}

@@ -115,9 +115,7 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 	var c adminCommand
 	switch key := r.GetKeyId(); b := r.GetBody().(type) {
 	case *pb.Request_PutRetention:
-		c = adminCommand{kind: fmt.Sprint("rule/", b.PutRetention.GetIsPrefix()), name: b.PutRetention.GetName(),
-			run:     func() (*pb.Response, error) { return nil, m.putRetention(key, r.GetStamp(), b.PutRetention) },
-			confirm: func() (*pb.Response, error) { return nil, m.checkRule(key, b.PutRetention) }}
+		c = m.ruleCommand(r)
 	case *pb.Request_PutPool:
 		c = adminCommand{kind: "pool", name: b.PutPool.GetName(),
 			run:     func() (*pb.Response, error) { return m.putPool(key, b.PutPool) },

@@ -166,6 +166,9 @@ func (s *story) step(verb, name string) {
 	case "retention":
 		rule := s.m.Retention(s.shardID(name))
 		s.say("rule=%q age=%d", rule.GetName(), rule.GetMaxAgeMs())
+	case "version":
+		version, _ := strconv.Atoi(name)
+		s.version = uint8(version)
 	case "restore":
 		s.twin = nil
 		if err := s.m.Restored(s.m.TokenCeiling()); err != nil {
@@ -236,7 +239,7 @@ func (s *story) send(key uint64, body proto.Message) (response *pb.Response) {
 	if r.KeyId = key; s.options["key"] != "" {
 		r.KeyId = s.number("key")
 	}
-	r.Stamp = s.number("stamp")
+	r.Stamp, r.StampedByDoor = s.number("stamp"), s.options["door"] != ""
 	s.sent[s.options["as"]] = r
 	switch {
 	case s.options["lost"] != "":
@@ -294,10 +297,11 @@ func (s *story) otherBody(verb, name string) proto.Message {
 	case "revoke":
 		return &pb.RevokeRequest{Shard: name, Token: s.number("token")}
 	case "pool":
-		return &pb.PoolSpec{Name: name, Shards: uint32(s.number("shards")), Partitions: uint32(s.number("partitions")), Block: uint32(s.number("block")), MaxPerWorker: uint32(s.number("cap"))}
+		return &pb.PoolSpec{Name: name, Shards: uint32(s.number("shards")), Partitions: uint32(s.number("partitions")), Block: uint32(s.number("block")), MaxPerWorker: uint32(s.number("cap")),
+			Adopt: s.options["adopt"] != ""}
 	case "trim":
 		return &pb.TrimRequest{Shard: name, Before: s.number("before")}
-	case "rule":
+	case "rule": // a last star marks a prefix, and is not part of it
 		return &pb.RetentionRule{Name: strings.TrimSuffix(name, "*"), IsPrefix: strings.HasSuffix(name, "*"), MaxAgeMs: s.number("age")}
 	case "create-key":
 		return &pb.Key{Name: name, Role: pb.Role(pb.Role_value["ROLE_"+strings.ToUpper(s.options["role"])]), Prefix: s.options["prefix"], Hash: hash[:]}

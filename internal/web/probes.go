@@ -3,13 +3,11 @@ package web
 import (
 	"net/http"
 	"net/http/pprof"
-
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 // serveProbes adds what every kind of node shows of itself.
 func (c Config) serveProbes(mux *http.ServeMux, ready func() error) {
-	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
+	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, serveMetrics(c.Metrics)))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {

@@ -295,15 +295,17 @@ func (w *writer) flushPages() {
 
 func (w *writer) addEnded(ranges iter.Seq2[wire.Range, error]) error {
 	var last key
+	var lastEnd wire.Seq
 	for r, err := range ranges {
 		if err != nil {
 			return err
 		}
 		k := key{r.Shard, uint64(r.Token)}
-		if !last.less(k) {
+		// Entries of version 2 could record a block's token in pieces, each after the last: see state.numberParts.
+		if piece := k == last && r.First >= lastEnd; !last.less(k) && !piece {
 			return fmt.Errorf("token %d of stream %d cannot end after token %d of stream %d", r.Token, r.Shard, last.number, last.shard)
 		}
-		last = k
+		last, lastEnd = k, r.End
 		w.beginPage(k)
 		w.pages = varint.Append(w.pages, uint64(r.Shard-w.pageShard), uint64(r.Token))
 		if r.Saves > 0 {

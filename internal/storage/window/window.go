@@ -173,6 +173,6 @@ func sortedRanges(verdicts []*pb.Verdict) (ranges []wire.Range) {
 	for _, v := range verdicts {
 		ranges = slices.AppendSeq(ranges, Ranges(v))
 	}
-	slices.SortFunc(ranges, func(a, b wire.Range) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Token, b.Token)) })
+	slices.SortStableFunc(ranges, func(a, b wire.Range) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Token, b.Token)) })
 	return ranges
 }

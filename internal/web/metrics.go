@@ -1,0 +1,52 @@
+package web
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/driftproof/driftproof/internal/prefix"
+)
+
+// maxScrapes bounds the scrapes that are served at once.
+const maxScrapes = 4
+
+// serveMetrics shows each key the series that are within its prefix.
+func serveMetrics(all prometheus.Gatherer) http.Handler {
+	scrapes := make(chan struct{}, maxScrapes)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case scrapes <- struct{}{}:
+			defer func() { <-scrapes }()
+			promhttp.HandlerFor(within(prefix.Parse(keyOf(r.Context()).GetPrefix()), all), promhttp.HandlerOpts{}).ServeHTTP(w, r)
+		default:
+			http.Error(w, "too many scrapes are under way: try again", http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// within leaves out the series that name a worker, or a pool that the prefix does not cover. It adds one that says
+// whether it did, so that an alert can tell when the alerts on pools are blind.
+func within(reach prefix.Prefix, all prometheus.Gatherer) prometheus.GathererFunc {
+	beyond := func(l *dto.LabelPair) bool {
+		return l.GetName() == "worker" && reach.Stem != "" || l.GetName() == "pool" && !prefix.Covers(reach, l.GetValue()+"/")
+	}
+	return func() ([]*dto.MetricFamily, error) {
+		families, err := all.Gather()
+		var hidden float64
+		for _, f := range families {
+			before := len(f.Metric)
+			f.Metric = slices.DeleteFunc(f.Metric, func(m *dto.Metric) bool { return slices.ContainsFunc(m.GetLabel(), beyond) })
+			if len(f.Metric) < before {
+				hidden = 1
+			}
+		}
+		return append(slices.DeleteFunc(families, func(f *dto.MetricFamily) bool { return len(f.Metric) == 0 }), &dto.MetricFamily{
+			Name: new("driftproof_series_hidden"), Help: new("1 if the prefix of the scrape's key hides some pools or workers."),
+			Type: dto.MetricType_GAUGE.Enum(), Metric: []*dto.Metric{{Gauge: &dto.Gauge{Value: &hidden}}},
+		}), err
+	}
+}
