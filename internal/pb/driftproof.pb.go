@@ -302,6 +302,56 @@ func (Change_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{11, 0}
 }
 
+type SkipRequest_Trimmed int32
+
+const (
+	SkipRequest_TRIMMED_UNSPECIFIED SkipRequest_Trimmed = 0
+	// Go on past what has been trimmed so far, and stop at later trims. This also ends TRIMMED_ALWAYS.
+	SkipRequest_TRIMMED_SO_FAR SkipRequest_Trimmed = 1
+	SkipRequest_TRIMMED_ALWAYS SkipRequest_Trimmed = 2
+)
+
+// Enum value maps for SkipRequest_Trimmed.
+var (
+	SkipRequest_Trimmed_name = map[int32]string{
+		0: "TRIMMED_UNSPECIFIED",
+		1: "TRIMMED_SO_FAR",
+		2: "TRIMMED_ALWAYS",
+	}
+	SkipRequest_Trimmed_value = map[string]int32{
+		"TRIMMED_UNSPECIFIED": 0,
+		"TRIMMED_SO_FAR":      1,
+		"TRIMMED_ALWAYS":      2,
+	}
+)
+
+func (x SkipRequest_Trimmed) Enum() *SkipRequest_Trimmed {
+	p := new(SkipRequest_Trimmed)
+	*p = x
+	return p
+}
+
+func (x SkipRequest_Trimmed) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SkipRequest_Trimmed) Descriptor() protoreflect.EnumDescriptor {
+	return file_driftproof_v1_driftproof_proto_enumTypes[4].Descriptor()
+}
+
+func (SkipRequest_Trimmed) Type() protoreflect.EnumType {
+	return &file_driftproof_v1_driftproof_proto_enumTypes[4]
+}
+
+func (x SkipRequest_Trimmed) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SkipRequest_Trimmed.Descriptor instead.
+func (SkipRequest_Trimmed) EnumDescriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34, 0}
+}
+
 type ChangeSetsRequest_Action int32
 
 const (
@@ -361,11 +411,11 @@ func (x ChangeSetsRequest_Action) String() string {
 }
 
 func (ChangeSetsRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_driftproof_v1_driftproof_proto_enumTypes[4].Descriptor()
+	return file_driftproof_v1_driftproof_proto_enumTypes[5].Descriptor()
 }
 
 func (ChangeSetsRequest_Action) Type() protoreflect.EnumType {
-	return &file_driftproof_v1_driftproof_proto_enumTypes[4]
+	return &file_driftproof_v1_driftproof_proto_enumTypes[5]
 }
 
 func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
@@ -374,7 +424,7 @@ func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeSetsRequest_Action.Descriptor instead.
 func (ChangeSetsRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type MemberRequest_Action int32
@@ -418,11 +468,11 @@ func (x MemberRequest_Action) String() string {
 }
 
 func (MemberRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_driftproof_v1_driftproof_proto_enumTypes[5].Descriptor()
+	return file_driftproof_v1_driftproof_proto_enumTypes[6].Descriptor()
 }
 
 func (MemberRequest_Action) Type() protoreflect.EnumType {
-	return &file_driftproof_v1_driftproof_proto_enumTypes[5]
+	return &file_driftproof_v1_driftproof_proto_enumTypes[6]
 }
 
 func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
@@ -431,7 +481,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60, 0}
 }
 
 type Error struct {
@@ -2116,7 +2166,11 @@ type ShardInfo struct {
 	Waiters uint32 `protobuf:"varint,9,opt,name=waiters,proto3" json:"waiters,omitempty"`
 	Pool    string `protobuf:"bytes,10,opt,name=pool,proto3" json:"pool,omitempty"`
 	// Service time until the holder's session ends unless it is renewed.
-	ExpiresInMs   uint32 `protobuf:"varint,11,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
+	ExpiresInMs uint32 `protobuf:"varint,11,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
+	// For a share of a consumer group: the age, in service time, of its saved position.
+	LagMs *uint64 `protobuf:"varint,30,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	// For a block: the service time since its cursor was last stored, or else since it was created.
+	CursorAgeMs   *uint64 `protobuf:"varint,31,opt,name=cursor_age_ms,json=cursorAgeMs,proto3,oneof" json:"cursor_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2224,6 +2278,20 @@ func (x *ShardInfo) GetPool() string {
 func (x *ShardInfo) GetExpiresInMs() uint32 {
 	if x != nil {
 		return x.ExpiresInMs
+	}
+	return 0
+}
+
+func (x *ShardInfo) GetLagMs() uint64 {
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
+	}
+	return 0
+}
+
+func (x *ShardInfo) GetCursorAgeMs() uint64 {
+	if x != nil && x.CursorAgeMs != nil {
+		return *x.CursorAgeMs
 	}
 	return 0
 }
@@ -2649,6 +2717,225 @@ func (x *SetPoolStateRequest) GetState() PoolState {
 	return PoolState_POOL_STATE_UNSPECIFIED
 }
 
+type SeekRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A consumer group, one of its shares ("billing/3"), or a block ("scans/block/3") or other shard.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Types that are valid to be assigned to To:
+	//
+	//	*SeekRequest_Start
+	//	*SeekRequest_SinceUnixMs
+	//	*SeekRequest_Now
+	//	*SeekRequest_Cursor
+	To            isSeekRequest_To `protobuf_oneof:"to"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeekRequest) Reset() {
+	*x = SeekRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeekRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeekRequest) ProtoMessage() {}
+
+func (x *SeekRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeekRequest.ProtoReflect.Descriptor instead.
+func (*SeekRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SeekRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SeekRequest) GetTo() isSeekRequest_To {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *SeekRequest) GetStart() *Done {
+	if x != nil {
+		if x, ok := x.To.(*SeekRequest_Start); ok {
+			return x.Start
+		}
+	}
+	return nil
+}
+
+func (x *SeekRequest) GetSinceUnixMs() int64 {
+	if x != nil {
+		if x, ok := x.To.(*SeekRequest_SinceUnixMs); ok {
+			return x.SinceUnixMs
+		}
+	}
+	return 0
+}
+
+func (x *SeekRequest) GetNow() *Done {
+	if x != nil {
+		if x, ok := x.To.(*SeekRequest_Now); ok {
+			return x.Now
+		}
+	}
+	return nil
+}
+
+func (x *SeekRequest) GetCursor() []byte {
+	if x != nil {
+		if x, ok := x.To.(*SeekRequest_Cursor); ok {
+			return x.Cursor
+		}
+	}
+	return nil
+}
+
+type isSeekRequest_To interface {
+	isSeekRequest_To()
+}
+
+type SeekRequest_Start struct {
+	// The oldest kept event. A block or other shard is left with no cursor.
+	Start *Done `protobuf:"bytes,2,opt,name=start,proto3,oneof"`
+}
+
+type SeekRequest_SinceUnixMs struct {
+	// For a group or a share: the first event labelled with this time or a later one.
+	SinceUnixMs int64 `protobuf:"varint,3,opt,name=since_unix_ms,json=sinceUnixMs,proto3,oneof"`
+}
+
+type SeekRequest_Now struct {
+	// For a group or a share: the events that follow this command.
+	Now *Done `protobuf:"bytes,4,opt,name=now,proto3,oneof"`
+}
+
+type SeekRequest_Cursor struct {
+	// For a block or other shard: a position in its source.
+	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3,oneof"`
+}
+
+func (*SeekRequest_Start) isSeekRequest_To() {}
+
+func (*SeekRequest_SinceUnixMs) isSeekRequest_To() {}
+
+func (*SeekRequest_Now) isSeekRequest_To() {}
+
+func (*SeekRequest_Cursor) isSeekRequest_To() {}
+
+// SkipRequest applies to consumers that keep their own positions too. They see what they skip in a page's `missed`.
+type SkipRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Types that are valid to be assigned to What:
+	//
+	//	*SkipRequest_Event_
+	//	*SkipRequest_Trimmed_
+	What          isSkipRequest_What `protobuf_oneof:"what"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkipRequest) Reset() {
+	*x = SkipRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipRequest) ProtoMessage() {}
+
+func (x *SkipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
+func (*SkipRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SkipRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *SkipRequest) GetWhat() isSkipRequest_What {
+	if x != nil {
+		return x.What
+	}
+	return nil
+}
+
+func (x *SkipRequest) GetEvent() *SkipRequest_Event {
+	if x != nil {
+		if x, ok := x.What.(*SkipRequest_Event_); ok {
+			return x.Event
+		}
+	}
+	return nil
+}
+
+func (x *SkipRequest) GetTrimmed() SkipRequest_Trimmed {
+	if x != nil {
+		if x, ok := x.What.(*SkipRequest_Trimmed_); ok {
+			return x.Trimmed
+		}
+	}
+	return SkipRequest_TRIMMED_UNSPECIFIED
+}
+
+type isSkipRequest_What interface {
+	isSkipRequest_What()
+}
+
+type SkipRequest_Event_ struct {
+	// The group's pages leave this event out. A group remembers the latest 256, until a Seek of the whole group.
+	Event *SkipRequest_Event `protobuf:"bytes,2,opt,name=event,proto3,oneof"`
+}
+
+type SkipRequest_Trimmed_ struct {
+	Trimmed SkipRequest_Trimmed `protobuf:"varint,3,opt,name=trimmed,proto3,enum=driftproof.v1.SkipRequest_Trimmed,oneof"`
+}
+
+func (*SkipRequest_Event_) isSkipRequest_What() {}
+
+func (*SkipRequest_Trimmed_) isSkipRequest_What() {}
+
 type ListPoolsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for every pool.
@@ -2659,7 +2946,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2958,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2971,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -2707,14 +2994,18 @@ type PoolInfo struct {
 	// Workers that are dealt nothing for now, because their handlers fail or because they may be crashing in a loop.
 	OnProbation uint32 `protobuf:"varint,9,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
 	// For a consumer group: the age, in service time, of the oldest position that its shares have saved.
-	LagMs         uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// For a pool with partitions: the greatest cursor_age_ms among its blocks.
+	CursorAgeMs uint64 `protobuf:"varint,30,opt,name=cursor_age_ms,json=cursorAgeMs,proto3" json:"cursor_age_ms,omitempty"`
+	// The consumer group always goes on past trimmed events.
+	SkipsTrimmed  bool `protobuf:"varint,31,opt,name=skips_trimmed,json=skipsTrimmed,proto3" json:"skips_trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +3017,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +3030,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -2812,6 +3103,20 @@ func (x *PoolInfo) GetLagMs() uint64 {
 	return 0
 }
 
+func (x *PoolInfo) GetCursorAgeMs() uint64 {
+	if x != nil {
+		return x.CursorAgeMs
+	}
+	return 0
+}
+
+func (x *PoolInfo) GetSkipsTrimmed() bool {
+	if x != nil {
+		return x.SkipsTrimmed
+	}
+	return false
+}
+
 type ListPoolsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pools         []*PoolInfo            `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
@@ -2821,7 +3126,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3138,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3151,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -2869,7 +3174,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3186,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3199,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -2944,7 +3249,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3261,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3274,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -3034,7 +3339,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3351,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3364,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -3099,14 +3404,20 @@ type FeedRequest struct {
 	SkipTrimmed bool `protobuf:"varint,7,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
 	// Read share `part` of this consumer group, which supplies prefix, parts and from_now. It takes a key that
 	// may join the group, whether or not the key reaches the streams.
-	Group         string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	// A page holds at most this many events. With 0, a share that is held gets pages that its holder can
+	// handle in about a third of its lease, judging by how soon it came back with the last page's position.
+	Limit uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Split the streams as positions of format version 1 do. Those are refused without it, and all others with it,
+	// since shares that are split in different ways skip streams. Give all parts of a feed the same value.
+	BlockSplit    bool `protobuf:"varint,10,opt,name=block_split,json=blockSplit,proto3" json:"block_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3429,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3442,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -3190,6 +3501,20 @@ func (x *FeedRequest) GetGroup() string {
 	return ""
 }
 
+func (x *FeedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetBlockSplit() bool {
+	if x != nil {
+		return x.BlockSplit
+	}
+	return false
+}
+
 // StreamEvents are consecutive events of one stream.
 type StreamEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3201,7 +3526,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3538,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3551,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -3252,15 +3577,17 @@ type FeedResponse struct {
 	CaughtUp bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// How far the position is behind, in service time.
 	LagMs uint64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	// With skip_trimmed: streams with events that were trimmed before the feed reached them. Only these can have a gap.
-	Missed        []*MissedEvents `protobuf:"bytes,5,rep,name=missed,proto3" json:"missed,omitempty"`
+	// With skip_trimmed, or after a Skip: streams with events that the feed passed over. Only these can have a gap.
+	Missed []*MissedEvents `protobuf:"bytes,5,rep,name=missed,proto3" json:"missed,omitempty"`
+	// Only in the native protocol, whose clients fail on `missed` by themselves: the part of that list which a Skip allows.
+	Skipped       []*MissedEvents `protobuf:"bytes,6,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3599,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3612,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -3323,6 +3650,13 @@ func (x *FeedResponse) GetMissed() []*MissedEvents {
 	return nil
 }
 
+func (x *FeedResponse) GetSkipped() []*MissedEvents {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
 // MissedEvents says that a feed passed over trimmed events of a stream, all with numbers below `before`.
 type MissedEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3334,7 +3668,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3680,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3693,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -3387,7 +3721,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3733,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3746,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -3444,7 +3778,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3790,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3803,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -3508,7 +3842,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3854,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3867,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 type ListRetentionResponse struct {
@@ -3545,7 +3879,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3891,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3904,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -3598,7 +3932,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3944,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3957,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Key) GetId() uint64 {
@@ -3670,7 +4004,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +4016,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +4029,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -3716,7 +4050,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +4062,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +4075,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -3767,7 +4101,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +4113,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +4126,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -3813,7 +4147,7 @@ type StorageNode struct {
 
 func (x *StorageNode) Reset() {
 	*x = StorageNode{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +4159,7 @@ func (x *StorageNode) String() string {
 func (*StorageNode) ProtoMessage() {}
 
 func (x *StorageNode) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +4172,7 @@ func (x *StorageNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
 func (*StorageNode) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StorageNode) GetId() uint64 {
@@ -3871,7 +4205,7 @@ type StorageNodeStatus struct {
 
 func (x *StorageNodeStatus) Reset() {
 	*x = StorageNodeStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +4217,7 @@ func (x *StorageNodeStatus) String() string {
 func (*StorageNodeStatus) ProtoMessage() {}
 
 func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4230,7 @@ func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNodeStatus.ProtoReflect.Descriptor instead.
 func (*StorageNodeStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StorageNodeStatus) GetNode() *StorageNode {
@@ -3961,7 +4295,7 @@ type StorageSet struct {
 
 func (x *StorageSet) Reset() {
 	*x = StorageSet{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4307,7 @@ func (x *StorageSet) String() string {
 func (*StorageSet) ProtoMessage() {}
 
 func (x *StorageSet) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4320,7 @@ func (x *StorageSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSet.ProtoReflect.Descriptor instead.
 func (*StorageSet) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StorageSet) GetId() uint32 {
@@ -4046,7 +4380,7 @@ type ListSetsRequest struct {
 
 func (x *ListSetsRequest) Reset() {
 	*x = ListSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4392,7 @@ func (x *ListSetsRequest) String() string {
 func (*ListSetsRequest) ProtoMessage() {}
 
 func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4405,7 @@ func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
 }
 
 type ListSetsResponse struct {
@@ -4083,7 +4417,7 @@ type ListSetsResponse struct {
 
 func (x *ListSetsResponse) Reset() {
 	*x = ListSetsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4429,7 @@ func (x *ListSetsResponse) String() string {
 func (*ListSetsResponse) ProtoMessage() {}
 
 func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4442,7 @@ func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListSetsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListSetsResponse) GetSets() []*StorageSet {
@@ -4132,7 +4466,7 @@ type ChangeSetsRequest struct {
 
 func (x *ChangeSetsRequest) Reset() {
 	*x = ChangeSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4478,7 @@ func (x *ChangeSetsRequest) String() string {
 func (*ChangeSetsRequest) ProtoMessage() {}
 
 func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4491,7 @@ func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSetsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ChangeSetsRequest) GetAction() ChangeSetsRequest_Action {
@@ -4200,7 +4534,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4546,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4559,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Member) GetId() uint64 {
@@ -4266,7 +4600,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4612,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4625,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -4316,7 +4650,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4662,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4675,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
 }
 
 type ActivityRequest struct {
@@ -4352,7 +4686,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4364,7 +4698,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4377,7 +4711,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -4397,7 +4731,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4743,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4756,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -4482,7 +4816,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4828,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4841,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -4611,7 +4945,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4957,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4970,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -4739,7 +5073,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +5085,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +5098,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
 }
 
 type GetErasureRequest struct {
@@ -4775,7 +5109,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +5121,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +5134,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -4818,7 +5152,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +5164,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +5177,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -4867,6 +5201,58 @@ func (x *Erasure) GetWaiting() []string {
 	return nil
 }
 
+type SkipRequest_Event struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkipRequest_Event) Reset() {
+	*x = SkipRequest_Event{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipRequest_Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipRequest_Event) ProtoMessage() {}
+
+func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipRequest_Event.ProtoReflect.Descriptor instead.
+func (*SkipRequest_Event) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34, 0}
+}
+
+func (x *SkipRequest_Event) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *SkipRequest_Event) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 type ActivityResponse_HotShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -4878,7 +5264,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +5276,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +5289,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -4931,7 +5317,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5329,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5342,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -5109,7 +5495,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vknown_token\x18\x03 \x01(\x04R\n" +
 	"knownToken\x12\x1d\n" +
 	"\n" +
-	"known_held\x18\x04 \x01(\bR\tknownHeld\"\x92\x02\n" +
+	"known_held\x18\x04 \x01(\bR\tknownHeld\"\xf4\x02\n" +
 	"\tShardInfo\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x12\n" +
@@ -5122,7 +5508,11 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\awaiters\x18\t \x01(\rR\awaiters\x12\x12\n" +
 	"\x04pool\x18\n" +
 	" \x01(\tR\x04pool\x12\"\n" +
-	"\rexpires_in_ms\x18\v \x01(\rR\vexpiresInMs\"U\n" +
+	"\rexpires_in_ms\x18\v \x01(\rR\vexpiresInMs\x12\x1a\n" +
+	"\x06lag_ms\x18\x1e \x01(\x04H\x00R\x05lagMs\x88\x01\x01\x12'\n" +
+	"\rcursor_age_ms\x18\x1f \x01(\x04H\x01R\vcursorAgeMs\x88\x01\x01B\t\n" +
+	"\a_lag_msB\x10\n" +
+	"\x0e_cursor_age_ms\"U\n" +
 	"\x11ListShardsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x14\n" +
@@ -5150,9 +5540,28 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bfrom_now\x18\x02 \x01(\bR\afromNow\"Y\n" +
 	"\x13SetPoolStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\"&\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\"\xbd\x01\n" +
+	"\vSeekRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
+	"\x05start\x18\x02 \x01(\v2\x13.driftproof.v1.DoneH\x00R\x05start\x12$\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03H\x00R\vsinceUnixMs\x12'\n" +
+	"\x03now\x18\x04 \x01(\v2\x13.driftproof.v1.DoneH\x00R\x03now\x12\x18\n" +
+	"\x06cursor\x18\x05 \x01(\fH\x00R\x06cursorB\x04\n" +
+	"\x02to\"\xa2\x02\n" +
+	"\vSkipRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x128\n" +
+	"\x05event\x18\x02 \x01(\v2 .driftproof.v1.SkipRequest.EventH\x00R\x05event\x12>\n" +
+	"\atrimmed\x18\x03 \x01(\x0e2\".driftproof.v1.SkipRequest.TrimmedH\x00R\atrimmed\x1a/\n" +
+	"\x05Event\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"J\n" +
+	"\aTrimmed\x12\x17\n" +
+	"\x13TRIMMED_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eTRIMMED_SO_FAR\x10\x01\x12\x12\n" +
+	"\x0eTRIMMED_ALWAYS\x10\x02B\x06\n" +
+	"\x04what\"&\n" +
 	"\x10ListPoolsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xd7\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa0\x03\n" +
 	"\bPoolInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.driftproof.v1.PoolSpecR\x04spec\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x12\n" +
@@ -5164,7 +5573,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\x12!\n" +
 	"\fon_probation\x18\t \x01(\rR\vonProbation\x12\x15\n" +
 	"\x06lag_ms\x18\n" +
-	" \x01(\x04R\x05lagMs\"B\n" +
+	" \x01(\x04R\x05lagMs\x12\"\n" +
+	"\rcursor_age_ms\x18\x1e \x01(\x04R\vcursorAgeMs\x12#\n" +
+	"\rskips_trimmed\x18\x1f \x01(\bR\fskipsTrimmed\"B\n" +
 	"\x11ListPoolsResponse\x12-\n" +
 	"\x05pools\x18\x01 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\"e\n" +
 	"\x05Event\x12\x10\n" +
@@ -5184,7 +5595,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fReadResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.driftproof.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\xd8\x01\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\x8f\x02\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x19\n" +
@@ -5193,16 +5604,21 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12!\n" +
 	"\fskip_trimmed\x18\a \x01(\bR\vskipTrimmed\x12\x14\n" +
-	"\x05group\x18\b \x01(\tR\x05group\"R\n" +
+	"\x05group\x18\b \x01(\tR\x05group\x12\x14\n" +
+	"\x05limit\x18\t \x01(\rR\x05limit\x12\x1f\n" +
+	"\vblock_split\x18\n" +
+	" \x01(\bR\n" +
+	"blockSplit\"R\n" +
 	"\fStreamEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12,\n" +
-	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\xca\x01\n" +
+	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\x81\x02\n" +
 	"\fFeedResponse\x125\n" +
 	"\astreams\x18\x01 \x03(\v2\x1b.driftproof.v1.StreamEventsR\astreams\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x15\n" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x123\n" +
-	"\x06missed\x18\x05 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x06missed\"<\n" +
+	"\x06missed\x18\x05 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x06missed\x125\n" +
+	"\askipped\x18\x06 \x03(\v2\x1b.driftproof.v1.MissedEventsR\askipped\"<\n" +
 	"\fMissedEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\";\n" +
@@ -5368,7 +5784,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xa0\x11\n" +
+	"ROLE_ADMIN\x10\x032\x92\x12\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -5394,7 +5810,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bActivity\x12\x1e.driftproof.v1.ActivityRequest\x1a\x1f.driftproof.v1.ActivityResponse\x12B\n" +
 	"\x05Stamp\x12\x1b.driftproof.v1.StampRequest\x1a\x1c.driftproof.v1.StampResponse\x12D\n" +
 	"\aPutPool\x12\x17.driftproof.v1.PoolSpec\x1a .driftproof.v1.ListPoolsResponse\x12T\n" +
-	"\fSetPoolState\x12\".driftproof.v1.SetPoolStateRequest\x1a .driftproof.v1.ListPoolsResponse\x12;\n" +
+	"\fSetPoolState\x12\".driftproof.v1.SetPoolStateRequest\x1a .driftproof.v1.ListPoolsResponse\x127\n" +
+	"\x04Seek\x12\x1a.driftproof.v1.SeekRequest\x1a\x13.driftproof.v1.Done\x127\n" +
+	"\x04Skip\x12\x1a.driftproof.v1.SkipRequest\x1a\x13.driftproof.v1.Done\x12;\n" +
 	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
 	"\x04Trim\x12\x1a.driftproof.v1.TrimRequest\x1a\x18.driftproof.v1.ShardInfo\x12A\n" +
 	"\fPutRetention\x12\x1c.driftproof.v1.RetentionRule\x1a\x13.driftproof.v1.Done\x12Z\n" +
@@ -5418,199 +5836,212 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 	return file_driftproof_v1_driftproof_proto_rawDescData
 }
 
-var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
 	(Role)(0),                         // 2: driftproof.v1.Role
 	(Change_Kind)(0),                  // 3: driftproof.v1.Change.Kind
-	(ChangeSetsRequest_Action)(0),     // 4: driftproof.v1.ChangeSetsRequest.Action
-	(MemberRequest_Action)(0),         // 5: driftproof.v1.MemberRequest.Action
-	(*Error)(nil),                     // 6: driftproof.v1.Error
-	(*Done)(nil),                      // 7: driftproof.v1.Done
-	(*Session)(nil),                   // 8: driftproof.v1.Session
-	(*OpenSessionRequest)(nil),        // 9: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),              // 10: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),       // 11: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),            // 12: driftproof.v1.AcquireRequest
-	(*LeaseRef)(nil),                  // 13: driftproof.v1.LeaseRef
-	(*ReleaseRequest)(nil),            // 14: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),           // 15: driftproof.v1.JoinPoolRequest
-	(*ChangesRequest)(nil),            // 16: driftproof.v1.ChangesRequest
-	(*Change)(nil),                    // 17: driftproof.v1.Change
-	(*SessionUpdate)(nil),             // 18: driftproof.v1.SessionUpdate
-	(*AppendRequest)(nil),             // 19: driftproof.v1.AppendRequest
-	(*Part)(nil),                      // 20: driftproof.v1.Part
-	(*AppendResponse)(nil),            // 21: driftproof.v1.AppendResponse
-	(*Batch)(nil),                     // 22: driftproof.v1.Batch
-	(*AppendManyRequest)(nil),         // 23: driftproof.v1.AppendManyRequest
-	(*AppendManyResponse)(nil),        // 24: driftproof.v1.AppendManyResponse
-	(*BatchFailure)(nil),              // 25: driftproof.v1.BatchFailure
-	(*SettleRequest)(nil),             // 26: driftproof.v1.SettleRequest
-	(*Settlement)(nil),                // 27: driftproof.v1.Settlement
-	(*SettleResponse)(nil),            // 28: driftproof.v1.SettleResponse
-	(*RevokeRequest)(nil),             // 29: driftproof.v1.RevokeRequest
-	(*DescribeRequest)(nil),           // 30: driftproof.v1.DescribeRequest
-	(*ShardInfo)(nil),                 // 31: driftproof.v1.ShardInfo
-	(*ListShardsRequest)(nil),         // 32: driftproof.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 33: driftproof.v1.ListShardsResponse
-	(*StampRequest)(nil),              // 34: driftproof.v1.StampRequest
-	(*StampResponse)(nil),             // 35: driftproof.v1.StampResponse
-	(*PoolSpec)(nil),                  // 36: driftproof.v1.PoolSpec
-	(*GroupSpec)(nil),                 // 37: driftproof.v1.GroupSpec
-	(*SetPoolStateRequest)(nil),       // 38: driftproof.v1.SetPoolStateRequest
-	(*ListPoolsRequest)(nil),          // 39: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),                  // 40: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 41: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 42: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 43: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 44: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 45: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 46: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 47: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 48: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 49: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 50: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 51: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 52: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 53: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 54: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 55: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 56: driftproof.v1.ListKeysResponse
-	(*StorageNode)(nil),               // 57: driftproof.v1.StorageNode
-	(*StorageNodeStatus)(nil),         // 58: driftproof.v1.StorageNodeStatus
-	(*StorageSet)(nil),                // 59: driftproof.v1.StorageSet
-	(*ListSetsRequest)(nil),           // 60: driftproof.v1.ListSetsRequest
-	(*ListSetsResponse)(nil),          // 61: driftproof.v1.ListSetsResponse
-	(*ChangeSetsRequest)(nil),         // 62: driftproof.v1.ChangeSetsRequest
-	(*Member)(nil),                    // 63: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 64: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),             // 65: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 66: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 67: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 68: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 69: driftproof.v1.ClusterStatus
-	(*EraseRequest)(nil),              // 70: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 71: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 72: driftproof.v1.Erasure
-	(*ActivityResponse_HotShard)(nil), // 73: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 74: driftproof.v1.ActivityResponse.OddClock
+	(SkipRequest_Trimmed)(0),          // 4: driftproof.v1.SkipRequest.Trimmed
+	(ChangeSetsRequest_Action)(0),     // 5: driftproof.v1.ChangeSetsRequest.Action
+	(MemberRequest_Action)(0),         // 6: driftproof.v1.MemberRequest.Action
+	(*Error)(nil),                     // 7: driftproof.v1.Error
+	(*Done)(nil),                      // 8: driftproof.v1.Done
+	(*Session)(nil),                   // 9: driftproof.v1.Session
+	(*OpenSessionRequest)(nil),        // 10: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),              // 11: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),       // 12: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),            // 13: driftproof.v1.AcquireRequest
+	(*LeaseRef)(nil),                  // 14: driftproof.v1.LeaseRef
+	(*ReleaseRequest)(nil),            // 15: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),           // 16: driftproof.v1.JoinPoolRequest
+	(*ChangesRequest)(nil),            // 17: driftproof.v1.ChangesRequest
+	(*Change)(nil),                    // 18: driftproof.v1.Change
+	(*SessionUpdate)(nil),             // 19: driftproof.v1.SessionUpdate
+	(*AppendRequest)(nil),             // 20: driftproof.v1.AppendRequest
+	(*Part)(nil),                      // 21: driftproof.v1.Part
+	(*AppendResponse)(nil),            // 22: driftproof.v1.AppendResponse
+	(*Batch)(nil),                     // 23: driftproof.v1.Batch
+	(*AppendManyRequest)(nil),         // 24: driftproof.v1.AppendManyRequest
+	(*AppendManyResponse)(nil),        // 25: driftproof.v1.AppendManyResponse
+	(*BatchFailure)(nil),              // 26: driftproof.v1.BatchFailure
+	(*SettleRequest)(nil),             // 27: driftproof.v1.SettleRequest
+	(*Settlement)(nil),                // 28: driftproof.v1.Settlement
+	(*SettleResponse)(nil),            // 29: driftproof.v1.SettleResponse
+	(*RevokeRequest)(nil),             // 30: driftproof.v1.RevokeRequest
+	(*DescribeRequest)(nil),           // 31: driftproof.v1.DescribeRequest
+	(*ShardInfo)(nil),                 // 32: driftproof.v1.ShardInfo
+	(*ListShardsRequest)(nil),         // 33: driftproof.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 34: driftproof.v1.ListShardsResponse
+	(*StampRequest)(nil),              // 35: driftproof.v1.StampRequest
+	(*StampResponse)(nil),             // 36: driftproof.v1.StampResponse
+	(*PoolSpec)(nil),                  // 37: driftproof.v1.PoolSpec
+	(*GroupSpec)(nil),                 // 38: driftproof.v1.GroupSpec
+	(*SetPoolStateRequest)(nil),       // 39: driftproof.v1.SetPoolStateRequest
+	(*SeekRequest)(nil),               // 40: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),               // 41: driftproof.v1.SkipRequest
+	(*ListPoolsRequest)(nil),          // 42: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),                  // 43: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 44: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 45: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 46: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 47: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 48: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 49: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 50: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 51: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 52: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 53: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 54: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 55: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 56: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 57: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 58: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 59: driftproof.v1.ListKeysResponse
+	(*StorageNode)(nil),               // 60: driftproof.v1.StorageNode
+	(*StorageNodeStatus)(nil),         // 61: driftproof.v1.StorageNodeStatus
+	(*StorageSet)(nil),                // 62: driftproof.v1.StorageSet
+	(*ListSetsRequest)(nil),           // 63: driftproof.v1.ListSetsRequest
+	(*ListSetsResponse)(nil),          // 64: driftproof.v1.ListSetsResponse
+	(*ChangeSetsRequest)(nil),         // 65: driftproof.v1.ChangeSetsRequest
+	(*Member)(nil),                    // 66: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 67: driftproof.v1.MemberRequest
+	(*StatusRequest)(nil),             // 68: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 69: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 70: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 71: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 72: driftproof.v1.ClusterStatus
+	(*EraseRequest)(nil),              // 73: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 74: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 75: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 76: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 77: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 78: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
-	8,  // 1: driftproof.v1.RenewRequest.session:type_name -> driftproof.v1.Session
-	8,  // 2: driftproof.v1.CloseSessionRequest.session:type_name -> driftproof.v1.Session
-	8,  // 3: driftproof.v1.AcquireRequest.session:type_name -> driftproof.v1.Session
-	8,  // 4: driftproof.v1.ReleaseRequest.session:type_name -> driftproof.v1.Session
-	13, // 5: driftproof.v1.ReleaseRequest.leases:type_name -> driftproof.v1.LeaseRef
-	8,  // 6: driftproof.v1.JoinPoolRequest.session:type_name -> driftproof.v1.Session
-	8,  // 7: driftproof.v1.ChangesRequest.session:type_name -> driftproof.v1.Session
+	9,  // 1: driftproof.v1.RenewRequest.session:type_name -> driftproof.v1.Session
+	9,  // 2: driftproof.v1.CloseSessionRequest.session:type_name -> driftproof.v1.Session
+	9,  // 3: driftproof.v1.AcquireRequest.session:type_name -> driftproof.v1.Session
+	9,  // 4: driftproof.v1.ReleaseRequest.session:type_name -> driftproof.v1.Session
+	14, // 5: driftproof.v1.ReleaseRequest.leases:type_name -> driftproof.v1.LeaseRef
+	9,  // 6: driftproof.v1.JoinPoolRequest.session:type_name -> driftproof.v1.Session
+	9,  // 7: driftproof.v1.ChangesRequest.session:type_name -> driftproof.v1.Session
 	3,  // 8: driftproof.v1.Change.kind:type_name -> driftproof.v1.Change.Kind
-	6,  // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
-	8,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
-	17, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
-	8,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
-	20, // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
-	20, // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
-	8,  // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
-	22, // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
-	25, // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
-	6,  // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
-	13, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
-	27, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
-	31, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	37, // 22: driftproof.v1.PoolSpec.group:type_name -> driftproof.v1.GroupSpec
+	7,  // 9: driftproof.v1.Change.error:type_name -> driftproof.v1.Error
+	9,  // 10: driftproof.v1.SessionUpdate.session:type_name -> driftproof.v1.Session
+	18, // 11: driftproof.v1.SessionUpdate.changes:type_name -> driftproof.v1.Change
+	9,  // 12: driftproof.v1.AppendRequest.session:type_name -> driftproof.v1.Session
+	21, // 13: driftproof.v1.AppendRequest.parts:type_name -> driftproof.v1.Part
+	21, // 14: driftproof.v1.Batch.parts:type_name -> driftproof.v1.Part
+	9,  // 15: driftproof.v1.AppendManyRequest.session:type_name -> driftproof.v1.Session
+	23, // 16: driftproof.v1.AppendManyRequest.batches:type_name -> driftproof.v1.Batch
+	26, // 17: driftproof.v1.AppendManyResponse.failures:type_name -> driftproof.v1.BatchFailure
+	7,  // 18: driftproof.v1.BatchFailure.error:type_name -> driftproof.v1.Error
+	14, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
+	28, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
+	32, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
+	38, // 22: driftproof.v1.PoolSpec.group:type_name -> driftproof.v1.GroupSpec
 	1,  // 23: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
-	36, // 24: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	1,  // 25: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
-	40, // 26: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	42, // 27: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	42, // 28: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	46, // 29: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	48, // 30: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	50, // 31: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	2,  // 32: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	53, // 33: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	57, // 34: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
-	58, // 35: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	48, // 36: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
-	59, // 37: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
-	4,  // 38: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	57, // 39: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
-	5,  // 40: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	63, // 41: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	73, // 42: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	74, // 43: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	40, // 44: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	63, // 45: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	68, // 46: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	59, // 47: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	9,  // 48: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	10, // 49: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	11, // 50: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	12, // 51: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	14, // 52: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	15, // 53: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	16, // 54: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	19, // 55: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	23, // 56: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	23, // 57: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	26, // 58: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	43, // 59: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	43, // 60: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	45, // 61: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	30, // 62: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	32, // 63: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	39, // 64: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	65, // 65: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	66, // 66: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	34, // 67: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	36, // 68: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	38, // 69: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	29, // 70: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	49, // 71: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	50, // 72: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	51, // 73: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	70, // 74: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	71, // 75: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	60, // 76: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	62, // 77: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	18, // 78: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	18, // 79: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	7,  // 80: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	18, // 81: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	18, // 82: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	18, // 83: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	18, // 84: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	21, // 85: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	24, // 86: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	24, // 87: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	28, // 88: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	44, // 89: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	44, // 90: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	47, // 91: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	31, // 92: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	33, // 93: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	41, // 94: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	69, // 95: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	67, // 96: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	35, // 97: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	41, // 98: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	41, // 99: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	7,  // 100: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	31, // 101: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	7,  // 102: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	52, // 103: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	72, // 104: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	72, // 105: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	61, // 106: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	59, // 107: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	78, // [78:108] is the sub-list for method output_type
-	48, // [48:78] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	8,  // 24: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
+	8,  // 25: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
+	76, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	4,  // 27: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
+	37, // 28: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	1,  // 29: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
+	43, // 30: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	45, // 31: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	45, // 32: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	49, // 33: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	51, // 34: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	51, // 35: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
+	53, // 36: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	2,  // 37: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	56, // 38: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	60, // 39: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	61, // 40: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	51, // 41: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
+	62, // 42: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	5,  // 43: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	60, // 44: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	6,  // 45: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	66, // 46: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	77, // 47: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	78, // 48: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	43, // 49: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	66, // 50: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	71, // 51: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	62, // 52: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	10, // 53: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 54: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 55: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 56: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 57: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 58: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 59: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 60: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 61: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 62: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 63: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	46, // 64: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	46, // 65: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	48, // 66: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 67: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 68: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	42, // 69: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	68, // 70: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	69, // 71: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	35, // 72: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	37, // 73: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	39, // 74: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	40, // 75: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	41, // 76: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 77: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	52, // 78: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	53, // 79: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	54, // 80: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	73, // 81: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	74, // 82: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	63, // 83: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	65, // 84: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	19, // 85: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 86: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 87: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 88: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 89: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 90: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 91: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 92: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 93: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 94: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 95: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	47, // 96: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	47, // 97: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	50, // 98: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 99: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 100: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	44, // 101: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	72, // 102: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	70, // 103: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	36, // 104: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	44, // 105: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	44, // 106: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 107: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 108: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 109: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 110: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 111: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	55, // 112: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	75, // 113: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	75, // 114: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	64, // 115: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	62, // 116: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	85, // [85:117] is the sub-list for method output_type
+	53, // [53:85] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -5621,14 +6052,25 @@ func file_driftproof_v1_driftproof_proto_init() {
 	file_driftproof_v1_driftproof_proto_msgTypes[13].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[56].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[33].OneofWrappers = []any{
+		(*SeekRequest_Start)(nil),
+		(*SeekRequest_SinceUnixMs)(nil),
+		(*SeekRequest_Now)(nil),
+		(*SeekRequest_Cursor)(nil),
+	}
+	file_driftproof_v1_driftproof_proto_msgTypes[34].OneofWrappers = []any{
+		(*SkipRequest_Event_)(nil),
+		(*SkipRequest_Trimmed_)(nil),
+	}
+	file_driftproof_v1_driftproof_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   69,
+			NumEnums:      7,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

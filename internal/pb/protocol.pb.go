@@ -216,6 +216,8 @@ type Request struct {
 	//	*Request_Revoke
 	//	*Request_PutPool
 	//	*Request_SetPoolState
+	//	*Request_Seek
+	//	*Request_Skip
 	//	*Request_Trim
 	//	*Request_PutRetention
 	//	*Request_CreateKey
@@ -416,6 +418,24 @@ func (x *Request) GetSetPoolState() *SetPoolStateRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_SetPoolState); ok {
 			return x.SetPoolState
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSeek() *SeekRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Seek); ok {
+			return x.Seek
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSkip() *SkipRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Skip); ok {
+			return x.Skip
 		}
 	}
 	return nil
@@ -759,6 +779,14 @@ type Request_SetPoolState struct {
 	SetPoolState *SetPoolStateRequest `protobuf:"bytes,150,opt,name=set_pool_state,json=setPoolState,proto3,oneof"` // pools
 }
 
+type Request_Seek struct {
+	Seek *SeekRequest `protobuf:"bytes,170,opt,name=seek,proto3,oneof"` // no body
+}
+
+type Request_Skip struct {
+	Skip *SkipRequest `protobuf:"bytes,171,opt,name=skip,proto3,oneof"` // no body
+}
+
 type Request_Trim struct {
 	Trim *TrimRequest `protobuf:"bytes,11,opt,name=trim,proto3,oneof"` // shard
 }
@@ -911,6 +939,10 @@ func (*Request_Revoke) isRequest_Body() {}
 func (*Request_PutPool) isRequest_Body() {}
 
 func (*Request_SetPoolState) isRequest_Body() {}
+
+func (*Request_Seek) isRequest_Body() {}
+
+func (*Request_Skip) isRequest_Body() {}
 
 func (*Request_Trim) isRequest_Body() {}
 
@@ -2629,7 +2661,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
-	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\x9e\x16\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\x84\x17\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2649,7 +2681,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06revoke\x18\t \x01(\v2\x1c.driftproof.v1.RevokeRequestH\x00R\x06revoke\x124\n" +
 	"\bput_pool\x18\n" +
 	" \x01(\v2\x17.driftproof.v1.PoolSpecH\x00R\aputPool\x12K\n" +
-	"\x0eset_pool_state\x18\x96\x01 \x01(\v2\".driftproof.v1.SetPoolStateRequestH\x00R\fsetPoolState\x120\n" +
+	"\x0eset_pool_state\x18\x96\x01 \x01(\v2\".driftproof.v1.SetPoolStateRequestH\x00R\fsetPoolState\x121\n" +
+	"\x04seek\x18\xaa\x01 \x01(\v2\x1a.driftproof.v1.SeekRequestH\x00R\x04seek\x121\n" +
+	"\x04skip\x18\xab\x01 \x01(\v2\x1a.driftproof.v1.SkipRequestH\x00R\x04skip\x120\n" +
 	"\x04trim\x18\v \x01(\v2\x1a.driftproof.v1.TrimRequestH\x00R\x04trim\x12C\n" +
 	"\rput_retention\x18\f \x01(\v2\x1c.driftproof.v1.RetentionRuleH\x00R\fputRetention\x123\n" +
 	"\n" +
@@ -2853,47 +2887,49 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*RevokeRequest)(nil),         // 31: driftproof.v1.RevokeRequest
 	(*PoolSpec)(nil),              // 32: driftproof.v1.PoolSpec
 	(*SetPoolStateRequest)(nil),   // 33: driftproof.v1.SetPoolStateRequest
-	(*TrimRequest)(nil),           // 34: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 35: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 36: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 37: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 38: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 39: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),          // 40: driftproof.v1.EraseRequest
-	(*SetSteps)(nil),              // 41: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 42: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 43: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 44: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 45: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 46: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 47: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 48: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 49: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 50: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 51: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 52: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 53: driftproof.v1.ChangeSetsRequest
-	(*GetErasureRequest)(nil),     // 54: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 55: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 56: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 57: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 58: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 59: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 60: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 61: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 62: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 63: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 64: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 65: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 66: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 67: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 68: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 69: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 70: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 71: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 72: driftproof.v1.Erasure
-	(*Member)(nil),                // 73: driftproof.v1.Member
-	(*Layout)(nil),                // 74: driftproof.internal.Layout
+	(*SeekRequest)(nil),           // 34: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),           // 35: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),           // 36: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 37: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 38: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 39: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 40: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 41: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),          // 42: driftproof.v1.EraseRequest
+	(*SetSteps)(nil),              // 43: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 44: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 45: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 46: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 47: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 48: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 49: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 50: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 51: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 52: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 53: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 54: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 55: driftproof.v1.ChangeSetsRequest
+	(*GetErasureRequest)(nil),     // 56: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 57: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 58: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 59: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 60: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 61: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 62: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 63: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 64: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 65: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 66: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 67: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 68: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 69: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 70: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 71: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 72: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 73: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 74: driftproof.v1.Erasure
+	(*Member)(nil),                // 75: driftproof.v1.Member
+	(*Layout)(nil),                // 76: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	25, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -2905,74 +2941,76 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	31, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
 	32, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
 	33, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	34, // 9: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	35, // 10: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	36, // 11: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	37, // 12: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	15, // 13: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	16, // 14: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	38, // 15: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	39, // 16: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	40, // 17: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	9,  // 18: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	14, // 19: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	10, // 20: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	41, // 21: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	42, // 22: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	43, // 23: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	44, // 24: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	45, // 25: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	46, // 26: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	47, // 27: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	48, // 28: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	49, // 29: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	50, // 30: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	51, // 31: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	52, // 32: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	53, // 33: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	54, // 34: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	17, // 35: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	55, // 36: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	11, // 37: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	7,  // 38: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	51, // 39: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	56, // 40: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	57, // 41: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	58, // 42: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	59, // 43: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	60, // 44: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	61, // 45: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	62, // 46: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	63, // 47: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	64, // 48: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	65, // 49: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	66, // 50: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	36, // 51: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	67, // 52: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	68, // 53: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	18, // 54: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	69, // 55: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	70, // 56: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	8,  // 57: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	71, // 58: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	72, // 59: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	4,  // 60: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	2,  // 61: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 62: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	58, // 63: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	13, // 64: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	19, // 65: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	18, // 66: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	36, // 67: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	73, // 68: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	74, // 69: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	73, // 70: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	23, // 71: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	34, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	35, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	36, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	37, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	38, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	39, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	15, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	16, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	40, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	41, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	42, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	9,  // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	14, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	10, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	43, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	44, // 24: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	45, // 25: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	46, // 26: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	47, // 27: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	48, // 28: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	49, // 29: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	50, // 30: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	51, // 31: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	52, // 32: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	53, // 33: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	54, // 34: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	55, // 35: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	56, // 36: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	17, // 37: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	57, // 38: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	11, // 39: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	7,  // 40: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	53, // 41: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	58, // 42: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	59, // 43: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	60, // 44: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	61, // 45: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	62, // 46: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	63, // 47: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	64, // 48: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	65, // 49: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	66, // 50: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	67, // 51: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	68, // 52: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	38, // 53: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	69, // 54: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	70, // 55: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	18, // 56: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	71, // 57: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	72, // 58: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	8,  // 59: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	73, // 60: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	74, // 61: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	4,  // 62: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	2,  // 63: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 64: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	60, // 65: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	13, // 66: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	19, // 67: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	18, // 68: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	38, // 69: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	75, // 70: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	76, // 71: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	75, // 72: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	23, // 73: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -2992,6 +3030,8 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Revoke)(nil),
 		(*Request_PutPool)(nil),
 		(*Request_SetPoolState)(nil),
+		(*Request_Seek)(nil),
+		(*Request_Skip)(nil),
 		(*Request_Trim)(nil),
 		(*Request_PutRetention)(nil),
 		(*Request_CreateKey)(nil),

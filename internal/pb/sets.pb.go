@@ -1017,12 +1017,14 @@ func (x *Layout_Set) GetSlack() uint64 {
 
 // Extent is some of a pool's shards, with consecutive ids and indexes.
 type Layout_Extent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Pool          uint32                 `protobuf:"varint,4,opt,name=pool,proto3" json:"pool,omitempty"`
-	Block         uint32                 `protobuf:"varint,5,opt,name=block,proto3" json:"block,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Index uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Pool  uint32                 `protobuf:"varint,4,opt,name=pool,proto3" json:"pool,omitempty"`
+	Block uint32                 `protobuf:"varint,5,opt,name=block,proto3" json:"block,omitempty"`
+	// They are a consumer group's shares, whose saves go to the servers whatever their slots.
+	Shares        bool `protobuf:"varint,6,opt,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1092,13 @@ func (x *Layout_Extent) GetBlock() uint32 {
 		return x.Block
 	}
 	return 0
+}
+
+func (x *Layout_Extent) GetShares() bool {
+	if x != nil {
+		return x.Shares
+	}
+	return false
 }
 
 var File_driftproof_internal_sets_proto protoreflect.FileDescriptor
@@ -1165,7 +1174,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x0eReleasedWindow\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\x04R\aentries\"\xad\x03\n" +
+	"\aentries\x18\x03 \x01(\x04R\aentries\"\xc6\x03\n" +
 	"\x06Layout\x123\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1f.driftproof.internal.Layout.SetR\x04sets\x12\x16\n" +
 	"\x06owners\x18\x02 \x01(\fR\x06owners\x12<\n" +
@@ -1174,13 +1183,14 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x122\n" +
 	"\x04next\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x04next\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\x04R\x06window\x12\x14\n" +
-	"\x05slack\x18\x04 \x01(\x04R\x05slack\x1at\n" +
+	"\x05slack\x18\x04 \x01(\x04R\x05slack\x1a\x8c\x01\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\rR\x04pool\x12\x14\n" +
-	"\x05block\x18\x05 \x01(\rR\x05block\"d\n" +
+	"\x05block\x18\x05 \x01(\rR\x05block\x12\x16\n" +
+	"\x06shares\x18\x06 \x01(\bR\x06shares\"d\n" +
 	"\x0eCompareRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +

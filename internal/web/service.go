@@ -157,6 +157,9 @@ func (s service) Feed(ctx context.Context, req *pb.FeedRequest) (*pb.FeedRespons
 	if gap := page.Gap(); gap != nil && !req.GetSkipTrimmed() {
 		return nil, connectError(gap)
 	}
+	if page != nil {
+		page.Missed, page.Skipped = append(page.Missed, page.Skipped...), nil
+	}
 	return page, err
 }
 
@@ -186,6 +189,14 @@ func (s service) SetPoolState(ctx context.Context, req *pb.SetPoolStateRequest) 
 
 func (s service) PutPool(ctx context.Context, req *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
 	return call(ctx, s, &pb.Request{Body: &pb.Request_PutPool{PutPool: req}}, (*pb.Response).GetPools)
+}
+
+func (s service) Seek(ctx context.Context, req *pb.SeekRequest) (*pb.Done, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Seek{Seek: req}}, done)
+}
+
+func (s service) Skip(ctx context.Context, req *pb.SkipRequest) (*pb.Done, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_Skip{Skip: req}}, done)
 }
 
 func (s service) Revoke(ctx context.Context, req *pb.RevokeRequest) (*pb.Done, error) {

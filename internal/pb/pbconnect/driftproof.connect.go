@@ -78,6 +78,10 @@ const (
 	DriftproofPutPoolProcedure = "/driftproof.v1.Driftproof/PutPool"
 	// DriftproofSetPoolStateProcedure is the fully-qualified name of the Driftproof's SetPoolState RPC.
 	DriftproofSetPoolStateProcedure = "/driftproof.v1.Driftproof/SetPoolState"
+	// DriftproofSeekProcedure is the fully-qualified name of the Driftproof's Seek RPC.
+	DriftproofSeekProcedure = "/driftproof.v1.Driftproof/Seek"
+	// DriftproofSkipProcedure is the fully-qualified name of the Driftproof's Skip RPC.
+	DriftproofSkipProcedure = "/driftproof.v1.Driftproof/Skip"
 	// DriftproofRevokeProcedure is the fully-qualified name of the Driftproof's Revoke RPC.
 	DriftproofRevokeProcedure = "/driftproof.v1.Driftproof/Revoke"
 	// DriftproofTrimProcedure is the fully-qualified name of the Driftproof's Trim RPC.
@@ -127,6 +131,10 @@ type DriftproofClient interface {
 	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
+	// Seek sets where the next holder of a share or a block begins, and revokes the present one.
+	Seek(context.Context, *pb.SeekRequest) (*pb.Done, error)
+	// Skip lets a consumer group go on without some events.
+	Skip(context.Context, *pb.SkipRequest) (*pb.Done, error)
 	Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error)
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
 	PutRetention(context.Context, *pb.RetentionRule) (*pb.Done, error)
@@ -282,6 +290,18 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("SetPoolState")),
 			connect.WithClientOptions(opts...),
 		),
+		seek: connect.NewClient[pb.SeekRequest, pb.Done](
+			httpClient,
+			baseURL+DriftproofSeekProcedure,
+			connect.WithSchema(driftproofMethods.ByName("Seek")),
+			connect.WithClientOptions(opts...),
+		),
+		skip: connect.NewClient[pb.SkipRequest, pb.Done](
+			httpClient,
+			baseURL+DriftproofSkipProcedure,
+			connect.WithSchema(driftproofMethods.ByName("Skip")),
+			connect.WithClientOptions(opts...),
+		),
 		revoke: connect.NewClient[pb.RevokeRequest, pb.Done](
 			httpClient,
 			baseURL+DriftproofRevokeProcedure,
@@ -357,6 +377,8 @@ type driftproofClient struct {
 	stamp         *connect.Client[pb.StampRequest, pb.StampResponse]
 	putPool       *connect.Client[pb.PoolSpec, pb.ListPoolsResponse]
 	setPoolState  *connect.Client[pb.SetPoolStateRequest, pb.ListPoolsResponse]
+	seek          *connect.Client[pb.SeekRequest, pb.Done]
+	skip          *connect.Client[pb.SkipRequest, pb.Done]
 	revoke        *connect.Client[pb.RevokeRequest, pb.Done]
 	trim          *connect.Client[pb.TrimRequest, pb.ShardInfo]
 	putRetention  *connect.Client[pb.RetentionRule, pb.Done]
@@ -557,6 +579,24 @@ func (c *driftproofClient) SetPoolState(ctx context.Context, req *pb.SetPoolStat
 	return nil, err
 }
 
+// Seek calls driftproof.v1.Driftproof.Seek.
+func (c *driftproofClient) Seek(ctx context.Context, req *pb.SeekRequest) (*pb.Done, error) {
+	response, err := c.seek.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Skip calls driftproof.v1.Driftproof.Skip.
+func (c *driftproofClient) Skip(ctx context.Context, req *pb.SkipRequest) (*pb.Done, error) {
+	response, err := c.skip.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Revoke calls driftproof.v1.Driftproof.Revoke.
 func (c *driftproofClient) Revoke(ctx context.Context, req *pb.RevokeRequest) (*pb.Done, error) {
 	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
@@ -659,6 +699,10 @@ type DriftproofHandler interface {
 	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
+	// Seek sets where the next holder of a share or a block begins, and revokes the present one.
+	Seek(context.Context, *pb.SeekRequest) (*pb.Done, error)
+	// Skip lets a consumer group go on without some events.
+	Skip(context.Context, *pb.SkipRequest) (*pb.Done, error)
 	Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error)
 	Trim(context.Context, *pb.TrimRequest) (*pb.ShardInfo, error)
 	PutRetention(context.Context, *pb.RetentionRule) (*pb.Done, error)
@@ -810,6 +854,18 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("SetPoolState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofSeekHandler := connect.NewUnaryHandlerSimple(
+		DriftproofSeekProcedure,
+		svc.Seek,
+		connect.WithSchema(driftproofMethods.ByName("Seek")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftproofSkipHandler := connect.NewUnaryHandlerSimple(
+		DriftproofSkipProcedure,
+		svc.Skip,
+		connect.WithSchema(driftproofMethods.ByName("Skip")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftproofRevokeHandler := connect.NewUnaryHandlerSimple(
 		DriftproofRevokeProcedure,
 		svc.Revoke,
@@ -904,6 +960,10 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofPutPoolHandler.ServeHTTP(w, r)
 		case DriftproofSetPoolStateProcedure:
 			driftproofSetPoolStateHandler.ServeHTTP(w, r)
+		case DriftproofSeekProcedure:
+			driftproofSeekHandler.ServeHTTP(w, r)
+		case DriftproofSkipProcedure:
+			driftproofSkipHandler.ServeHTTP(w, r)
 		case DriftproofRevokeProcedure:
 			driftproofRevokeHandler.ServeHTTP(w, r)
 		case DriftproofTrimProcedure:
@@ -1015,6 +1075,14 @@ func (UnimplementedDriftproofHandler) PutPool(context.Context, *pb.PoolSpec) (*p
 
 func (UnimplementedDriftproofHandler) SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.SetPoolState is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) Seek(context.Context, *pb.SeekRequest) (*pb.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Seek is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) Skip(context.Context, *pb.SkipRequest) (*pb.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Skip is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) Revoke(context.Context, *pb.RevokeRequest) (*pb.Done, error) {
