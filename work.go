@@ -27,7 +27,7 @@ const (
 //
 // Work has a session of its own, and opens another if that one ends. When ctx ends or the client
 // shuts down, it leaves the pool, drains every lease, waits for the handlers, hands the shards on
-// and returns nil. If the cluster is out of reach for a whole lease then, it gives up with
+// and returns nil. A shard whose handler has not returned after one lease time is handed on without it. If the cluster is out of reach for a whole lease then, it gives up with
 // ErrUnavailable, after two leases at most. It also returns an error if there is no such pool or the key is refused.
 func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) error) error {
 	return c.work(ctx, pool, (*holder.Session).Join, handler)
@@ -180,12 +180,37 @@ func (w *worker) stop(s *Session) error {
 		l.Owner.(*Lease).drain(ErrClosed)
 	}
 	c.unlock()
-	w.handlers.Wait()
+	w.awaitHandlers(s)
 	_ = s.Close(context.Background()) // the context does not end
 	if err := s.Err(); !errors.Is(err, ErrClosed) {
 		return err
 	}
 	return nil
+}
+
+// awaitHandlers gives the handlers as long as a recall would. It then releases their leases, so that a stuck one keeps no shard.
+func (w *worker) awaitHandlers(s *Session) {
+	c := w.client
+	waiting, done := context.WithCancel(context.Background())
+	defer done()
+	go func() {
+		if clock.Sleep(waiting, c.clock, c.config.Lease) != nil {
+			return
+		}
+		var stuck []string
+		c.lock()
+		for _, l := range s.core.Leases() {
+			if l.Phase() == holder.PhaseLive {
+				stuck = append(stuck, l.Shard)
+				l.Release()
+			}
+		}
+		c.unlock()
+		for _, shard := range stuck {
+			c.config.Logger.Warn("driftproof: a handler has not returned a lease time after the worker began to stop, so its lease is released", "shard", shard)
+		}
+	}()
+	w.handlers.Wait()
 }
 
 func (w *worker) start(l *Lease) {

@@ -35,8 +35,8 @@ const (
 	recallBurst   = 50 * time.Millisecond // what one tick brings
 	recallWindow  = 16384
 
-	// A shard that comes back unasked rests for firstRest, and twice as long with each strike. Being
-	// held for forgiveSeconds clears them.
+	// A shard that comes back unasked rests for firstRest, and twice as long with each strike. A grant
+	// that lasts forgiveSeconds clears them, unless it too comes back unasked with nothing stored.
 	firstRest      = 100 * time.Millisecond
 	maxStrikes     = 8
 	forgiveSeconds = 30
@@ -191,10 +191,13 @@ func (m *Machine) recall(p *pool, block uint32) {
 // failing handler attracts no other shards.
 func (m *Machine) rest(h *holding, id wire.ShardID) {
 	sh := m.setPhase(h, id, resting)
-	if m.seconds()-sh.granted >= forgiveSeconds {
-		sh.strikes = 0
+	pause := firstRest << sh.strikes
+	if m.heldFor(sh) >= forgiveSeconds*time.Second {
+		if pause = firstRest; m.version < 3 || !m.storedNothing(id) {
+			sh.strikes = 0
+		}
 	}
-	m.setTimer(h.session, id, m.clock.now+firstRest<<sh.strikes)
+	m.setTimer(h.session, id, m.clock.now+pause)
 	sh.strikes = min(sh.strikes+1, maxStrikes)
 	m.noteFailure(h, id)
 }
@@ -202,6 +205,9 @@ func (m *Machine) rest(h *holding, id wire.ShardID) {
 // returnToPool frees a shard and keeps its block together: if others of the block are held, the shard
 // goes to the same member again, or else they are recalled.
 func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
+	if sh := m.shard(id); m.version >= 3 && sh.phase != resting && m.heldFor(sh) >= forgiveSeconds*time.Second {
+		m.editShard(id).strikes = 0
+	}
 	if h.session.ended {
 		m.vacate(h, id)
 		return

@@ -17,6 +17,8 @@ const (
 	failingSample = 16
 	// Probation is longer by firstPenalty, and by twice as much each time that the member fails again soon.
 	firstPenalty, longestPenalty = 15 * time.Second, 8 * time.Minute
+	// A trial holds up a share for as long as a handler takes to fail, so the penalty is at least this many times that.
+	trialsPerPenalty = 8
 )
 
 // failing says whether most of the member's handlers have lately failed.
@@ -25,10 +27,20 @@ func (h *holding) failing() bool { return h.session.renewed < h.failingUntil }
 // penalized says whether the member is on probation for that.
 func (h *holding) penalized() bool { return h.onProbation && h.penalty > 0 }
 
-// fruitless says whether a shard has lately come back unasked, and its latest grant has stored nothing.
+func (m *Machine) heldFor(sh *shard) time.Duration {
+	return time.Duration(m.seconds()-sh.granted) * time.Second
+}
+
+// storedNothing says whether a shard's latest grant has stored neither an event nor a cursor.
+func (m *Machine) storedNothing(id wire.ShardID) bool {
+	sh := m.shard(id)
+	return sh.last == sh.before && m.Saves(id, sh.token) == 0
+}
+
+// fruitless says whether a shard has come back unasked, and its latest grant has stored nothing. Before version 3, time alone forgave that.
 func (m *Machine) fruitless(id wire.ShardID) bool {
 	sh := m.shard(id)
-	return sh.strikes > 0 && sh.last == sh.before && m.Saves(id, sh.token) == 0 && m.seconds()-sh.granted < forgiveSeconds
+	return sh.strikes > 0 && m.storedNothing(id) && (m.version >= 3 || m.heldFor(sh) < forgiveSeconds*time.Second)
 }
 
 // noteFailure follows the unasked return of a shard.
@@ -44,12 +56,12 @@ func (m *Machine) noteFailure(h *holding, id wire.ShardID) {
 		return
 	}
 	now, others := m.clock.now, h.pool.serving-one(h.filed.serving)
-	h.failingUntil = now + forgiveSeconds*time.Second
-	if m.shard(id).strikes < suspectStrikes || others == 0 {
+	took := m.heldFor(m.shard(id)) * time.Duration(one(m.version >= 3))
+	h.failingUntil = now + forgiveSeconds*time.Second + 2*took // past its next failure, however slow
+	penalty := h.penalty * time.Duration(one(h.age() <= longestPenalty+2*took))
+	failedTrial := penalty > 0 && took > time.Second // slow failures are too dear to wait for three again
+	if m.shard(id).strikes < suspectStrikes && !failedTrial || others == 0 {
 		return
 	}
-	if h.age() > longestPenalty {
-		h.penalty = 0
-	}
-	h.onProbation, h.since, h.penalty = true, now, min(max(2*h.penalty, firstPenalty), longestPenalty)
+	h.onProbation, h.since, h.penalty = true, now, min(max(2*penalty, firstPenalty, trialsPerPenalty*took), longestPenalty)
 }

@@ -253,7 +253,7 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_OpenSession:
 		return m.openSession(key, b.OpenSession)
 	case *pb.Request_Renew:
-		return m.renew(key, b.Renew)
+		return m.renew(key, b.Renew, r.GetByDatagram())
 	case *pb.Request_CloseSession:
 		return nil, m.closeSession(key, b.CloseSession)
 	case *pb.Request_Acquire:

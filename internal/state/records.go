@@ -170,7 +170,7 @@ func appendSession(b []byte, s *session) []byte {
 	b = varint.Append(b, uint64(s.secret), s.opened, s.key, uint64(s.lease.Milliseconds()), uint64(s.renewed), s.number,
 		s.heard, uint64(s.deaf), s.rate.millis, uint64(s.rate.at), s.rate.ppm,
 		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
-	b = varint.Append(appendBytes(b, s.worker), uint64(len(s.holdings)-1))
+	b = varint.Append(appendBytes(b, s.worker), uint64(s.bypassed), uint64(len(s.holdings)-1))
 	for _, h := range s.holdings[1:] {
 		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)), uint64(h.since), uint64(one(h.onProbation)), uint64(h.penalty), uint64(h.failingUntil))
 	}
@@ -203,6 +203,9 @@ func (m *Machine) readSession(d *decoder, at slot) *session {
 	s.heard, s.deaf, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
 	overdue := d.bool()
 	s.ended, s.counter, s.worker = d.bool(), d.count(), d.text(wire.MaxNameBytes)
+	if d.version >= 3 {
+		s.bypassed = d.duration()
+	}
 	m.setOverdue(s, overdue)
 	d.require(s.lease >= wire.MinLease && s.lease <= wire.MaxLease && (!s.ended || !overdue), "a session's lease is not valid")
 

@@ -28,7 +28,9 @@ type session struct {
 	// heard is the highest that the worker has reported, and deaf how long it has renewed without raising it.
 	heard uint64
 	deaf  time.Duration
-	rate  rateMeter
+	// bypassed is how long only datagrams have renewed it.
+	bypassed time.Duration
+	rate     rateMeter
 	// overdue is set half a lease after the last renewal.
 	overdue bool
 	// ended is final. The session's shards are free from then, though they name it until they are swept.
@@ -120,7 +122,9 @@ func (m *Machine) indexSession(s *session) {
 }
 
 // fit says whether a pool may deal to the session.
-func (m *Machine) fit(s *session) bool { return m.mayWrite(s) && !s.overdue && !s.log.full() }
+func (m *Machine) fit(s *session) bool {
+	return m.mayWrite(s) && !s.overdue && !s.log.full() && !s.unreachable()
+}
 
 // mayWrite turns false, for good, when the session ends or its key is revoked.
 func (m *Machine) mayWrite(s *session) bool { return !s.ended && m.keys.valid(s.key) }
@@ -181,7 +185,7 @@ func (m *Machine) takeSlot() slot {
 	return slot(len(m.sessions) - 1)
 }
 
-func (m *Machine) renew(key uint64, r *pb.RenewRequest) (*pb.Response, error) {
+func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Response, error) {
 	s, err := m.findSession(key, r.GetSession())
 	if err != nil {
 		return nil, err
@@ -191,12 +195,18 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest) (*pb.Response, error) {
 	}
 	m.editSession(s)
 	s.log.forget(r.GetHave())
+	if !byDatagram { // even if its copy came first
+		s.bypassed = 0
+	}
 	if r.GetNumber() > s.number {
 		if !s.hears(min(r.GetHeard(), r.GetNumber()-1), m.clock.now) {
 			return m.update(s, r.GetHave(), 0), nil
 		}
 		if r.GetHeard() >= s.number { // so it was sent after the last one was applied
 			s.rate.observe(reading{r.GetClockMs(), m.clock.now - s.renewed}, s.lease, &m.clock, m.drift)
+		}
+		if byDatagram {
+			m.noteBypass(s, m.clock.now-s.renewed)
 		}
 		s.number, s.renewed = r.GetNumber(), m.clock.now
 		m.setOverdue(s, false)
