@@ -4643,7 +4643,10 @@ func (x *MemberRequest) GetMember() *Member {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by a client that only wants to know the doors. No storage node is then asked, and the answer has no
+	// health, reasons or sets.
+	DoorsOnly     bool `protobuf:"varint,1,opt,name=doors_only,json=doorsOnly,proto3" json:"doors_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4676,6 +4679,13 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *StatusRequest) GetDoorsOnly() bool {
+	if x != nil {
+		return x.DoorsOnly
+	}
+	return false
 }
 
 type ActivityRequest struct {
@@ -5700,8 +5710,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"ACTION_ADD\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x1e\n" +
 	"\x1aACTION_TRANSFER_LEADERSHIP\x10\x03\x12\x10\n" +
-	"\fACTION_VOUCH\x10\x04\"\x0f\n" +
-	"\rStatusRequest\"\x11\n" +
+	"\fACTION_VOUCH\x10\x04\".\n" +
+	"\rStatusRequest\x12\x1d\n" +
+	"\n" +
+	"doors_only\x18\x01 \x01(\bR\tdoorsOnly\"\x11\n" +
 	"\x0fActivityRequest\"\x8a\x03\n" +
 	"\x10ActivityResponse\x12G\n" +
 	"\n" +
