@@ -18,6 +18,9 @@ whose design has been replaced since, in that change or another.
 | [failing-handlers](failing-handlers.md) | A live worker whose handlers fail | |
 | [blocks](blocks.md) | One lease and one cursor for many shards | |
 | [source-cursors](source-cursors.md) | A cursor names its source's history and last item, so that reused numbers skip nothing | |
+| [prefixes](prefixes.md) | One meaning for prefixes, and what keys can see | |
+| [adoption-faults](adoption-faults.md) | The grown pool that stopped all appends, and two more faults of adoption | |
+| [progress](progress.md) | Moving shards off workers that fail slowly, are stuck or have only UDP | |
 | [moving-in](moving-in.md) | Paused pools, and pools that adopt existing streams | |
 | [state-layout](state-layout.md) | Millions of shards in memory, and their snapshots | |
 | **Replication** | | |

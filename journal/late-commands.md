@@ -48,6 +48,11 @@ has done nothing since. A short wait in place of asking the kernel would hang on
 
 This cannot see a hang-up that a proxy or a broken network holds back, and it takes each copy for a new command. Only the caller can close that, with the `Driftproof-Stamp` header.
 
+Release 3835a9c left it at that advice, and a copy that a proxy held back could still bring back a removed rule. Requiring the header everywhere would have broken every documented `curl` call.
+Remembering each command's content cannot tell a late copy from an operator who wants the old rule again. So the door now marks the stamps that it took, and apply refuses a marked command only where a late copy
+cannot be undone: the rule has been decided before, and the command would delete more. A first rule, a repeat, a longer limit and most removals still need no header.
+A late copy can still put back a pool's state or cap. Refusing those would refuse every resume that follows a pause.
+
 ## Half-replayed state
 
 A restarted server can lead before it has replayed its log. Retention then swept by a rule that a later entry removed, and a member request was checked against a key that a later entry revoked.
@@ -75,7 +80,7 @@ server at the first new entry, where it would otherwise ignore stamps and diverg
 A door remembers keys for 5 s, which was harmless only for requests that a server checks again. Metrics, profiles and backups now ask each time, and the status is refused if any server knows that the key was revoked.
 
 `--prefix scans` also opened `scans-hr/`. Changing what a prefix means would have changed existing keys and the replay of old logs, and refusing it would have broken the documented command.
-So `key create` adds the slash, which still reaches the pool `scans`, and says so.
+So `key create` adds the slash, which still reaches the pool `scans`, and says so. [prefixes.md](prefixes.md) replaces this.
 
 ## A rule that matches nothing
 

@@ -6,7 +6,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// Datagrams keep the leases of a worker that has lost its connections, but they carry no grants and no appends.
+// Datagrams keep the leases of a worker that has lost its connections, but they carry few changes and no appends.
 // So such a worker is dealt nothing, and what it was dealt and could not fetch goes to others. journal/progress.md has the options.
 
 // unreachable says whether only datagrams have renewed the session for half a lease.
