@@ -45,6 +45,7 @@ whose design has been replaced since, in that change or another.
 | **History** | | |
 | [history-store](history-store.md) | Sorted runs, and the stores that were tried instead | In part, by [storage-node](storage-node.md): the tail, and sealing on every server |
 | [abandoned-runs](abandoned-runs.md) | Runs of a history that was given up | |
+| [deletion-gate](deletion-gate.md) | Every place that deletes events, the fact that allows it, and the losses that the list found | |
 | [hard-links](hard-links.md) | Reusing files that have another hard link | |
 | [full-disks](full-disks.md) | Getting out of a full disk | |
 | [archive-and-retention](archive-and-retention.md) | Object storage, and deleting old events | In part, by [archive-checks](archive-checks.md): when a node may drop its copy |

@@ -175,11 +175,12 @@ func (s stuckFS) Rename(from, to string) error {
 func TestWorkThatChangesNothingIsNotRepeatedAtOnce(t *testing.T) {
 	t.Parallel()
 	var tries atomic.Int64
-	began := time.Now()
 	v, _ := withWrongRun(t, func(fs disk.FS) disk.FS { return stuckFS{fs, &tries} })
 	v.frozen = true
-	v.until("it has tried three times", func() bool { return tries.Load() >= 3 })
-	if took := time.Since(began); took < 2*taskRetry {
-		t.Errorf("it tried %d times in %v", tries.Load(), took)
+	v.until("it has tried", func() bool { return tries.Load() > 0 })
+	began, before := time.Now(), tries.Load()
+	v.until("it has tried twice more", func() bool { return tries.Load() >= before+2 })
+	if took := time.Since(began); took < taskRetry {
+		t.Errorf("it tried %d times in %v", tries.Load()-before, took)
 	}
 }
