@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -27,9 +28,10 @@ const (
 // Lanes holds the entries that wait for the log in one term. Each lane has its own window, so a
 // backlog in one delays the others by at most that window. The zero value leads in no term.
 type Lanes struct {
-	term                        uint64
-	renewals, appends, commands [][]byte
-	queued                      int // bytes in the three lanes
+	term              uint64
+	renewals          renewalLane
+	appends, commands [][]byte
+	queued            int // bytes in those two
 
 	// What was proposed in this term and is not yet applied.
 	appendBytes, deals int
@@ -55,7 +57,7 @@ func (l *Lanes) Lead(term uint64) {
 func (l *Lanes) Term() uint64 { return l.term }
 
 // Unapplied returns the bytes that wait in the lanes, and those of appends that have left them and are not yet applied.
-func (l *Lanes) Unapplied() int { return l.queued + l.appendBytes }
+func (l *Lanes) Unapplied() int { return l.queued + l.renewals.waitingBytes + l.appendBytes }
 
 // Add queues an entry of one of the kinds that doors make. It reports false if there is no room.
 func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
@@ -63,12 +65,13 @@ func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
 	if kind == wire.KindRenewals {
 		room += reserved
 	}
-	if l.queued+len(entry) > room {
+	if l.queued+l.renewals.waitingBytes+len(entry) > room {
 		return false
 	}
 	switch kind {
 	case wire.KindRenewals:
-		l.renewals = append(l.renewals, entry)
+		l.renewals.add(entry)
+		return true
 	case wire.KindAppends, wire.KindHeads:
 		l.appends = append(l.appends, entry)
 	case wire.KindCommands:
@@ -94,13 +97,12 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 	if !l.started || now < l.ticked {
 		l.started, l.ticked = true, now
 	}
-	if moved := now.Sub(l.ticked); !l.tick && moved >= TickEvery && (!l.Idle || moved >= idleTickEvery) {
+	// No tick passes renewals that are held up, since it might end their sessions.
+	if moved := now.Sub(l.ticked); !l.tick && !l.renewals.heldUp() && moved >= TickEvery && (!l.Idle || moved >= idleTickEvery) {
 		out = append(out, wire.TickEntry(moved))
 		l.tick, l.ticked = true, now
 	}
-	for len(l.renewals) > 0 {
-		out = append(out, l.pop(&l.renewals))
-	}
+	out = l.renewals.take(out)
 	for len(l.appends) > 0 && l.appendBytes < appendWindow {
 		entry := l.pop(&l.appends)
 		l.appendBytes += len(entry)
@@ -129,7 +131,16 @@ func (l *Lanes) pop(lane *[][]byte) []byte {
 	return entry
 }
 
-// Applied opens the window that an entry of the given term, kind and size took up.
+// Answer follows the apply of an entry. It returns the responses to the requests that the door sent, of which the
+// log may have had fewer. It is false if the lanes have been emptied since, and the door will send the entry again.
+func (l *Lanes) Answer(kind wire.Kind, entry []byte, responses []*pb.Response) ([]*pb.Response, bool) {
+	if kind != wire.KindRenewals {
+		return responses, true
+	}
+	return l.renewals.applied(entry, responses)
+}
+
+// Applied opens the window that an entry of the given term, kind and size took up. Answer opens that of renewals.
 func (l *Lanes) Applied(term uint64, kind wire.Kind, size int) {
 	if term != l.term {
 		return
