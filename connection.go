@@ -121,8 +121,6 @@ func (c *Client) reasonToMove() dial.Reason {
 		return dial.Silent
 	case c.core.Door() == holder.DoorCutOff:
 		return dial.CutOff
-	case c.connection.leave != "" && c.core.Backlogged():
-		return ""
 	}
 	return c.connection.leave
 }
@@ -161,6 +159,7 @@ func (c *Client) search(why dial.Reason) {
 func (c *Client) adopt(conn *dial.Conn) {
 	c.disconnect()
 	c.connection.conn, c.connection.addr, c.connection.leave = conn, conn.Addr, c.finder.Adopt(conn)
+	c.core.Place(conn.SlotSets())
 	c.core.Connected()
 	go c.receive(conn)
 }
@@ -208,6 +207,7 @@ func (c *Client) receive(conn *dial.Conn) {
 			welcome := &pb.Welcome{}
 			if err = wire.ParseMessage(body, welcome); err == nil {
 				c.connection.leave = c.finder.Learn(welcome)
+				c.core.Place(welcome.GetSlotSets())
 			}
 		default:
 			err = c.core.Frame(t, body)

@@ -19,7 +19,7 @@ var (
 
 // Lease.TrySend returns these where Lease.Send would wait. Both match ErrNotStored: no number was
 // bound, so offer the same events again after Hooks.Writable. Other leases may take appends
-// meanwhile, since one whose storage set has stopped is held back alone.
+// meanwhile, since each storage set has a window of its own.
 var (
 	ErrWindowFull = fmt.Errorf("%w: %w", ErrNotStored, holder.ErrWindowFull)
 	ErrSuspended  = fmt.Errorf("%w: %w", ErrNotStored, holder.ErrSuspended)

@@ -33,6 +33,8 @@ func (h host) SendRequest(id uint64, r *pb.Request) {
 
 func (h host) SendProbe() { h.connection.conn.Probe() }
 
+func (h host) Unreachable() bool { return h.connection.conn.Unreachable() }
+
 func (h host) NewLease(s *holder.Session) *holder.Lease {
 	l := &Lease{session: s.Owner.(*Session)}
 	l.core.Owner = l
@@ -59,11 +61,7 @@ func (h host) Happened(e holder.Event) {
 		s.leasesChanged()
 		h.hooks.add(s.hooks.Resumed)
 	case holder.Writable:
-		if e.Lease == nil {
-			s.writable.Fire()
-		} else if w := e.Lease.Owner.(*Lease).waits; w != nil {
-			w.changed.Fire()
-		}
+		s.writable.Fire()
 		h.hooks.add(s.hooks.Writable)
 	case holder.Ended:
 		h.hooks.add(func() {

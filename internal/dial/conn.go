@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -42,17 +43,25 @@ func (c *Conn) Next() (wire.Type, []byte, error) {
 // Close closes the connection at once.
 func (c *Conn) Close() { _ = c.raw.Close() }
 
+// SlotSets returns what the door's Welcome said of the storage sets.
+func (c *Conn) SlotSets() []byte { return c.welcome.GetSlotSets() }
+
+// Unreachable reports whether the door's machine is known not to acknowledge what is sent to it.
+func (c *Conn) Unreachable() bool { return socket.Unreachable(c.raw) }
+
 var errNoLeader = errors.New("the door has no leader")
 
 // open connects to one door and greets it. With needLeader, the door must be in touch with one.
-func (f *Finder) open(ctx context.Context, addr string, needLeader bool) (*Conn, error) {
+func (f *Finder) open(ctx context.Context, addr string, needLeader, gated bool) (*Conn, error) {
 	dialled := f.config.Clock.Now()
 	raw, stream, err := f.config.connect(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	f.greeting.Add(1)
-	defer f.greeting.Add(-1)
+	if now := f.config.Clock.Now(); gated && !f.gate.pass(now, now.Sub(dialled)) {
+		_ = raw.Close()
+		return nil, errNoTurn
+	}
 	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), dialled: dialled}
 
 	stop := context.AfterFunc(ctx, c.Close)

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -38,6 +37,7 @@ const (
 	Silent   Reason = "the door is silent"
 	CutOff   Reason = "the door is cut off from the leader"
 	Unlisted Reason = "the door is not one that clients should use"
+	Slow     Reason = "the door is much slower than the others"
 	Uneven   Reason = "a new door needs its share of the clients"
 )
 
@@ -47,25 +47,18 @@ func (r Reason) flees() bool { return r == Silent || r == CutOff }
 const (
 	// A door that was listed this recently still has its clients, so it is not new.
 	stillKnown = 2 * time.Second
-	// Clients move to a new door over this much time.
+	// Clients that move by choice do so over this much time, unless their door names another.
 	evenOutOver = 3 * time.Second
 	// grace is what the old door is given once a search that was slow to succeed has another.
 	grace = 200 * time.Millisecond
-	// An overloaded door looks like a failed one, and each move sends all that is unanswered again.
-	// So a client that keeps fleeing stays longer at each new door, unless the connection ends. After
-	// settledAfter at one door it may flee at once again.
-	firstStay, longestStay = 500 * time.Millisecond, 2 * time.Second
-	settledAfter           = 4 * time.Second
 	// outageGap is the longest that a client at a door with no leader waits between other doors.
 	outageGap = 2 * time.Second
-	// unhurriedGap outlasts the second after which a lost SYN is sent again.
-	unhurriedGap = time.Second
 )
 
 // Finder remembers a cluster's doors. It is safe for concurrent use.
 type Finder struct {
-	config   Config
-	greeting atomic.Int32 // doors that have taken a connection and not yet answered
+	config Config
+	gate   gate
 
 	mu             sync.Mutex
 	cluster        string
@@ -73,9 +66,8 @@ type Finder struct {
 	spared         string                   // the leader's door, as of the latest connection
 	listedAt       map[string]clock.Instant // when each recent door was last among them
 	drawn          string                   // the new door that this client is to move to, or ""
-	fled           bool
-	fledAt         clock.Instant
-	stay           time.Duration // from fledAt
+	slow           []string                 // as of the latest Welcome
+	spread         time.Duration            // likewise
 	losses         losses
 	obstacles      failures
 	warnedAt       map[string]clock.Instant // when each address's obstacle was logged
@@ -85,7 +77,7 @@ type Finder struct {
 func NewFinder(config Config) *Finder {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.sessions = tls.NewLRUClientSessionCache(keptSessions)
-	return &Finder{config: config, cluster: config.Cluster, listedAt: map[string]clock.Instant{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
+	return &Finder{config: config, cluster: config.Cluster, spread: evenOutOver, listedAt: map[string]clock.Instant{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
 }
 
 // Cluster returns the cluster's id, once it is known.
@@ -107,13 +99,12 @@ func (f *Finder) Learn(w *pb.Welcome) Reason {
 		f.losses.note(len(f.doors), len(doors), f.config.Clock.Now())
 		f.doors, f.servers = doors, w.Servers
 	}
-	switch {
-	case !f.listed(w):
-		return Unlisted
-	case f.drawn != w.Self && slices.Contains(f.doors, f.drawn):
+	f.slow, f.spread = w.Slow, cmp.Or(time.Duration(w.SpreadMs)*time.Millisecond, evenOutOver)
+	why := f.faultWith(w)
+	if why == "" && f.drawn != w.Self && slices.Contains(f.doors, f.drawn) {
 		return Uneven
 	}
-	return ""
+	return why
 }
 
 // drawLots picks one of the doors, and keeps the pick only if it is new. A new door thus gets an
@@ -141,33 +132,6 @@ func (f *Finder) Adopt(c *Conn) Reason {
 	return why
 }
 
-// noteFlight follows a search that fled, whether it moved or the old door recovered first.
-func (f *Finder) noteFlight() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if _, restless := f.sinceFlight(); restless {
-		f.stay = min(max(2*f.stay, firstStay), longestStay)
-	} else {
-		f.stay = 0
-	}
-	f.fled, f.fledAt = true, f.config.Clock.Now()
-}
-
-func (f *Finder) sinceFlight() (since time.Duration, restless bool) {
-	since = f.config.Clock.Now().Sub(f.fledAt)
-	return since, f.fled && 0 <= since && since < settledAfter
-}
-
-// stayLeft returns how long the client must still keep its door.
-func (f *Finder) stayLeft(why Reason) time.Duration {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if since, restless := f.sinceFlight(); restless && why != Dead {
-		return max(f.stay-since, 0)
-	}
-	return 0
-}
-
 func (f *Finder) preferred(w *pb.Welcome) []string {
 	if f.config.ServersOnly {
 		return w.Servers
@@ -175,27 +139,38 @@ func (f *Finder) preferred(w *pb.Welcome) []string {
 	return w.Doors
 }
 
-func (f *Finder) listed(w *pb.Welcome) bool {
+// faultWith returns what a Welcome says against its own sender, or "".
+func (f *Finder) faultWith(w *pb.Welcome) Reason {
 	doors := f.preferred(w)
-	if f.config.NoDiscovery && (len(f.config.Addrs) == 1 || slices.Contains(w.Servers, w.Self)) {
-		return true
+	listed := len(doors) == 0 || slices.Contains(doors, w.Self) || f.config.NoDiscovery && slices.Contains(w.Servers, w.Self)
+	switch {
+	case f.config.NoDiscovery && len(f.config.Addrs) == 1:
+		return ""
+	case !listed:
+		return Unlisted
+	case slices.Contains(w.Slow, w.Self):
+		return Slow
 	}
-	return len(doors) == 0 || slices.Contains(doors, w.Self)
+	return ""
 }
 
 // First connects to a door picked at random from all that the cluster has, but for the leader's. It tries
 // each address once, and its error says what went wrong with each.
 func (f *Finder) First(ctx context.Context) (*Conn, error) {
 	once := search{finder: f, once: true, patience: 10 * time.Second, longestGap: firstGap}
-	once.addrs = func() []string { return shuffled(f.config.Addrs) }
-	c, err := once.run(ctx)
+	among := func(addrs []string) (*Conn, error) {
+		defer func() { f.gate.reset(f.config.Clock.Now()) }()
+		once.addrs = func() []string { return addrs }
+		return once.run(ctx)
+	}
+	c, err := among(shuffled(f.config.Addrs))
 	if err == nil && f.config.Cluster == "" {
 		c, err = f.identify(ctx, c)
 	}
 	if err != nil {
 		return nil, err
 	}
-	suits := f.Adopt(c) != Unlisted && (c.welcome.Spared == "" || c.welcome.Spared != c.welcome.Self)
+	suits := f.Adopt(c) == "" && (c.welcome.Spared == "" || c.welcome.Spared != c.welcome.Self)
 	addrs, doors := f.candidates(), f.preferred(c.welcome)
 	given := !slices.ContainsFunc(doors, func(door string) bool { return !slices.Contains(f.config.Addrs, door) })
 	if f.config.NoDiscovery || suits && (given || addrs[0] == c.welcome.Self) {
@@ -203,43 +178,40 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 	}
 	// Closing first keeps a fleet that starts together from piling up at the one address it knows.
 	c.Close()
-	once.addrs = func() []string { return addrs }
-	return once.run(ctx)
+	return among(addrs)
 }
 
 // Another looks for a door that is better than the one at from, until it has one or ctx ends.
 // Only for Dead can it fail otherwise, when the cluster refuses the key or has been replaced.
 func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
-	s := search{finder: f, from: from, firstHedge: time.Second, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
-	jitter := 100 * time.Millisecond
+	s := search{finder: f, from: from, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
+	clk, jitter := f.config.Clock, 25*time.Millisecond
 	switch why {
 	case Dead:
-		s.refusable, jitter = true, 25*time.Millisecond
+		s.refusable = true
+		f.gate.lost(clk.Now())
 	case Silent:
-		s.firstHedge, jitter = 2*firstGap, 25*time.Millisecond // whatever silenced one door may have silenced others
 	case CutOff:
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
-		s.needLeader, s.slow, s.longestGap, s.firstHedge = true, true, outageGap, 2*firstGap
+		s.needLeader, s.slow, s.longestGap, jitter = true, true, outageGap, 100*time.Millisecond
 	case Unlisted:
-		s.needLeader, s.needListed, s.slow, s.longestGap, jitter = true, true, true, 5*time.Second, evenOutOver
-	case Uneven:
-		s.needLeader, s.needListed, s.slow, s.longestGap, jitter = true, true, true, time.Minute, evenOutOver
+		s.needLeader, s.needListed, s.slow, s.longestGap = true, true, true, 5*time.Second
+	case Slow, Uneven:
+		s.needLeader, s.needListed, s.slow, s.longestGap = true, true, true, time.Minute
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
-	clk := f.config.Clock
-	if why == Unlisted || why == Uneven { // the client's door works, so each other gets time to answer
-		s.gap, s.firstHedge = unhurriedGap, longestHedge
-	}
 	for why == Unlisted && f.sheltered(from) {
 		if err := clock.Sleep(ctx, clk, time.Second); err != nil {
 			return nil, err
 		}
 	}
-	if err := clock.Sleep(ctx, clk, f.stayLeft(why)+rand.N(jitter)); err != nil {
-		return nil, err
+	if s.needListed {
+		f.mu.Lock()
+		jitter = f.spread
+		f.mu.Unlock()
 	}
-	if why.flees() {
-		defer f.noteFlight()
+	if err := clock.Sleep(ctx, clk, rand.N(jitter)); err != nil {
+		return nil, err
 	}
 	began := clk.Now()
 	c, err := s.run(ctx)
@@ -269,14 +241,14 @@ func (f *Finder) sheltered(at string) bool {
 }
 
 func (f *Finder) alternatives(from string, why Reason) []string {
-	addrs := f.candidates()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	addrs := f.candidatesLocked()
 	switch {
 	case why == Uneven:
 		return []string{f.drawn}
-	case why == Unlisted && len(f.doors) > 0:
-		return shuffled(f.doors)
+	case (why == Unlisted || why == Slow) && len(f.doors) > 0:
+		return slices.DeleteFunc(addrs, func(addr string) bool { return !slices.Contains(f.doors, addr) })
 	}
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == from })
 	if len(f.servers) > 0 {
@@ -287,15 +259,20 @@ func (f *Finder) alternatives(from string, why Reason) []string {
 }
 
 // candidates returns every known address: the preferred doors, the servers, and then the rest.
-// The leader's door is the last of its group.
+// The leader's door and slow doors are the last of their group.
 func (f *Finder) candidates() []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var addrs []string
+	return f.candidatesLocked()
+}
+
+func (f *Finder) candidatesLocked() (addrs []string) {
 	for _, group := range [][]string{f.doors, f.servers, f.config.Addrs} {
 		group = shuffled(group)
-		if i := slices.Index(group, f.spared); i >= 0 {
-			group = append(slices.Delete(group, i, i+1), f.spared)
+		for _, last := range append([]string{f.spared}, f.slow...) {
+			if i := slices.Index(group, last); i >= 0 {
+				group = append(slices.Delete(group, i, i+1), last)
+			}
 		}
 		for _, addr := range group {
 			if !slices.Contains(addrs, addr) {

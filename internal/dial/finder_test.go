@@ -208,26 +208,6 @@ func move(t *testing.T, f *Finder, from *string, why Reason) time.Duration {
 	return time.Since(began)
 }
 
-func TestAClientThatKeepsFleeingStaysLongerEachTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, f, at := connect(t, false)
-		const jitter = 100 * time.Millisecond
-		want := func(why Reason, stay time.Duration) {
-			t.Helper()
-			if took := move(t, f, &at, why); took < stay || took > stay+jitter {
-				t.Fatalf("%s: the move took %v, and should have waited %v", why, took, stay)
-			}
-		}
-		for _, stay := range []time.Duration{0, 0, firstStay, 2 * firstStay, longestStay, longestStay} {
-			want(Silent, stay)
-		}
-		want(Dead, 0)
-		time.Sleep(settledAfter)
-		want(CutOff, 0)
-		want(Silent, 0)
-	})
-}
-
 func TestAClientThatStaysCutOffMovesSoonAfterALongOutage(t *testing.T) {
 	for outage := 30 * time.Second; outage < 40*time.Second; outage += 170 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {

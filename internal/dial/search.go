@@ -1,7 +1,6 @@
 package dial
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,19 +12,15 @@ import (
 	"github.com/driftproof/driftproof/internal/wake"
 )
 
-const (
-	// firstGap is how long an attempt has to itself before the next address is tried beside it.
-	firstGap = 250 * time.Millisecond
-	// longestHedge is the longest gap that unanswered handshakes can cause.
-	longestHedge = 4 * time.Second
-)
+// firstGap is how long an attempt has to itself before the next address is tried beside it.
+const firstGap = 250 * time.Millisecond
 
 var errUnlisted = errors.New(string(Unlisted))
 
 // A search tries addresses in rounds. It does not wait for an attempt to time out before it
 // starts the next, so an unreachable door costs it one gap, and a slow one can still win. A door that
 // took the connection and has yet to answer may be paused, but is more likely busy with the handshakes
-// of a whole fleet. It gets longer, and longer still when several doors do the same.
+// of a whole fleet. The gate gives it longer.
 type search struct {
 	finder *Finder
 	addrs  func() []string // for the next round
@@ -38,17 +33,6 @@ type search struct {
 
 	needLeader, needListed bool
 	patience, longestGap   time.Duration
-	gap                    time.Duration // at first, if not firstGap
-	firstHedge             time.Duration // 0 gives a door that took the connection no more than the gap
-}
-
-// hedge returns how long after an attempt the next must wait for the handshakes that are under way.
-func (s search) hedge() time.Duration {
-	greeting := s.finder.greeting.Load()
-	if greeting == 0 {
-		return 0
-	}
-	return min(s.firstHedge<<min(max(greeting-2, 0), 8), longestHedge)
 }
 
 type attempt struct {
@@ -66,8 +50,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		failed  = failures{}
 		results = make(chan attempt)
 		due     = wake.NewBell()
-		gap     = cmp.Or(s.gap, firstGap)
-		waited  time.Duration                 // from the latest attempt until timer fires
+		gap     = firstGap
 		homely  = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
 	)
 	timer := s.finder.config.Clock.AfterFunc(time.Hour, due.Ring)
@@ -76,15 +59,20 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		if len(untried) == 0 {
 			return
 		}
+		if wait := s.finder.gate.shutFor(s.finder.config.Clock.Now()); wait > 0 {
+			timer.Reset(wait)
+			return
+		}
 		addr := untried[0]
 		go s.try(ctx, addr, results)
 		if untried = untried[1:]; s.slow {
 			gap = min(gap*3/2, s.longestGap)
 		}
-		if waited = gap; s.slow && addr == s.from {
-			waited = firstGap // it is the least likely to help, and must not double the wait for another
+		wait := gap
+		if s.slow && addr == s.from {
+			wait = firstGap // it is the least likely to help, and must not double the wait for another
 		}
-		timer.Reset(waited - rand.N(waited/4))
+		timer.Reset(wait - rand.N(wait/4))
 	}
 	next()
 	for {
@@ -92,17 +80,17 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-due:
-			if more := s.hedge() - waited; more > 0 && (len(untried) > 0 || !s.once) {
-				waited += more
-				timer.Reset(more - rand.N(more/4+1))
-				continue
-			}
 			if len(untried) == 0 && !s.once {
 				round = s.addrs()
 				untried, gap = round, min(2*gap, s.longestGap)
 			}
 			next()
 		case a := <-results:
+			if errors.Is(a.err, errNoTurn) {
+				untried = append([]string{a.addr}, untried...)
+				next()
+				continue
+			}
 			if !s.once {
 				s.finder.noteAttempt(a.addr, a.err)
 			}
@@ -134,13 +122,19 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 	patient, cancel := clock.WithTimeout(ctx, s.finder.config.Clock, s.patience)
 	defer cancel()
-	conn, err := s.finder.open(patient, addr, s.needLeader)
+	clk := s.finder.config.Clock
+	began := clk.Now()
+	conn, err := s.finder.open(patient, addr, s.needLeader, true)
+	if err == nil && s.needListed && s.finder.faultWith(conn.welcome) != "" {
+		conn.Close()
+		conn, err = nil, errUnlisted
+	}
+	_, unreached := errors.AsType[dialError](err)
 	switch {
 	case err != nil && patient.Err() != nil:
 		err = fmt.Errorf("no answer within %v", s.patience)
-	case err == nil && s.needListed && !s.finder.listed(conn.welcome):
-		conn.Close()
-		conn, err = nil, errUnlisted
+	case !unreached && !errors.Is(err, errNoTurn):
+		s.finder.gate.answered(clk.Now(), clk.Now().Sub(began), err == nil)
 	}
 	deliver(ctx, results, attempt{addr, conn, err})
 }

@@ -74,7 +74,7 @@ func (t *tagged) ack() wire.Ack {
 func newConn(d *Door, raw net.Conn) *conn {
 	c := &conn{door: d, raw: raw, stream: raw}
 	if d.cfg.TLS != nil {
-		c.paced = &pacedConn{Conn: raw, turns: d.handshakes}
+		c.paced = &pacedConn{Conn: raw, handshakes: d.handshakes}
 		c.stream = socket.Secure(c.paced, tls.Server, d.cfg.TLS)
 	}
 	c.frames, c.out = wire.NewReader(c), wire.NewOutbox(c.stream, maxUnread)

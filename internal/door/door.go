@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/fault"
@@ -59,6 +57,8 @@ type Config struct {
 type Voter interface {
 	// KeepPassSecret takes the secret that some server now has, which must outlast a restart.
 	KeepPassSecret(secret []byte)
+	// Strained reports whether the server has lately been short of time to apply the log.
+	Strained() bool
 }
 
 // Door serves clients.
@@ -70,7 +70,7 @@ type Door struct {
 	beats      atomic.Int64
 	maxConns   int
 	serveHTTP  func(net.Conn)
-	handshakes chan struct{} // see pacedConn
+	handshakes *handshakes
 	poller     *socket.Poller
 
 	upstream                  *upstream
@@ -83,10 +83,12 @@ type Door struct {
 	passes                    datagram.Issuer
 	datagrams, strayDatagrams atomic.Uint64
 
-	mu       sync.Mutex
-	conns    map[*conn]struct{}
-	overflow []*conn // those of conns that came while the door was full, oldest first
-	welcome  *pb.Welcome
+	mu        sync.Mutex
+	conns     map[*conn]struct{}
+	overflow  []*conn // those of conns that came while the door was full, oldest first
+	welcome   *pb.Welcome
+	slowDoors []string
+	leaveMs   atomic.Uint32 // see LeaveWithin
 }
 
 // Start links a door to the servers. Call Serve to take clients.
@@ -94,7 +96,7 @@ func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	if cfg.TLS != nil {
-		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakeTurns()
+		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg)
 	}
 	d.upstream = newUpstream(d)
 	d.renewals, d.opens = newRenewalLane(d), newCommandLane(d.upstream, wire.KindRenewals)
@@ -103,7 +105,7 @@ func Start(cfg Config) *Door {
 	d.commands = newCommandLane(d.upstream, wire.KindCommands)
 	d.queries = &queries{door: d, pending: map[uint64]*query{}}
 	d.keys = &keys{door: d}
-	d.announce(cfg.Seeds, nil)
+	d.announce(&pb.Topology{Members: cfg.Seeds})
 	d.upstream.start()
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
 	return d
@@ -173,39 +175,4 @@ func (d *Door) onBeat() {
 	for c := range d.conns {
 		c.dropIfStalled(now)
 	}
-}
-
-// announce tells clients which doors there are, if that has changed.
-func (d *Door) announce(members []*pb.Member, gateways []string) {
-	w := &pb.Welcome{Cluster: d.cfg.Cluster, Self: d.cfg.Addr, Doors: gateways}
-	for _, m := range members {
-		w.Servers = append(w.Servers, m.GetDoorAddr())
-		if m.GetId() == d.cfg.Server {
-			w.Self = m.GetDoorAddr()
-		}
-	}
-	if len(gateways) == 0 {
-		w.Doors = w.GetServers()
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if proto.Equal(w, d.welcome) {
-		return
-	}
-	d.welcome = w
-	for c := range d.conns {
-		if c.welcomed {
-			c.out.SendMessage(wire.TypeWelcome, w)
-		}
-	}
-}
-
-func (d *Door) greet(c *conn) {
-	spared := d.upstream.doorToSpare()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	c.welcomed = true
-	w := proto.CloneOf(d.welcome)
-	w.Spared = spared
-	c.out.SendMessage(wire.TypeWelcome, w)
 }

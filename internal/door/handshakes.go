@@ -5,21 +5,48 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
+	"time"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/socket"
 )
 
-// newHandshakeTurns returns a semaphore that keeps TLS handshakes to half of the cores. Thousands arrive
-// together when another door fails. If they all ran at once, this door would seem silent to the clients
-// that it has, and they would leave for the next.
-func newHandshakeTurns() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)) }
+// handshakes keeps TLS handshakes to half of the cores. Thousands arrive together when another door fails. If they
+// all ran at once, this door would seem silent to the clients that it has, and they would leave for the next.
+type handshakes struct {
+	turns chan struct{}
+	voter Voter
+	clock clock.Clock // a steady one
+}
+
+// While the door's server is strained, a turn rests for this many times as long as it was used. Handshakes then get a
+// sixteenth of the cores, and cannot starve the apply of the renewals whose lateness brings them.
+const restPerTurn, longestRest = 7, 50 * time.Millisecond
+
+func newHandshakes(cfg Config) *handshakes {
+	return &handshakes{turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), voter: cfg.Voter, clock: clock.Steady(cfg.Clock)}
+}
+
+func (h *handshakes) begin() clock.Instant {
+	h.turns <- struct{}{}
+	return h.clock.Now()
+}
+
+func (h *handshakes) end(began clock.Instant) {
+	if h.voter == nil || !h.voter.Strained() {
+		<-h.turns
+		return
+	}
+	h.clock.AfterFunc(min(restPerTurn*h.clock.Now().Sub(began), longestRest), func() { <-h.turns })
+}
 
 // pacedConn lies beneath a door's TLS. It holds a turn from when the client's hello is whole until the
 // answer is ready to be written, so a slow client cannot keep one.
 type pacedConn struct {
 	net.Conn
-	turns   chan struct{}
-	hasTurn atomic.Bool
+	handshakes *handshakes
+	began      clock.Instant
+	hasTurn    atomic.Bool
 }
 
 // pacedTLS returns config for use over a pacedConn.
@@ -37,10 +64,11 @@ func pacedTLS(config *tls.Config) *tls.Config {
 
 // awaitTurn fails if the client has given up meanwhile, so that a backlog costs little to clear.
 func (c *pacedConn) awaitTurn() error {
-	c.turns <- struct{}{}
+	c.began = c.handshakes.begin()
 	c.hasTurn.Store(true)
 	if socket.HungUp(c.Conn) {
-		c.endTurn()
+		c.hasTurn.Store(false)
+		<-c.handshakes.turns
 		return net.ErrClosed
 	}
 	return nil
@@ -48,7 +76,7 @@ func (c *pacedConn) awaitTurn() error {
 
 func (c *pacedConn) endTurn() {
 	if c.hasTurn.Load() && c.hasTurn.Swap(false) {
-		<-c.turns
+		c.handshakes.end(c.began)
 	}
 }
 

@@ -221,14 +221,14 @@ func (r *rig) greet() *client {
 
 func (c *client) send(t wire.Type, body []byte) { must(c.Write(wire.AppendFrame(nil, t, body))) }
 
-// expect returns the body of the next frame, but for repeated welcomes.
+// expect returns the body of the next frame, but for repeated welcomes and credit.
 func (c *client) expect(want wire.Type) []byte {
 	c.t.Helper()
 	for {
 		switch t, body, err := c.frames.Next(); {
 		case t == want:
 			return body
-		case t != wire.TypeWelcome:
+		case t != wire.TypeWelcome && t != wire.TypeCredit:
 			c.t.Fatalf("got a frame of type %d, not %d: %v", t, want, err)
 		}
 	}

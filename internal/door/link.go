@@ -37,6 +37,8 @@ type link struct {
 	silent atomic.Int64 // beats since the last frame
 	// renewalsSilent is the same for the connection for renewals, which may be the only one that breaks.
 	renewalsSilent atomic.Int64
+	// lastTrip is that of the latest probe among the bundles. By these the leader tells a slow door from the others.
+	lastTrip atomic.Int64
 
 	// Guarded by upstream.mu, and nil while the link is down.
 	bundles, queries, renewals *wire.Outbox
@@ -88,7 +90,7 @@ func (l *link) onBeat() {
 	if renewalsSilent%quietBeats == 0 {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
-	l.bundles.Send(wire.TypeProbe, func(b []byte) []byte { return b })
+	l.bundles.Send(wire.TypeProbe, wire.LinkProbe{SentAt: int64(l.door.cfg.Clock.Now()), LastTrip: time.Duration(l.lastTrip.Load())}.AppendTo)
 }
 
 func (l *link) dial(ctx context.Context, service transport.Service) (net.Conn, error) {
@@ -182,6 +184,9 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 				}
 			}
 		case wire.TypeProbed:
+			if probe, timed := wire.ParseLinkProbe(body); timed {
+				l.lastTrip.Store(int64(d.cfg.Clock.Now()) - probe.SentAt)
+			}
 		default:
 			err = fmt.Errorf("%w: a server sent a frame of type %d", wire.ErrGarbled, t)
 		}

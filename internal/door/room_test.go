@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -63,7 +64,7 @@ func TestAHandshakeWaitsForItsTurnAndIsDroppedIfItsClientHasLeft(t *testing.T) {
 		} else {
 			go client.Handshake() //nolint:errcheck // the door's side is judged
 		}
-		if err := tls.Server(&pacedConn{Conn: near, turns: turns}, config).Handshake(); !errors.Is(err, want) || len(turns) > 0 {
+		if err := tls.Server(&pacedConn{Conn: near, handshakes: &handshakes{clock: clock.System{}, turns: turns}}, config).Handshake(); !errors.Is(err, want) || len(turns) > 0 {
 			t.Errorf("got %v and not %v, with %d turns still held", err, want, len(turns))
 		}
 		_, _ = far.Close(), near.Close()

@@ -108,7 +108,7 @@ func (u *upstream) onTopology(l *link, t *pb.Topology) {
 	case u.leader == l || (u.leader == nil && t.GetServing() && t.GetTerm() > u.term):
 		u.setMembers(t.GetMembers())
 		u.membersIndex = t.GetMembersIndex()
-		u.door.announce(t.GetMembers(), t.GetGateways())
+		u.door.announce(t)
 	case u.leader == nil && t.GetMembersIndex() >= u.membersIndex:
 		// A server that lags or has no leader may know more than the door's seeds, or less. So the door
 		// also dials those whom it names, and hangs up on nobody until it hears a leader.

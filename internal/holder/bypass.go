@@ -17,6 +17,8 @@ const (
 	// The first copy follows after a fortieth of the lease, and the next ones a twentieth apart.
 	// After quickCopies the whole service is likely down, and they come half as often.
 	firstCopyShare, copyShare, quickCopies = 40, 20, 8
+	// However slow answers are, copies are no more than a fifth of the lease apart.
+	lateCopyShare = 5
 	// longestBypass is how long datagrams alone keep a session, or three leases if that is more. A worker
 	// without a connection stores nothing, so in the end its shards must go to one that can.
 	longestBypass = 2 * time.Minute
@@ -47,6 +49,9 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 	switch err := response.GetError(); {
 	case i < 0:
 	case err == nil:
+		if !c.connected { // or else it would make the client patient with a door that is silent
+			c.delay.answered(copied[i].sentAt, c.now)
+		}
 		s.confirm(copied[i], response.GetUpdate())
 	case err.GetCode() != pb.Code_CODE_UNAVAILABLE && isFinal(err):
 		s.end(err)
@@ -66,7 +71,7 @@ func (s *Session) copyIfLate(r renewal, request *pb.RenewRequest, late bool) {
 	case late:
 		s.sendCopy()
 	default:
-		c.set(&b.timer, c.now.Add(s.duration/firstCopyShare))
+		c.set(&b.timer, c.now.Add(s.beforeCopy(s.duration/firstCopyShare)))
 	}
 }
 
@@ -80,7 +85,11 @@ func (s *Session) sendCopy() {
 	if b.tries++; b.tries > quickCopies {
 		pause *= 2
 	}
-	c.set(&b.timer, c.now.Add(c.jitter(pause)))
+	c.set(&b.timer, c.now.Add(c.jitter(s.beforeCopy(pause))))
+}
+
+func (s *Session) beforeCopy(pause time.Duration) time.Duration {
+	return min(s.core.stretch(pause), s.duration/lateCopyShare)
 }
 
 // stopCopies follows the confirmation of a renewal.

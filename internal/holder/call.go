@@ -139,7 +139,7 @@ func (c *Core) sendCall(call *Call) {
 	}
 	c.host.SendRequest(call.id, call.request)
 	call.resendUp = false
-	c.set(&call.timer, c.now.Add(call.wait+overdueAfter))
+	c.set(&call.timer, c.now.Add(call.wait+c.overdueAfter()))
 }
 
 func (c *Core) callDue(call *Call) {

@@ -91,7 +91,7 @@ func (s *Session) apply(change *pb.Change) {
 func (s *Session) grant(change *pb.Change) {
 	l := s.core.host.NewLease(s)
 	l.Shard, l.ID, l.Token, l.Index = change.Shard, wire.ShardID(change.ShardId), wire.Token(change.Token), -1
-	l.session, l.next, l.stored = s, wire.Seq(change.Next), wire.Seq(change.Next)
+	l.session, l.slot, l.next, l.stored = s, uint8(change.Slot), wire.Seq(change.Next), wire.Seq(change.Next)
 	if l.hasCursor = len(change.Cursor) > 0; l.hasCursor || change.BlockShards > 0 {
 		l.granted = &granted{change.Cursor, int(change.BlockShards)}
 	}

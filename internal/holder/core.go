@@ -36,6 +36,8 @@ type Host interface {
 	// SendRequest sends a request, which is not changed afterward.
 	SendRequest(id uint64, r *pb.Request)
 	SendProbe()
+	// Unreachable reports whether the door's machine is known not to acknowledge what is sent to it.
+	Unreachable() bool
 	// NewLease returns a Lease that is zero but for its Owner. It can thus lie inside its owner.
 	NewLease(*Session) *Lease
 	// Answered gives the outcome of each append, once, and in the order of its lease.
@@ -51,7 +53,7 @@ const (
 	Opened       Kind = 1 + iota
 	Suspended         // no lease of the session is held
 	Resumed           // they are held again
-	Writable          // an append that met ErrWindowFull or ErrSuspended may now be taken; with Lease if only under that one
+	Writable          // an append that met ErrWindowFull or ErrSuspended may now be taken
 	Ended             // with Err; every lease has ended before this
 	Granted           // with Lease, and with Want unless a pool dealt it
 	Refused           // with Want and Err
@@ -93,6 +95,7 @@ type Core struct {
 	window   window
 	settling settling
 	watch    watch
+	delay    delay
 }
 
 // New returns a Core that is not connected. It draws only jitter from random.
@@ -100,9 +103,6 @@ func New(host Host, random *rand.Rand) *Core {
 	c := &Core{host: host, rand: random, gridOrigin: clock.Instant(random.Int64N(int64(time.Hour))), bySecret: map[wire.Secret]*Session{}}
 	c.calls.byID = map[uint64]*Call{}
 	c.window.slots = make([]batch, 1) // slot 0 stands for none
-	c.window.allowed, c.window.flights.quickest = windowBytes, farthest
-	c.window.retry.fire = c.resendStalled
-	c.window.parking.retry.fire = c.retryParked
 	c.settling.timer.fire = c.settle
 	c.watch.timer.fire = c.checkDoor
 	return c
@@ -128,7 +128,7 @@ func (c *Core) Advance(boot clock.Instant) {
 	for len(c.timers) > 0 && c.timers[0].at <= c.now {
 		t := c.timers[0]
 		c.stop(t)
-		c.noteStrain(c.now.Sub(t.at))
+		c.delay.lateTimer(c.now.Sub(t.at), c.now)
 		t.fire()
 	}
 }
@@ -171,8 +171,10 @@ func (c *Core) Connected() {
 		return
 	}
 	c.connected = true
-	c.watch.progressAt, c.window.allowed, c.window.turnedBack = c.now, windowBytes, false
-	c.window.flights.newDoor()
+	c.watch.progressAt = c.now
+	for _, f := range c.window.flows {
+		f.newDoor()
+	}
 	for _, s := range c.sessions {
 		s.dropRenewals()
 	}
@@ -213,6 +215,13 @@ func (c *Core) Frame(t wire.Type, body []byte) (err error) {
 			}
 			c.Notice(n)
 		}
+	case wire.TypeCredit:
+		credit, err := wire.ParseCredit(body)
+		if err != nil {
+			return err
+		}
+		f := c.flowTo(uint8(credit.Set)) // the acks that follow make use of it
+		f.credit, f.credited = credit.Bytes, true
 	case wire.TypeProbed:
 		c.probed(wire.ParseProbed(body))
 	}

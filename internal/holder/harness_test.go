@@ -19,10 +19,11 @@ const (
 // harness plays the door and the service, by hand, for one session.
 type harness struct {
 	testing.TB
-	core    *Core
-	session *Session
-	boot    clock.Instant
-	version uint64
+	core        *Core
+	session     *Session
+	boot        clock.Instant
+	version     uint64
+	unreachable bool
 
 	requests []sentRequest
 	appends  []wire.Ack // as they would be answered, but for the status
@@ -41,6 +42,7 @@ func (h *harness) SendRequest(id uint64, r *pb.Request) {
 }
 func (*harness) NewLease(*Session) *Lease { return new(Lease) }
 func (h *harness) SendProbe()             { h.probes++ }
+func (h *harness) Unreachable() bool      { return h.unreachable }
 func (h *harness) Answered(a Answer)      { h.answers = append(h.answers, a) }
 func (h *harness) Happened(e Event)       { h.events = append(h.events, e) }
 
@@ -105,7 +107,7 @@ func (h *harness) reply(r sentRequest, hold time.Duration, changes ...*pb.Change
 // change makes the next change at the service. Shards have names of one letter.
 func (h *harness) change(kind pb.Change_Kind, shard string, token uint64) *pb.Change {
 	h.version++
-	return &pb.Change{Version: h.version, Kind: kind, Shard: shard, ShardId: uint32(shard[0]), Token: token, Next: 1}
+	return &pb.Change{Version: h.version, Kind: kind, Shard: shard, ShardId: uint32(shard[0]), Slot: uint32(shard[0]), Token: token, Next: 1}
 }
 
 func (h *harness) acquire(shard string) *Lease {

@@ -9,8 +9,8 @@ import (
 const (
 	// After a refusal the pause doubles for as long as refusals keep coming and nothing is stored.
 	firstPause, longestPause = 8 * time.Millisecond, 512 * time.Millisecond
-	diskFullPause            = 500 * time.Millisecond
-	stoppedSetPause          = 500 * time.Millisecond
+	// stoppedPause is for a set that has stopped, or has no disk space.
+	stoppedPause = 500 * time.Millisecond
 
 	// A copy that the door no longer holds is taken for lost if the service answers other things this
 	// long after it was sent.
@@ -70,18 +70,16 @@ func (c *Core) Ack(ack wire.Ack) {
 	if l == nil || l.ID != ack.Shard || l.Token != ack.Token || b.seq != ack.Seq {
 		return // about a batch that has had its answer
 	}
-	if b.sentAt > c.watch.probedAt { // or else it was overdue, and the probe has measured the door
-		c.noteStrain(c.now.Sub(b.sentAt))
-	}
+	f := w.flows[b.sentBy]
 	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
-		w.flights.answered(b.sentAt, c.now)
-		w.passedUpTo = max(w.passedUpTo, b.sentAt)
+		f.answered(b.sentAt, c.now)
+		c.delay.answered(b.sentAt, c.now)
 	}
 	switch ack.Status {
 	case wire.Stored:
-		w.pause = min(w.pause, firstPause)
+		f.pause = min(f.pause, firstPause)
 		for b.lease != nil && !w.slots[l.head].rejected {
-			w.allowed = min(w.allowed+len(w.slots[l.head].item)/4, windowBytes)
+			f.allowed = min(f.allowed+len(w.slots[l.head].item)/4, windowBytes)
 			c.answer(l, Stored, nil)
 		}
 	case wire.Fenced:
@@ -94,10 +92,8 @@ func (c *Core) Ack(ack wire.Ack) {
 		l.giveUp(ErrConflict)
 	case wire.CursorRequired:
 		l.giveUp(ErrCursorRequired)
-	case wire.DiskFull:
-		c.pushedBack(b, diskFullPause)
-	case wire.SetStopped:
-		c.park(b)
+	case wire.DiskFull, wire.SetStopped:
+		c.pushedBack(b, stoppedPause)
 	case wire.Busy:
 		c.pushedBack(b, firstPause)
 	default:
@@ -114,47 +110,44 @@ func (c *Core) send(l *Lease) {
 	if !l.Pending() || l.phase == PhaseLost {
 		return
 	}
-	if l.stalled && l.parked {
-		c.retryLater(l)
-		return
-	}
+	set := c.setOf(l)
+	f := c.flowTo(set)
 	if l.stalled || !c.connected || l.session.Remaining() == 0 {
 		if !l.listed {
 			l.listed, w.waiting = true, append(w.waiting, l)
 		}
 		if l.stalled && l.inFlight == 0 {
-			c.retryAfterPause()
+			c.retryAfterPause(f)
 		}
 		return
 	}
-	for l.hasSendable() && c.maySend() {
+	for l.unsent != none && f.maySend(c.now) {
 		if w.inFlight == 0 {
 			w.movedAt = c.now
 			c.watchBy(c.now.Add(overdueAfter))
 		}
 		b := &w.slots[l.unsent]
-		b.everSent, b.inFlight, b.sentAt = true, true, c.now
-		w.flights.sentAt = c.now
+		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
+		f.sentAt = c.now
 		l.unsent = b.next
 		l.inFlight++
+		f.inFlight += len(b.item)
 		w.inFlight += len(b.item)
 		c.host.SendAppend(b.item)
 	}
-	if l.hasSendable() && !l.queued {
-		l.queued, w.ready = true, append(w.ready, l)
+	if l.unsent != none && !l.queued {
+		l.queued, f.ready = true, append(f.ready, l)
 	}
 }
 
-// hasSendable says whether a batch waits to be sent. A parked lease tries only its first.
-func (l *Lease) hasSendable() bool { return l.unsent != none && (!l.parked || l.unsent == l.head) }
-
 func (c *Core) sendReady() {
-	w := &c.window
-	for len(w.ready) > 0 && c.maySend() {
-		l := w.ready[0]
-		w.ready[0], w.ready = nil, w.ready[1:]
-		l.queued = false
-		c.send(l)
+	for _, f := range c.window.flows {
+		for len(f.ready) > 0 && f.maySend(c.now) {
+			l := f.ready[0]
+			f.ready[0], f.ready = nil, f.ready[1:]
+			l.queued = false
+			c.send(l)
+		}
 	}
 }
 
@@ -168,24 +161,24 @@ func (c *Core) sendWaiting() {
 	}
 }
 
-// pushedBack follows a refusal by the door, which is meant for the whole connection. No lease sends until the pause ends.
+// pushedBack follows a refusal that is meant for the whole flow, none of whose leases sends until the pause ends.
 func (c *Core) pushedBack(b *batch, pause time.Duration) {
-	w := &c.window
 	if !b.inFlight {
 		return
 	}
+	f := c.window.flows[b.sentBy]
 	// One overload refuses many copies together, and counts once.
-	if b.sentAt >= w.halvedAt {
-		w.allowed, w.halvedAt = max(min(w.allowed, w.inFlight)/2, 1), c.now+1
+	if b.sentAt >= f.halvedAt {
+		f.allowed, f.halvedAt = min(f.allowed, f.inFlight)/2, c.now+1
 	}
 	c.refused(b, pause)
-	w.turnedBack = true
-	c.retryAfterPause()
+	f.turnedBack = true
+	c.retryAfterPause(f)
 }
 
-func (c *Core) retryAfterPause() {
-	if w := &c.window; !w.retry.isSet() {
-		c.set(&w.retry, c.now.Add(c.jitter(w.pause)))
+func (c *Core) retryAfterPause(f *flow) {
+	if !f.retry.isSet() {
+		c.set(&f.retry, c.now.Add(c.jitter(f.pause)))
 	}
 }
 
@@ -195,18 +188,17 @@ func (c *Core) refused(b *batch, atLeast time.Duration) {
 	}
 	c.land(b)
 	b.lease.stalled = true
-	w := &c.window
-	if c.now.Sub(w.refusedAt) > 2*max(w.pause, longestPause) {
-		w.pause = 0
+	f := c.window.flows[b.sentBy]
+	if c.now.Sub(f.refusedAt) > 2*max(f.pause, longestPause) {
+		f.pause = 0
 	}
-	w.pause, w.refusedAt = max(w.pause, atLeast), c.now
+	f.pause, f.refusedAt = max(f.pause, atLeast), c.now
 }
 
-func (c *Core) resendStalled() {
-	w := &c.window
-	w.pause, w.turnedBack = min(2*w.pause, longestPause), false
-	for _, l := range w.waiting {
-		if l.stalled && l.inFlight == 0 && !l.parked {
+func (c *Core) resendStalled(f *flow) {
+	f.pause, f.turnedBack = min(2*f.pause, longestPause), false
+	for _, l := range c.window.waiting {
+		if l.stalled && l.inFlight == 0 && c.flowTo(c.setOf(l)) == f {
 			l.stalled, l.unsent = false, l.head
 		}
 	}
@@ -218,6 +210,7 @@ func (c *Core) land(b *batch) {
 	if b.inFlight {
 		b.inFlight = false
 		b.lease.inFlight--
+		c.window.flows[b.sentBy].inFlight -= len(b.item)
 		c.window.inFlight -= len(b.item)
 	}
 }
@@ -247,7 +240,7 @@ func (c *Core) sweepForgotten() {
 		return
 	}
 	for at := range c.window.slots {
-		if b := &c.window.slots[at]; b.inFlight && b.sentAt < c.window.passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
+		if b := &c.window.slots[at]; b.inFlight && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
 			c.refused(b, firstPause)
 			c.send(b.lease)
 		}

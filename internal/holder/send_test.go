@@ -55,7 +55,7 @@ func TestCopiesAreResentOnlyWhenThatCanHelp(t *testing.T) {
 		h.reply(h.nextRenewal(), testHold)
 	}
 	h.core.Probed(true)
-	h.passAnswering(silentAtMost+sweepEvery, true)
+	h.passAnswering(4*time.Second+sweepEvery, true)
 	h.want("when the door holds none, and the service answers other things", slices.Equal(h.copies(), copies))
 }
 

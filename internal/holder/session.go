@@ -33,11 +33,11 @@ type Session struct {
 	validity   validity
 	extensions uint64
 
-	leases  map[wire.ShardID]*Lease // those that are not lost, and whose release is not yet queued
-	claims  map[string]*claim
-	pools   []string
-	pending int  // appends with no outcome yet
-	blocked bool // it is in window.blocked
+	leases    map[wire.ShardID]*Lease // those that are not lost, and whose release is not yet queued
+	claims    map[string]*claim
+	pools     []string
+	pending   int     // appends with no outcome yet
+	blockedIn []*flow // those that owe it a Writable
 
 	commands     []*command // only the first has a counter and is sent
 	counter      uint64

@@ -72,7 +72,7 @@ func (s *Session) renew() {
 	if s.phase != open && s.phase != flushing || !c.connected && !s.mayBypass() {
 		return // Connected renews
 	}
-	c.set(&v.renewal, c.now.Add(c.jitter(min(max(min(s.duration/6, longestRenewalRetry), 4*c.strain()), s.duration/3))))
+	c.set(&v.renewal, c.now.Add(c.jitter(min(c.stretch(min(s.duration/6, longestRenewalRetry)), s.duration/3))))
 	late := !c.connected || len(v.unanswered) > 0
 	blocked := !c.connected || late && c.isCrowded()
 	if blocked && !s.mayBypass() {
@@ -109,6 +109,7 @@ func (c *Core) keepRenewal(list []renewal, r renewal) []renewal {
 func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 	c, v := s.core, &s.validity
 	v.bypass.connectedAt, c.watch.leaderless = c.now, false
+	c.delay.answered(r.sentAt, c.now)
 	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {
 		c.Cancel(v.unanswered[0].call)
 		v.unanswered = slices.Delete(v.unanswered, 0, 1)

@@ -9,15 +9,14 @@ import (
 
 // A door is probed only while a request is overdue, and answers by itself. That tells a door that
 // is paused or unreachable from one that waits for an election, which a client should sit out.
+// These times are for a calm service, and all but unreachableAfter grow with the delay.
 const (
 	overdueAfter = 150 * time.Millisecond
 	probeEvery   = 200 * time.Millisecond
-	// A door is silent if a probe goes unanswered for this long, or for some times as long as
-	// recent probes took, so that a saturated machine does not look like a dead one.
-	silentAfter, silentAtMost = 200 * time.Millisecond, 4 * time.Second
-	// A delay longer than this is a pause or a step of the clock, not strain.
-	longestStrain       = time.Second
-	forgetSlownessAfter = 10 * time.Second
+	// A door is silent if a probe goes unanswered for this long.
+	silentAfter = 200 * time.Millisecond
+	// The kernel of a swamped door still acknowledges packets. So if it does not, the client need not be patient.
+	unreachableAfter = 450 * time.Millisecond
 	// A door is cut off if it still has no leader this long after a request became overdue.
 	cutOffAfter = 450 * time.Millisecond
 	// It is also if it claims a leader and yet answers nothing for this long.
@@ -50,25 +49,6 @@ type watch struct {
 	probedAt     clock.Instant
 	leaderless   bool          // a probe was told so, and no leader has answered since
 	ledAt        clock.Instant // when the door last went from leaderless to having a leader
-	slowness     time.Duration // of recent probes, decaying
-
-	strain     time.Duration // as it was at strainedAt; it fades from then
-	strainedAt clock.Instant
-}
-
-// strain is the worst recent sign that machines are short of CPU: an append that was slow with no
-// outage to explain it, or a timer of this process that ran late. A fleet that took slow doors for
-// dead ones would add its probes, handshakes and resent appends to the load, and never recover.
-func (c *Core) strain() time.Duration {
-	w := &c.watch
-	left := max(forgetSlownessAfter-c.now.Sub(w.strainedAt), 0)
-	return time.Duration(float64(w.strain) * float64(left) / float64(forgetSlownessAfter))
-}
-
-func (c *Core) noteStrain(delay time.Duration) {
-	if w := &c.watch; delay > silentAfter/8 && delay < longestStrain && delay > c.strain() {
-		w.strain, w.strainedAt = delay, c.now
-	}
 }
 
 // Door says how the door is doing.
@@ -81,10 +61,15 @@ func (c *Core) probed(answer wire.Probed) {
 	c.heard()
 	w, hasLeader := &c.watch, answer.HasLeader
 	if !answer.HoldsAppends {
-		c.window.passedUpTo = max(c.window.passedUpTo, w.probedAt)
+		for _, f := range c.window.flows {
+			f.passedUpTo = max(f.passedUpTo, w.probedAt)
+		}
 	}
 	if w.probing {
-		w.slowness = max(c.now.Sub(w.probedAt), w.slowness/2)
+		c.delay.sample(c.now.Sub(w.probedAt), c.now)
+	}
+	if !hasLeader {
+		c.delay.outageAt = c.now
 	}
 	if w.leaderless && hasLeader {
 		w.ledAt = c.now
@@ -129,7 +114,7 @@ func (c *Core) checkDoor() {
 		w.sweptAt = c.now
 		c.sweepForgotten()
 	}
-	appendsDue := c.window.movedAt.Add(min(overdueAfter+max(c.strain(), c.queued()), longestStrain))
+	appendsDue := c.window.movedAt.Add(c.overdueAfter())
 	if c.calls.overdue == 0 && (c.window.inFlight == 0 || c.now < appendsDue) {
 		c.resetWatch()
 		if c.window.inFlight > 0 {
@@ -138,28 +123,26 @@ func (c *Core) checkDoor() {
 		return
 	}
 	if !w.overdue {
-		if c.now.Sub(w.probedAt) > forgetSlownessAfter {
-			w.slowness = 0
-		}
 		w.overdue, w.overdueSince = true, c.now
 		c.probe()
 	}
-	waited, every := c.now.Sub(w.overdueSince), probeEvery
-	if waited > 2*cutOffAfter {
+	every, slack := probeEvery, 3*c.delay.is
+	if c.now.Sub(w.overdueSince) > 2*cutOffAfter {
 		every = probeEveryInOutage
 	}
 	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
-	every = min(max(every, 4*w.slowness, 4*c.strain(), min(c.queued(), probeEveryInOutage)), silentAtMost)
+	every = min(every+slack, longestDelay)
 	if !w.probing && c.now.Sub(w.probedAt) >= every {
 		c.probe()
 	}
 
-	silentAt := max(w.probedAt, w.heardAt).Add(min(max(silentAfter+3*max(c.strain(), c.queued()), 4*w.slowness), silentAtMost))
+	quietSince := max(w.probedAt, w.heardAt)
+	silentAt := quietSince.Add(silentAfter + slack)
 	switch {
-	case w.probing && c.now >= silentAt:
+	case w.probing && (c.now >= silentAt || c.now.Sub(quietSince) >= unreachableAfter && c.host.Unreachable()):
 		w.verdict = DoorSilent
-	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2,
-		waited >= max(stuckAfter, min(2*c.queued(), 3*stuckAfter)) && c.now.Sub(max(w.progressAt, w.ledAt)) >= stuckAfter:
+	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2+slack,
+		c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuckAfter+slack:
 		w.verdict = DoorCutOff
 	default:
 		w.verdict = DoorWell
@@ -168,11 +151,13 @@ func (c *Core) checkDoor() {
 	case !w.probing:
 		c.set(&w.timer, w.probedAt.Add(every))
 	case c.now < silentAt:
-		c.set(&w.timer, silentAt)
+		c.set(&w.timer, min(silentAt, c.now.Add(unreachableAfter)))
 	default:
 		c.set(&w.timer, c.now.Add(sweepEvery))
 	}
 }
+
+func (c *Core) overdueAfter() time.Duration { return overdueAfter + c.delay.is }
 
 func (c *Core) probe() {
 	c.watch.probing, c.watch.probedAt = true, c.now

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -87,18 +88,69 @@ func TestSlowAnswersAndLateTimersAreNotTakenForSilence(t *testing.T) {
 			h.pass(time.Millisecond)
 		},
 	} {
-		for _, later := range []time.Duration{0, forgetSlownessAfter} {
+		for _, later := range []time.Duration{0, 10 * time.Second} {
 			h := newHarness(t)
 			l := h.acquire("a")
 			h.pass(time.Millisecond)
 			strain(h, l)
-			h.core.watch.strainedAt = h.core.watch.strainedAt.Add(-later)
+			h.passCalmly(l, later)
 			h.send(l, 1)
 			h.pass(2 * (overdueAfter + silentAfter))
 			h.want(name+": patient only while it is recent", (h.core.Door() == DoorWell) == (later == 0), later)
 			h.pass(time.Second)
 			h.want(name+": silent in the end", h.core.Door() == DoorSilent)
 		}
+	}
+}
+
+// passCalmly lets time pass while appends and renewals are answered at once.
+func (h *harness) passCalmly(l *Lease, d time.Duration) {
+	for end := h.boot.Add(d); h.boot < end; h.pass(20 * time.Millisecond) {
+		h.ack(wire.Stored, h.send(l, 1)...)
+		for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
+			h.reply(renewal, testHold)
+		}
+	}
+}
+
+func TestAWaitThroughAnElectionDoesNotDelayTheNextFailover(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	copies := h.send(l, 1)
+	h.passAnswering(2*time.Second, false)
+	h.ack(wire.Stored, copies...)
+	h.send(l, 1)
+	h.pass(overdueAfter + silentAfter)
+	h.want("silent", h.core.Door() == DoorSilent)
+}
+
+func TestAPatientClientStillLeavesAMachineThatAcknowledgesNothing(t *testing.T) {
+	const delay = 700 * time.Millisecond
+	for _, unreachable := range []bool{false, true} {
+		h := newHarness(t)
+		l := h.acquire("a")
+		h.roundTrip(l, delay)
+		h.unreachable = unreachable
+		h.send(l, 1)
+		h.pass(overdueAfter + delay + unreachableAfter)
+		h.want("silent only if it is unreachable", (h.core.Door() == DoorSilent) == unreachable, unreachable)
+	}
+}
+
+func TestTheSlowerAnswersAreTheLessAClientAddsToTheLoad(t *testing.T) {
+	extras := func(delay time.Duration) int {
+		h := newHarness(t)
+		datagrams := 0
+		h.core.UseDatagrams(func(*pb.RenewRequest, int) { datagrams++ })
+		l := h.acquire("a")
+		h.roundTrip(l, delay)
+		h.probes, datagrams = 0, 0
+		h.send(l, 1)
+		h.pass(6 * time.Second)
+		return h.probes + datagrams + len(takeAll(h, (*pb.Request).GetRenew))
+	}
+	if calm, slow := extras(time.Millisecond), extras(1500*time.Millisecond); 2*slow > calm {
+		t.Fatalf("%d probes, renewals and datagrams after quick answers, and %d after slow ones", calm, slow)
 	}
 }
 

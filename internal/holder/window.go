@@ -1,14 +1,12 @@
 package holder
 
 import (
-	"time"
-
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
-	// An append of any size is taken while pending ones fill less memory than this, so a large one cannot
+	// An append of any size is taken while those pending for its set fill less memory than this, so a large one cannot
 	// starve. The largest then still leaves the total under the 8 MiB that a door allows.
 	windowBytes = 3584 << 10
 	// Blocked writers are woken at this level, so that each wake-up finds room for many appends.
@@ -33,6 +31,8 @@ type batch struct {
 	count  uint32
 	next   slot // in its lease's list, or in the free list
 
+	// heldBy is the flow whose memory it takes, and sentBy that of its latest copy. They differ if its slot has moved.
+	heldBy, sentBy     uint8
 	everSent, inFlight bool
 	// rejected says that the service will never store this batch, whatever its numbers hold.
 	rejected bool
@@ -48,47 +48,19 @@ type window struct {
 	slots []batch
 	// Free slots are used again in the order in which they were freed, which is mostly that of memory.
 	firstFree, lastFree slot
-	arena               arena
 	scratch             []byte
 	fetched             int // keeps the compiler from dropping the reads of fetchLeases
 
-	blocked []*Session // those owed a Writable
-	waiting []*Lease   // those that wait for a connection, a resumption or the end of a pause
-	ready   []*Lease   // those that wait for maySend, in turn
+	flows    []*flow // by set
+	slotSets [256]byte
+	waiting  []*Lease // those that wait for a connection, a resumption or the end of a pause
 
-	// inFlight is the bytes of the copies that await an answer. Push-back halves allowed, and
-	// each batch that is stored raises it.
-	inFlight, allowed int
-	halvedAt          clock.Instant
-	movedAt           clock.Instant // when an append was last answered, or the first was sent
-	// A door answers in order. It holds no copy that was sent before passedUpTo.
-	passedUpTo clock.Instant
-	flights    flights
-	parking    parking
-
-	retry      timer
-	pause      time.Duration
-	refusedAt  clock.Instant
-	turnedBack bool // by the door, until retry fires
+	inFlight int           // in all flows
+	movedAt  clock.Instant // when an append was last answered, or the first was sent
 }
 
 // InFlight returns the bytes of the appends that were sent and await an answer.
 func (c *Core) InFlight() int { return c.window.inFlight }
-
-func (c *Core) admit(l *Lease) bool {
-	w, s := &c.window, l.session
-	if w.parking.holdsBack(l) {
-		l.needRare().heldBack = true
-		return false
-	}
-	if w.arena.used < windowBytes {
-		return true
-	}
-	if !s.blocked {
-		s.blocked, w.blocked = true, append(w.blocked, s)
-	}
-	return false
-}
 
 // bind makes a batch of a head. The caller appends the coded events to its item, which has just the room for them.
 func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
@@ -100,16 +72,12 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 	w.firstFree = w.slots[at].next
 
 	a.Secret, a.Token, a.Shard = l.session.secret, l.Token, l.ID
-	var ch *chunk
-	if size := headRoom + len(a.Cursor) + int(a.Size); l.parked {
-		ch = w.parking.reserve(size)
-	} else {
-		ch = w.arena.reserve(size)
-	}
+	set := c.setOf(l)
+	ch := c.flowTo(set).arena.reserve(headRoom + len(a.Cursor) + int(a.Size))
 	start := len(ch.bytes)
 	head := wire.AppendTagged(ch.bytes, uint32(at), a)
 	ch.bytes = head[:len(head)+int(a.Size)]
-	w.slots[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count}
+	w.slots[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count, heldBy: set}
 
 	l.session.pending++
 	if l.head == none {
@@ -127,9 +95,6 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 // answer ends the lease's first batch with its outcome.
 func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	w := &c.window
-	if l.parked || l.answeredIn != w.parking.epoch {
-		c.resume(l)
-	}
 	at := l.head
 	b := &w.slots[at]
 	c.land(b)
@@ -147,7 +112,8 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 		l.unsent = b.next
 	}
 	l.session.pending--
-	w.arena.release(b.chunk)
+	f := w.flows[b.heldBy]
+	f.arena.release(b.chunk)
 	*b = batch{}
 	if w.firstFree == none {
 		w.firstFree = at
@@ -157,22 +123,12 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	w.lastFree = at
 	c.host.Answered(a)
 
-	if len(w.blocked) > 0 {
-		c.wakeWriters()
+	if len(f.blocked) > 0 && f.arena.used <= writableBytes {
+		f.wakeWriters()
 	}
 	if !l.Pending() {
 		l.stalled = false
 		l.releaseIfFlushed()
 		l.session.closeIfFlushed()
-	}
-}
-
-func (c *Core) wakeWriters() {
-	if w := &c.window; w.arena.used <= writableBytes {
-		for _, s := range w.blocked {
-			s.blocked = false
-			s.tell(Event{Kind: Writable})
-		}
-		w.blocked = nil
 	}
 }

@@ -25,3 +25,6 @@ func (s *applyLoad) end(now clock.Instant) {
 		s.since, s.idle = now, 0
 	}
 }
+
+// Strained implements door.Voter.
+func (r *Replica) Strained() bool { return r.applyLoad.swamped.Load() || r.standing.Load().Lagging }

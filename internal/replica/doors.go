@@ -28,13 +28,16 @@ type doors struct {
 	links map[uint32]*doorLink
 	// renewals are the doors' connections for renewals, which get only results. They are numbered with the links.
 	renewals map[uint32]*doorLink
+	slow     []string // see judgeDoors
 }
 
 type doorLink struct {
 	conn    net.Conn
 	out     *wire.Outbox
 	gateway string // its address for clients, or empty for a server's door
+	server  uint64 // whose door it is, or 0
 	silent  atomic.Int32
+	trips   trips
 }
 
 func (d *doors) get(link uint32) *doorLink {
@@ -119,7 +122,7 @@ func (r *Replica) announce() {
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
 		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all()}
 	if s.Leading {
-		t.Layout = r.layout.Load()
+		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 	}
 	if health := r.health.Load(); health != nil {
 		t.FullSets, t.StoppedSets = health.full, health.stopped
@@ -141,7 +144,7 @@ func (r *Replica) dropSilentDoors() {
 }
 
 // serveLink takes a door's bundles.
-func (r *Replica) serveLink(conn net.Conn, _ uint64) {
+func (r *Replica) serveLink(conn net.Conn, server uint64) {
 	defer conn.Close()
 	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
 	frames := wire.NewReader(conn)
@@ -149,7 +152,7 @@ func (r *Replica) serveLink(conn net.Conn, _ uint64) {
 	if t, body, err := frames.Next(); err != nil || t != wire.TypeLinkHello || wire.ParseMessage(body, &hello) != nil {
 		return
 	}
-	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr()}, &r.doors
+	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), server: server}, &r.doors
 	link, remove := d.add(&d.links, l)
 	r.announce()
 	if r.standing.Load().Leading {
@@ -187,7 +190,10 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			} else if stood%stoppedProbes == 0 {
 				r.pulse.Fire()
 			}
-			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
+			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {
+				l.trips.add(probe.LastTrip)
+			}
+			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })
 		case wire.TypeBundle:
 			term, entry, err := wire.SplitID(body)
 			if err == nil {

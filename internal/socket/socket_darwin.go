@@ -25,3 +25,5 @@ func (*Poller) Take(net.Conn, Reader) bool { return false }
 
 // Close does nothing.
 func (*Poller) Close() {}
+
+func peerUnreachable(uintptr) bool { return false }

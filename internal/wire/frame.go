@@ -42,6 +42,7 @@ const (
 	TypeNotices                 // repeated Notice
 	TypeProbe                   // empty
 	TypeProbed                  // see Probed
+	TypeCredit                  // see Credit
 )
 
 // IsWithdrawal reports whether a Request frame, less its id, takes back the query with that id. It is

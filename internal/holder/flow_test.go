@@ -93,11 +93,9 @@ func TestAClientBehindALongQueueKeepsItsDoor(t *testing.T) {
 	h := newHarness(t)
 	l := h.acquire("a")
 	h.roundTrip(l, time.Millisecond)
-	h.want("calm", !h.core.Backlogged())
 	for _, door := range []string{"at its first door", "at the next"} {
 		h.roundTrip(l, 1200*time.Millisecond)
 		copies := h.send(l, 1)
-		h.want("backlogged", h.core.Backlogged(), door)
 		h.pass(1500 * time.Millisecond)
 		h.want("no slower than before is not silent", h.core.Door() == DoorWell, door)
 		h.ack(wire.Stored, copies...)
@@ -107,8 +105,6 @@ func TestAClientBehindALongQueueKeepsItsDoor(t *testing.T) {
 		h.core.Connected()
 		h.reply(take(h, (*pb.Request).GetRenew), testHold)
 	}
-	h.roundTrip(l, time.Millisecond)
-	h.want("one quick answer ends it", !h.core.Backlogged())
 }
 
 func TestASlowCommandIsSentAgainEverLessOften(t *testing.T) {

@@ -1,0 +1,33 @@
+package door
+
+import "github.com/driftproof/driftproof/internal/wire"
+
+// A door tells each connection how many bytes of appends it may have unanswered in each set: its credit. A backlog
+// thus waits in the clients, unsent, and nothing is refused and sent again. Clients then go at the pace at which
+// that set and the leader answer, whatever slows those. See journal/credit.md.
+//
+// creditBytes is what a lane shares out. It is well below calmBytes, so only a client that ignores its credit meets Busy.
+const creditBytes = calmBytes / 2
+
+// creditFor returns a connection's new credit, or 0 if the last still holds. The lane is locked.
+//
+// Each may have half of what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even
+// share. Credit falls at once but only doubles with each answer, or a crowd would all take the same free room.
+func (l *appendLane) creditFor(c *sender) int {
+	credit := min(max((creditBytes-l.bytes)/2, creditBytes/max(l.senders, 1)), wire.MostCredit)
+	if c.credit > 0 {
+		credit = min(credit, 2*c.credit)
+	}
+	if c.out == nil || credit == c.credit {
+		return 0
+	}
+	c.credit = credit
+	return credit
+}
+
+// tellCredit stages a span's credit, which then shares a packet with its acks.
+func (l *appendLane) tellCredit(s span) {
+	if s.credit > 0 {
+		s.from.out.Stage(wire.TypeCredit, wire.Credit{Set: l.set, Bytes: s.credit}.AppendTo)
+	}
+}

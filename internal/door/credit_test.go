@@ -1,0 +1,57 @@
+package door
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// awaitAck returns the credit that came with the next acks, or -1 if none did.
+func (c *client) awaitAck() (credit int) {
+	for credit = -1; ; {
+		switch t, body, err := c.frames.Next(); must(t, err) {
+		case wire.TypeCredit:
+			credit = must(wire.ParseCredit(body)).Bytes
+		case wire.TypeAcks:
+			return credit
+		}
+	}
+}
+
+func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	var seq wire.Seq
+	send := func() wire.Entry {
+		seq++
+		c.append(seq, 100)
+		return <-leader.bundles
+	}
+	want := func(when string, e wire.Entry, credit int) {
+		t.Helper()
+		leader.store(e)
+		if got := c.awaitAck(); got != credit {
+			t.Fatalf("%s the credit is %d, want %d", when, got, credit)
+		}
+	}
+	want("at first", send(), wire.MostCredit)
+	want("in the calm", send(), -1)
+
+	const others = 31
+	held := send()
+	for range others {
+		other := r.greet()
+		if other.append(1, 600<<10); other.sync()[wire.Busy] > 0 {
+			t.Fatal("an append was refused")
+		}
+	}
+	share := creditBytes / (others + 1)
+	want("with a backlog", held, share)
+	for range others {
+		leader.store(<-leader.bundles)
+	}
+	for credit := 2 * share; credit <= wire.MostCredit; credit *= 2 {
+		want("after it", send(), credit)
+	}
+	want("in the end", send(), -1)
+}

@@ -1,0 +1,44 @@
+package door
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+)
+
+type fakeVoter struct{ strained bool }
+
+func (fakeVoter) KeepPassSecret([]byte) {}
+func (v fakeVoter) Strained() bool      { return v.strained }
+
+func TestHandshakesLeaveAStrainedVoterMostOfItsCores(t *testing.T) {
+	const each, lasts = time.Millisecond, time.Second
+	for strained, share := range map[bool]int{false: 1, true: 8} {
+		synctest.Test(t, func(t *testing.T) {
+			h, end := newHandshakes(Config{Voter: fakeVoter{strained}, Clock: clock.System{}}), time.Now().Add(lasts)
+			var done atomic.Int64
+			var crowd sync.WaitGroup
+			for range 100 {
+				crowd.Go(func() {
+					for time.Now().Before(end) {
+						began := h.begin()
+						time.Sleep(each)
+						if h.end(began); !time.Now().After(end) {
+							done.Add(1)
+						}
+					}
+				})
+			}
+			crowd.Wait()
+			time.Sleep(longestRest)
+			if want := int64(max(runtime.GOMAXPROCS(0)/2, 1) * int(lasts/each) / share); done.Load() != want {
+				t.Errorf("strained %v: %d handshakes, want %d", strained, done.Load(), want)
+			}
+		})
+	}
+}

@@ -1,0 +1,19 @@
+package web
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/driftproof/driftproof/internal/door"
+)
+
+// askingToLeave marks the responses of a door that is much slower than the others. The header gives the
+// time over which its clients should spread their moves.
+func askingToLeave(d *door.Door, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ms := d.LeaveWithinMs(); ms > 0 {
+			w.Header().Set("Driftproof-Leave-Ms", strconv.FormatUint(uint64(ms), 10))
+		}
+		next.ServeHTTP(w, r)
+	})
+}
