@@ -26,6 +26,7 @@ const (
 // startUpkeep starts the work on a node's history that needs the state machine or the log. The node reports
 // each job's failures, and the next round tries again.
 func (r *Replica) startUpkeep(ctx context.Context, n *storageNode) {
+	r.tasks.Go(func() { r.tellTails(ctx, n) })
 	r.sweep(ctx, func() bool { return r.awaitsErasure(ctx, n) }, func() {
 		r.eachSet(n, func(_ *standing, set wire.SetID, lead bool) {
 			trims := storage.Trims{First: r.firstToKeep, Erase: r.erasure().GetIndex(), Lead: lead}

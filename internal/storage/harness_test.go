@@ -39,6 +39,8 @@ type voter struct {
 	frozen   bool
 	archived []string
 	erasure  *pb.ErasureState
+	// tellsTails has it answer nodes that set aside a trimmed run.
+	tellsTails bool
 }
 
 // node is a storage node with one set.
@@ -144,6 +146,7 @@ func (n *node) feedTo(host Host) {
 
 // poll commits what follows from the nodes' reports, and feeds them.
 func (v *voter) poll() {
+	v.tellTails()
 	var sealable []uint64
 	for _, n := range v.up() {
 		n.member.Incarnation = n.node.incarnation.Load()

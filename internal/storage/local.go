@@ -154,7 +154,10 @@ func (h local) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.
 		return err
 	}
 	r := streamRead{set: s, ctx: ctx, id: id, from: from, end: end, last: min(lastAppend, at.Index), yield: yield}
-	return s.serve(ctx, r.read)
+	if err := s.serve(ctx, r.read); err != nil {
+		return err
+	}
+	return r.gone
 }
 
 func (h local) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (last wire.Range, _ error) {

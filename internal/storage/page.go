@@ -79,12 +79,21 @@ func (p *pager) look(shard wire.ShardID) bool {
 }
 
 func (p *pager) deliver(shard wire.ShardID, e Event) bool {
+	if e.Token == goneToken {
+		p.gone(shard, e.Seq+1)
+		return true
+	}
 	if !p.named {
 		p.named, p.bytes = true, p.bytes+nameCost
 	}
 	p.bytes += len(e.Data) + eventCost
 	p.to.Event(shard, e)
 	return true
+}
+
+func (p *pager) gone(shard wire.ShardID, before wire.Seq) {
+	p.bytes += eventCost + wire.MaxNameBytes
+	p.to.Gone(shard, before)
 }
 
 // pass moves to the end of a log entry.
@@ -193,8 +202,7 @@ func (p *pager) takeSpan(spans run.Cursor) error {
 	}
 	if p.work++; span.LastIndex > p.at.After && p.look(span.Shard) {
 		if span.Trimmed {
-			p.bytes += eventCost + wire.MaxNameBytes
-			p.to.Gone(span.Shard, span.End)
+			p.gone(span.Shard, span.End)
 		} else if events, err := spans.Events(); err != nil {
 			return err
 		} else {

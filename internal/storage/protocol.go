@@ -25,6 +25,7 @@ const (
 	typeExport                        // sends typeBytes, and typeRunEnd after each run
 	typeTidy                          // gives nothing
 	typeArchive                       // gives a pb.ArchiveChange, or nothing
+	typeTails                         // gives nothing
 
 	typeRows   // the node sends a first id, and the caller answers with tableRows rows
 	typeTrims  // repeated: shard, first, end and bytes of a stretch; or with a first of 0, a trim below end

@@ -19,6 +19,13 @@ type streamRead struct {
 	from, end wire.Seq // from is the next to yield, or end once there is no more to do
 	last      uint64   // a log index at or after the stream's last event
 	yield     func(Event) bool
+	gone      error // the read has met a stand-in for a gap
+}
+
+func errTrimmedBefore(seq, first wire.Seq) error {
+	trimmed := pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", seq)
+	trimmed.First = uint64(first)
+	return trimmed
 }
 
 // read prefers a run to its window, since a stream's events lie together there. It leaves out the runs after
@@ -57,6 +64,10 @@ func (r *streamRead) noneMissing(l *layout) error {
 }
 
 func (r *streamRead) give(e Event) bool {
+	if e.Token == goneToken {
+		r.gone, r.from = errTrimmedBefore(e.Seq, e.Seq+1), r.end
+		return false
+	}
 	if r.from++; !r.yield(e) {
 		r.from = r.end
 	}
@@ -120,9 +131,7 @@ func (r *streamRead) fromRun(in catalog.Run) (more bool, _ error) {
 			return false, nil
 		}
 		if span.Trimmed {
-			trimmed := pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", r.from)
-			trimmed.First = uint64(span.End)
-			return false, trimmed
+			return false, errTrimmedBefore(r.from, span.End)
 		}
 		events, err := c.Events()
 		if err != nil {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -30,13 +31,23 @@ func (j job) anyRebuilt(r catalog.Run) bool {
 	})
 }
 
-// rebuildBundles stores the bundles that held verdicts lack, as far as a run has their events.
-func (j job) rebuildBundles(r catalog.Run, h *catalog.Handle) error {
-	type rebuilt struct {
-		*pb.Verdict
-		wire.BundleBuilder
-	}
-	lacking := map[uint64]*rebuilt{}
+// rebuiltBundle is a verdict's bundle, as far as a run has its events.
+type rebuiltBundle struct {
+	*pb.Verdict
+	standIns, events []streamEvent
+}
+
+type streamEvent struct {
+	shard wire.ShardID
+	Event
+}
+
+// rebuiltBundles has them by log index.
+type rebuiltBundles map[uint64]*rebuiltBundle
+
+// rebuildBundles returns the bundles that held verdicts lack, and of which a run has events.
+func (j job) rebuildBundles(r catalog.Run, h *catalog.Handle) (rebuiltBundles, error) {
+	lacking := rebuiltBundles{}
 	l := j.layout.Load()
 	for _, w := range l.windows {
 		startsAlike := func(c run.Cut) bool { return c.Index == w.After && c.Digest == w.AfterDigest }
@@ -45,7 +56,7 @@ func (j job) rebuildBundles(r catalog.Run, h *catalog.Handle) error {
 		}
 		for _, v := range w.Verdicts(max(r.After, l.chain.Sealed), r.Through) {
 			if _, synced := j.inLog(v); !synced {
-				lacking[v.GetIndex()] = &rebuilt{Verdict: v}
+				lacking[v.GetIndex()] = &rebuiltBundle{Verdict: v}
 			}
 		}
 	}
@@ -57,20 +68,30 @@ func (j job) rebuildBundles(r catalog.Run, h *catalog.Handle) error {
 		}
 		events, err := spans.Events()
 		if err = errors.Join(err, j.ctx.Err()); err != nil {
-			return err
+			return nil, err
 		}
 		for _, e := range events {
 			// An entry that took the place of a lost one has other times.
 			if b := lacking[e.Index]; b != nil && e.UnixMilli == b.GetUnixMs() && e.ServiceMilli == b.GetServiceMs() {
-				addRebuilt(&b.BundleBuilder, b.Verdict, spans.Span().Shard, e)
+				e.Data = slices.Clone(e.Data)
+				b.events = append(b.events, streamEvent{spans.Span().Shard, e})
 			}
 		}
 	}
-	err := spans.Err()
-	for _, b := range lacking {
-		if b.Len() > 0 && err == nil {
-			err = j.storeRebuilt(b.Verdict, &b.BundleBuilder)
+	maps.DeleteFunc(lacking, func(_ uint64, b *rebuiltBundle) bool { return len(b.events) == 0 })
+	return lacking, spans.Err()
+}
+
+func (s *set) storeAllRebuilt(bundles rebuiltBundles) error {
+	for _, index := range slices.Sorted(maps.Keys(bundles)) {
+		var builder wire.BundleBuilder
+		b := bundles[index]
+		for _, e := range slices.Concat(b.standIns, b.events) {
+			addRebuilt(&builder, b.Verdict, e.shard, e.Event)
+		}
+		if err := s.storeRebuilt(b.Verdict, &builder); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }

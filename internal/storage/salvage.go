@@ -15,12 +15,15 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Salvager is what a node does when an operator accepts that some history is gone from every disk of its set.
+// Salvager is what a node does when some history is gone from every disk of its set.
 type Salvager interface {
 	// Survey yields what the node's own disk holds of a set, once it has been fed through an index. It may repeat itself.
 	Survey(ctx context.Context, set wire.SetID, through uint64, yield func(Holding)) error
 	// StandIn stores something in the place of a lost piece. It holds no event, and only tells feeds of the Spans' ends.
 	StandIn(ctx context.Context, set wire.SetID, lost Holding) error
+	// TellTails answers a node that is setting aside a run of a lost history, if it asks. Call it over and over.
+	// tail must take ids that do not exist, and be of a state that has applied at least the given index.
+	TellTails(ctx context.Context, set wire.SetID, applied uint64, tail func(wire.ShardID) StreamTail) error
 }
 
 // Holding is a run, or a verdict's bundle, with some of its streams' stretches.
@@ -67,7 +70,11 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, yield
 	}
 	defer spans.Close()
 	if unsealed {
-		if err := (job{set: s, ctx: ctx, progressed: func() {}}).rebuildBundles(r, spans.handle); err != nil {
+		bundles, err := job{set: s, ctx: ctx, progressed: func() {}}.rebuildBundles(r, spans.handle)
+		if err == nil {
+			err = s.storeAllRebuilt(bundles)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -66,6 +66,9 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		call.table = table{c, cancel, map[wire.ShardID]*[tableRows]row{}}
+		if t == typeTails {
+			return nil, n.TellTails(ctx, wire.SetID(args.GetSet()), args.GetIndex(), call.table.tail)
+		}
 		err := call.long(ctx, t)
 		return call.result, cmp.Or(context.Cause(ctx), err)
 	}

@@ -48,6 +48,9 @@ type set struct {
 	// damaged says that a bundle has been found missing since the planner last looked.
 	damaged atomic.Bool
 
+	// tails takes the question of a job that sets aside a run.
+	tails chan *tailsQuestion
+
 	problems  problems
 	repairs   repairs
 	erasure   erasure
@@ -71,7 +74,7 @@ type layout struct {
 
 func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
-	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(),
+	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(), tails: make(chan *tailsQuestion),
 		problems: problems{logger: logger}, repairs: repairs{wake: wake.NewBell()}}
 	s.resting, s.watched = map[plan.Task]rest{}, map[uint64]*watch{}
 	s.layout.Store(new(layout))
