@@ -53,6 +53,8 @@ type survey struct {
 	// holes has, for each stream of which no node holds some kept event, the number from which it is whole. That takes
 	// no lost piece: entries that the log has since lost may have trimmed the events.
 	holes map[wire.ShardID]wire.Seq
+	// freed has, by stream, the end of its last trimmed span.
+	freed []wire.Seq
 }
 
 // acceptLoss returns the streams that have lost events. With dryRun it changes nothing.
@@ -133,6 +135,7 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 	var archived [][]string
 	if _, err := r.viewAs(s, func(m *state.Machine) error {
 		v.sources, v.ends, v.held = allSources(m), make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards())
+		v.freed = make([]wire.Seq, m.Shards())
 		for id := range v.ends {
 			_, v.ends[id] = m.Bounds(wire.ShardID(id))
 		}
@@ -153,6 +156,7 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 					runs[h.Extent] = true
 				}
 				v.add(src.set, h)
+				v.noteFreed(h)
 			})
 		}); err != nil {
 			return nil, err
@@ -167,11 +171,35 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 	}
 	v.holes = map[wire.ShardID]wire.Seq{}
 	for id := range wire.ShardID(len(v.ends)) {
-		if whole, _ := v.lastStretch(id); whole.first > r.firstKept(id) {
-			v.holes[id] = whole.first
+		if whole, _ := v.lastStretch(id); max(whole.first, v.freed[id]) > r.firstKept(id) {
+			v.holes[id] = r.pastStandIn(ctx, v, id, max(whole.first, v.freed[id]))
 		}
 	}
 	return v, nil
+}
+
+func (v *survey) noteFreed(h storage.Holding) {
+	for _, span := range h.Spans {
+		if span.Trimmed && int(span.Shard) < len(v.ends) {
+			v.freed[span.Shard] = max(v.freed[span.Shard], min(span.End, v.ends[span.Shard]))
+		}
+	}
+}
+
+// pastStandIn returns the number after a hole, or the one after that if a node has stored a stand-in there, which looks like an event to a survey.
+func (r *Replica) pastStandIn(ctx context.Context, v *survey, id wire.ShardID, seq wire.Seq) wire.Seq {
+	if seq == v.ends[id] || len(v.lost) > 0 { // while a piece is lost, a read may only wait
+		return seq
+	}
+	for _, set := range r.holders(id) {
+		src := v.sources[set]
+		if pb.CodeOf(r.ask(ctx, src, false, func(h storage.History) error {
+			return h.Read(ctx, src.at, id, seq, seq+1, src.at.Index, func(storage.Event) bool { return false })
+		})) == pb.Code_CODE_TRIMMED {
+			return seq + 1
+		}
+	}
+	return seq
 }
 
 // lastStretch returns the stretch from which a stream is held to its end, if any, and a log index at or after its first event.

@@ -161,3 +161,18 @@ func (c *historyCluster) acceptLoss(ends map[string]driftproof.Seq) {
 	c.readBack()
 	c.wantAgreement()
 }
+
+func TestAFeedReportsSealedEventsThatOnlyLostEntriesTrimmed(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	position, ends := c.loseTrims(true)
+	missed := map[string]driftproof.Seq{}
+	for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{Position: position, SkipTrimmed: true}) {
+		c.check(err)
+		for _, m := range page.Missed {
+			missed[m.Shard] = m.Before
+		}
+	}
+	if !maps.Equal(missed, ends) {
+		t.Errorf("the feed was told of %v, not of %v", missed, ends)
+	}
+}

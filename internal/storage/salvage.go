@@ -31,7 +31,7 @@ type Holding struct {
 	// A bundle's Extent is its log entry, with no digests.
 	run.Extent
 	Bundle bool
-	// Spans have only their Shard, First and End.
+	// Spans have only their Shard, First, End and Trimmed.
 	Spans []run.Span
 }
 
@@ -163,14 +163,17 @@ func (*marks) Events() ([]Event, error) { return nil, nil }
 func (*marks) Err() error               { return nil }
 func (*marks) Close()                   {}
 
-func appendHolding(b []byte, h Holding) []byte {
-	var bundle uint64
-	if h.Bundle {
-		bundle = 1
+func bit(set bool) uint64 {
+	if set {
+		return 1
 	}
-	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, bundle)
+	return 0
+}
+
+func appendHolding(b []byte, h Holding) []byte {
+	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, bit(h.Bundle))
 	for _, span := range h.Spans {
-		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End))
+		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End), bit(span.Trimmed))
 	}
 	return b
 }
@@ -179,7 +182,7 @@ func parseHolding(b []byte) (h Holding, _ error) {
 	r := varint.Reader{Rest: b}
 	h.After, h.Through, h.AfterDigest, h.Digest, h.Bundle = r.Next(), r.Next(), r.Next(), r.Next(), r.Next() == 1
 	for len(r.Rest) > 0 && !r.Bad {
-		h.Spans = append(h.Spans, run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next())})
+		h.Spans = append(h.Spans, run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next()), Trimmed: r.Next() == 1})
 	}
 	if r.Bad {
 		return h, fmt.Errorf("%w: a list of held events is cut short", wire.ErrGarbled)
