@@ -53,7 +53,7 @@ type survey struct {
 	// holes has, for each stream of which no node holds some kept event, the number from which it is whole. That takes
 	// no lost piece: entries that the log has since lost may have trimmed the events.
 	holes map[wire.ShardID]wire.Seq
-	// freed has, by stream, the end of its last trimmed span.
+	// freed has, by stream, the end of its last span that is trimmed or whose object is lost.
 	freed []wire.Seq
 }
 
@@ -147,12 +147,12 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 		return nil, err
 	}
 	for set, src := range v.sources {
-		runs, bundles := map[run.Extent]bool{}, map[uint64]bool{}
+		runs, bundles, objects := map[run.Extent]bool{}, map[uint64]bool{}, new(surveyedObjects)
 		if err := r.onEachNode(src, func(n storage.Salvager) error {
 			return n.Survey(ctx, src.set, src.at.Index, func(h storage.Holding) {
-				if h.Bundle {
+				if objects.add(h); h.Bundle {
 					bundles[h.Through] = true
-				} else {
+				} else if h.Object != storage.ObjectAndIndexMissing {
 					runs[h.Extent] = true
 				}
 				v.add(src.set, h)
@@ -161,10 +161,11 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 		}); err != nil {
 			return nil, err
 		}
+		v.noteFreed(objects.lost())
 		v.findLost(src, slices.Collect(maps.Keys(runs)), bundles, verdicts[set])
 		for _, name := range archived[set] {
 			info, _ := run.ParseName(name)
-			if slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.set && p.After < info.Through && info.After < p.Through }) {
+			if !objects.goneWhole(info.Extent, len(sets.Nodes(src.state))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.set && p.After < info.Through && info.After < p.Through }) {
 				return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", name, set)
 			}
 		}

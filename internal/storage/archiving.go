@@ -32,6 +32,7 @@ const archiveLevel = 1
 func (s *set) archiveOnce(ctx context.Context, lead bool) (change *pb.ArchiveChange, err error) {
 	s.archiving.Lock()
 	defer s.archiving.Unlock()
+	s.retryUnread(ctx)
 	l := s.layout.Load()
 	names := l.state.GetArchived()
 	if s.node.archive == nil || !l.chain.Current {
@@ -41,6 +42,7 @@ func (s *set) archiveOnce(ctx context.Context, lead bool) (change *pb.ArchiveCha
 		return nil, s.problems.report(archiving, err)
 	}
 	archived, superseded := sortLedger(names)
+	err = s.claimArchive(archived)
 	for _, a := range archived {
 		err = cmp.Or(err, s.adopt(ctx, a.Info, lead))
 	}
@@ -168,7 +170,7 @@ func (s *set) uploadNext(ctx context.Context, archived catalog.Runs) (uploaded s
 			if err != nil || h.EndMilli > s.serviceTime()-s.cfg.KeepLocal.Milliseconds() {
 				return err
 			}
-			if err := s.checkSameArchive(ctx, archived); err != nil {
+			if err := s.checkDestination(ctx, r, archived); err != nil {
 				return err
 			}
 			if err := s.upload(ctx, r); err != nil {
@@ -226,7 +228,9 @@ type collector struct {
 // collect deletes the objects that committed runs have made needless, whoever uploaded them.
 func (s *set) collect(ctx context.Context, committed []string, archived catalog.Runs) error {
 	c, now := &s.collector, s.serviceTime()
-	if !slices.Equal(committed, c.listedAt) {
+	// The runs' indexes show what they replace, so the listing waits for those.
+	fetched := !slices.ContainsFunc(archived, func(a catalog.Run) bool { r, _ := s.runs().Next(a.After); return !r.Covers(a.Extent) })
+	if fetched && !slices.Equal(committed, c.listedAt) {
 		names, err := s.node.archive.List(ctx)
 		if err != nil {
 			return err
@@ -235,7 +239,7 @@ func (s *set) collect(ctx context.Context, committed []string, archived catalog.
 		for _, name := range names {
 			info, ours := s.parseObject(name)
 			// Other names with a committed run's stem are left over from broken uploads.
-			if a, ok := archived.Next(info.After); ours && ok && name != s.objectName(a.Info) && (a.Info == info || a.Supersedes(info)) {
+			if a, ok := archived.Next(info.After); ours && ok && name != s.objectName(a.Info) && (a.Info == info || s.replaces(a.Info, info)) {
 				needless[name] = cmp.Or(c.needless[name], now)
 			}
 		}
@@ -250,6 +254,24 @@ func (s *set) collect(ctx context.Context, committed []string, archived catalog.
 		}
 	}
 	return nil
+}
+
+// replaces reports whether a committed run makes an object needless. Log indexes do not show that, since an object that
+// only lost entries named may have the same ones, and hold the last copy of their events. So it must end at a cut of
+// this history. A run of format version 1 has no digest.
+func (s *set) replaces(committed, object run.Info) bool {
+	if !committed.Supersedes(object) {
+		return false
+	} else if object.Digest == 0 || object.Through == committed.Through {
+		return object.Digest == 0 || object.Digest == committed.Digest
+	}
+	r, _ := s.runs().Next(object.Through - 1)
+	h, err := s.catalog.Hold(r)
+	if err != nil {
+		return false
+	}
+	defer h.Release()
+	return slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return c.Index == object.Through && c.Digest == object.Digest })
 }
 
 // learn notes a cut of this history, so that a run which ends there is trusted.

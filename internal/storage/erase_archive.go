@@ -40,9 +40,9 @@ func (s *set) endInArchive(ctx context.Context, index uint64) error {
 		case !ours || s.erasure.isClean(index, info) || err != nil:
 		case name != s.objectName(info): // a broken upload, or one that must fail now
 			err = s.deleteObject(ctx, name)
-		case covered && (a.Info == info || a.Supersedes(info)):
+		case covered && (a.Info == info || s.replaces(a.Info, info)):
 			clean = false
-		case s.isOfThisHistory(info):
+		case !(covered && a.Supersedes(info)) && s.isOfThisHistory(info):
 			clean, s.erasure.strays = false, append(s.erasure.strays, info)
 		default:
 			err = fmt.Errorf("the archive holds %s, which is of a history that was given up: delete it", name)

@@ -25,7 +25,7 @@ const (
 	finding
 	refilling
 	repairing
-	scrubbing
+	fetching
 	archiving
 	droppingLog
 	merging
@@ -38,7 +38,7 @@ const (
 var activityNames = [activities]string{
 	logging: "store bundles", indexing: "read new history", sealing: "seal new history", abandoning: "set aside a run that the log has lost",
 	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
-	scrubbing: "check its archived history", archiving: "archive old history", droppingLog: "free its bundle log", merging: "merge runs",
+	fetching: "read its archived history", archiving: "archive old history", droppingLog: "free its bundle log", merging: "merge runs",
 	erasingRuns: "erase trimmed events", reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
 }
 

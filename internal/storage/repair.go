@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -45,6 +46,7 @@ func (s *set) suspect(failed *run.Error) {
 		if s.node.archive != nil {
 			s.node.archive.Forget()
 		}
+		s.noteUnread(r, failed)
 		return
 	}
 	s.repairs.mu.Lock()
@@ -151,8 +153,6 @@ func (s *set) scrub() {
 			_ = clock.Sleep(s.ctx, s.cfg.Clock, scrubPause)
 		}
 	}
-	// A pass may take days, so an object that could not be reached is tried again all along.
-	var unreached catalog.Run
 	clock.Every(s.ctx, s.cfg.Clock, s.cfg.ScrubPause, func() {
 		runs := s.runs()
 		start := rand.IntN(len(runs) + 1)
@@ -163,21 +163,10 @@ func (s *set) scrub() {
 			if s.ctx.Err() != nil {
 				return
 			}
-			err := s.reach(unreached)
-			if err == nil {
-				unreached, err = r, s.reach(r)
-			}
-			if s.problems.report(scrubbing, err) == nil {
-				unreached = catalog.Run{}
+			if failed, ok := errors.AsType[*run.Error](s.reach(s.ctx, r)); ok {
+				s.noteUnread(r, failed)
 			}
 		}
+		s.retryUnread(s.ctx)
 	})
-}
-
-// reach checks that the object of a current, archived run is there. Object storage guards its bytes itself.
-func (s *set) reach(r catalog.Run) error {
-	if !r.Archived || !s.catalog.Has(r) {
-		return nil
-	}
-	return s.find(s.ctx, r.Info)
 }

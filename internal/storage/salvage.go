@@ -31,6 +31,7 @@ type Holding struct {
 	// A bundle's Extent is its log entry, with no digests.
 	run.Extent
 	Bundle bool
+	Object ObjectState
 	// Spans have only their Shard, First, End and Trimmed.
 	Spans []run.Span
 }
@@ -57,6 +58,9 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield 
 					return err
 				}
 			}
+			if err := s.surveyUnfetched(ctx, l, yield); err != nil {
+				return err
+			}
 			return s.surveyBundles(ctx, l, yield)
 		})
 	})
@@ -79,6 +83,11 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, yield
 		}
 	}
 	h := Holding{Extent: r.Extent}
+	if r.Archived {
+		if h.Object, err = s.objectState(s.reach(ctx, r)); err != nil {
+			return err
+		}
+	}
 	for spans.Next() && ctx.Err() == nil {
 		if h.Spans = append(h.Spans, spans.Span()); len(h.Spans) == spansAtOnce {
 			yield(h)
@@ -171,7 +180,7 @@ func bit(set bool) uint64 {
 }
 
 func appendHolding(b []byte, h Holding) []byte {
-	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, bit(h.Bundle))
+	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, bit(h.Bundle), uint64(h.Object))
 	for _, span := range h.Spans {
 		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End), bit(span.Trimmed))
 	}
@@ -181,6 +190,7 @@ func appendHolding(b []byte, h Holding) []byte {
 func parseHolding(b []byte) (h Holding, _ error) {
 	r := varint.Reader{Rest: b}
 	h.After, h.Through, h.AfterDigest, h.Digest, h.Bundle = r.Next(), r.Next(), r.Next(), r.Next(), r.Next() == 1
+	h.Object = ObjectState(r.Next())
 	for len(r.Rest) > 0 && !r.Bad {
 		h.Spans = append(h.Spans, run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next()), Trimmed: r.Next() == 1})
 	}

@@ -53,6 +53,7 @@ type set struct {
 
 	problems  problems
 	repairs   repairs
+	unread    unreadObjects
 	erasure   erasure
 	merges    merges              // belongs to the caller of Tidy
 	surveys   map[run.Info]survey // likewise

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/rpc"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -48,6 +49,31 @@ func (s *set) askToFind(ctx context.Context, peer *pb.Member, info run.Info) err
 func (s *set) find(ctx context.Context, info run.Info) error {
 	_, err := run.Open(info, s.object(ctx, info, oneStream))
 	return err
+}
+
+// claimedFile is in the folder of a node with no peers, once it has made the cluster's folder in the archive.
+const claimedFile = "archive-claimed"
+
+// claimArchive lets a node with no peers recognise its archive at the first upload, which may come days after the first start.
+func (s *set) claimArchive(archived catalog.Runs) error {
+	if len(archived) > 0 || len(s.peers()) > 0 || disk.ReadNumber(s.fs, claimedFile) != 0 {
+		return nil
+	}
+	if err := s.node.archive.Claim(); err != nil {
+		return err
+	}
+	return disk.WriteNumber(s.fs, claimedFile, 1)
+}
+
+// checkDestination fails if a run might be uploaded to another place than the cluster's archive.
+func (s *set) checkDestination(ctx context.Context, r catalog.Run, archived catalog.Runs) error {
+	if len(s.peers()) == 0 || len(archived) > 0 {
+		// A run with no events has nothing to lose. It may be the one that replaces the only object, which was lost.
+		if err := s.node.archive.CheckPresent(); err != nil || r.Events == 0 {
+			return err
+		}
+	}
+	return s.checkSameArchive(ctx, archived)
 }
 
 // checkSameArchive fails if the archive holds none of the committed runs. That guards a node with no peers to ask.

@@ -47,7 +47,7 @@ type Bucket interface {
 // s3://BUCKET/PREFIX?endpoint=URL&region=REGION. It does not try to reach it.
 func OpenBucket(location, cluster string) (Bucket, error) {
 	if !strings.Contains(location, "://") {
-		return Folder{FS: disk.Dir(location), Dir: cluster}, nil
+		return Folder{FS: disk.Dir(location), Dir: cluster, mounted: func() error { return checkTables(location, "/etc/fstab", "/proc/self/mounts") }}, nil
 	}
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
@@ -112,8 +112,17 @@ func (a *Archive) List(ctx context.Context) (names []string, _ error) {
 	return names, err
 }
 
-// Delete removes an object, if it exists.
+// Delete removes an object, if it exists. If it is the note of an unfinished upload, that upload goes first.
 func (a *Archive) Delete(ctx context.Context, name string) error {
+	if object, isNote := notedObject(name); isNote {
+		if err := a.abortUploads(ctx, object, func(name string) bool { return name == object }); err != nil {
+			return err
+		}
+	}
+	return a.remove(ctx, name)
+}
+
+func (a *Archive) remove(ctx context.Context, name string) error {
 	err := a.call(ctx, "deleting "+name, quickTries, callTimeout, func(ctx context.Context) error { return a.bucket.Delete(ctx, name) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

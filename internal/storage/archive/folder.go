@@ -18,6 +18,8 @@ type Folder struct {
 	FS disk.FS
 	// Dir is the cluster's own folder in it.
 	Dir string
+
+	mounted func() error // or nil
 }
 
 func (f Folder) path(name string) string { return path.Join(f.Dir, name) }
@@ -26,8 +28,10 @@ func (f Folder) checkMounted() error {
 	_, err := f.FS.List(".")
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the archive's folder does not exist: mount it, or create it on storage that all servers share (%w)", err)
+	} else if err != nil || f.mounted == nil {
+		return err
 	}
-	return err
+	return f.mounted()
 }
 
 // Put implements Bucket.

@@ -77,10 +77,10 @@ func (s *s3) abortParts(ctx context.Context, name, upload string) error {
 	return s.client.AbortMultipartUpload(ctx, s.bucket, s.prefix+name, upload)
 }
 
-func (s *s3) abortUploads(ctx context.Context, match func(name string) bool) error {
+func (s *s3) abortUploads(ctx context.Context, prefix string, match func(name string) bool) error {
 	for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; {
 		var err error
-		page, err = s.client.ListMultipartUploads(ctx, s.bucket, s.prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
+		page, err = s.client.ListMultipartUploads(ctx, s.bucket, s.prefix+prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
 		for _, upload := range page.Uploads {
 			if name := strings.TrimPrefix(upload.Key, s.prefix); err == nil && match(name) {
 				err = s.abortParts(ctx, name, upload.UploadID)

@@ -2,10 +2,13 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,13 +31,28 @@ type multipart interface {
 	abortParts(ctx context.Context, name, upload string) error
 }
 
-// AbortUploads discards the parts of the unfinished uploads whose names match, which no listing of objects shows.
+// No listing of objects shows the parts of an unfinished upload, and MinIO lists such uploads only for an object's
+// whole name. So an empty object, named NAME.RANDOM.uploading, is a note of each upload in parts for as long as it lasts.
+const noteExt = ".uploading"
+
+// notedObject returns the name of the object that a note is of.
+func notedObject(name string) (_ string, isNote bool) {
+	name, isNote = strings.CutSuffix(name, noteExt)
+	return strings.TrimSuffix(name, path.Ext(name)), isNote
+}
+
+// AbortUploads discards the parts of the unfinished uploads whose names match, as far as the store lists them.
+// The others have notes, unless an earlier release began them.
 func (a *Archive) AbortUploads(ctx context.Context, match func(name string) bool) error {
+	return a.abortUploads(ctx, "", match)
+}
+
+func (a *Archive) abortUploads(ctx context.Context, prefix string, match func(name string) bool) error {
 	b, ok := a.bucket.(*s3)
 	if !ok {
 		return nil
 	}
-	return a.call(ctx, "aborting unfinished uploads", quickTries, 10*callTimeout, func(ctx context.Context) error { return b.abortUploads(ctx, match) })
+	return a.call(ctx, "aborting unfinished uploads", quickTries, 10*callTimeout, func(ctx context.Context) error { return b.abortUploads(ctx, prefix, match) })
 }
 
 func uploadTimeout(bytes int64) time.Duration {
@@ -54,9 +72,12 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 }
 
 func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data *io.SectionReader) error {
+	note := name + "." + rand.Text() + noteExt
 	var upload string
 	err := a.call(ctx, "beginning to write "+name, patientTries, callTimeout, func(ctx context.Context) (err error) {
-		upload, err = b.beginParts(ctx, name)
+		if err = a.bucket.Put(ctx, note, io.NewSectionReader(data, 0, 0)); err == nil {
+			upload, err = b.beginParts(ctx, name) // one whose answer is lost has no parts
+		}
 		return err
 	})
 	if err != nil {
@@ -73,9 +94,8 @@ func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data
 			return err
 		})
 	}
-	if err != nil {
-		// If this fails too, the parts are left to the bucket's lifecycle rule.
-		_ = a.call(ctx, "giving up "+name, quickTries, callTimeout, func(ctx context.Context) error { return b.abortParts(ctx, name, upload) })
+	if err == nil || a.call(ctx, "giving up "+name, quickTries, callTimeout, func(ctx context.Context) error { return b.abortParts(ctx, name, upload) }) == nil {
+		_ = a.remove(ctx, note) // or else it is collected with the leftovers of other uploads
 	}
 	return err
 }

@@ -43,6 +43,11 @@ func (s *flakyS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	request := r.Method + r.URL.RawQuery + r.Header.Get("Range")
 	switch s.tries[request]++; {
+	case strings.HasSuffix(r.URL.Path, noteExt):
+		s.tries[request]--
+		if r.Method == http.MethodDelete {
+			w.WriteHeader(http.StatusNoContent)
+		}
 	case r.Method == http.MethodDelete:
 		s.aborted++
 		w.WriteHeader(http.StatusNoContent)

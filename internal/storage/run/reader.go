@@ -158,6 +158,19 @@ func (r *Reader) endedPages(from, end int) iter.Seq2[wire.Range, error] {
 	}
 }
 
+// VerifyBlock checks the checksum of the block at an offset.
+func (r *Reader) VerifyBlock(blocks io.ReaderAt, offset int64) error {
+	c := r.Seek(blocks, 0, 0)
+	defer c.Close()
+	c.nextPage = max(sort.Search(r.spans.len(), func(i int) bool { return r.spans.at(i).block > offset })-1, 0)
+	for c.Next() {
+		if c.group.size > 0 && c.group.offset >= offset {
+			return c.readBlock()
+		}
+	}
+	return c.Err()
+}
+
 // Verify checks every checksum of the index, and those of the blocks unless blocks is nil.
 func (r *Reader) Verify(ctx context.Context, blocks io.ReaderAt) error {
 	c := r.Seek(blocks, 0, 0)

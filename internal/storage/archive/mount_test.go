@@ -1,0 +1,29 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestAMountPointWithNothingMountedIsRefused(t *testing.T) {
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	line := "nas:/history " + dir + "/ nfs defaults 0 0\n"
+	for _, c := range []struct {
+		wanted, mounted string
+		refused         bool
+	}{{line, "", true}, {line, line, false}, {"", "", false}, {"#" + line, "", false}} {
+		tables := t.TempDir()
+		for name, text := range map[string]string{"fstab": c.wanted, "mounts": c.mounted} {
+			if err := os.WriteFile(filepath.Join(tables, name), []byte("/dev/sda / ext4 rw 0 0\n"+text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := checkTables(dir, filepath.Join(tables, "fstab"), filepath.Join(tables, "mounts")); (err != nil) != c.refused {
+			t.Errorf("%+v gave %v", c, err)
+		}
+	}
+}

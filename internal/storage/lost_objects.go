@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// An archived run's object is its only copy, so no peer can repair it. A node reports each one that has failed to read,
+// from the failure until the same bytes read well or the run is replaced. See journal/archive-checks.md.
+
+// ObjectState says what a node knows of the object of a run.
+type ObjectState uint8
+
+// The states of an object.
+const (
+	// NotArchived says that the node has the whole run or bundle on its disk.
+	NotArchived ObjectState = iota
+	ObjectFound
+	ObjectMissing
+	ObjectDamaged
+	// ObjectAndIndexMissing says that the ledger names the run, and that the node has nothing of it.
+	ObjectAndIndexMissing
+)
+
+// unreadObjects has, for each archived run that has failed to read, the failure.
+type unreadObjects struct {
+	mu       sync.Mutex
+	failures map[catalog.Run]*run.Error
+}
+
+func (s *set) noteUnread(r catalog.Run, failed *run.Error) {
+	u := &s.unread
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.failures == nil {
+		u.failures = map[catalog.Run]*run.Error{}
+	}
+	if u.failures[r] == nil || failed.InBlock {
+		u.failures[r] = failed
+	}
+	_ = s.problems.report(fetching, failed)
+}
+
+// retryUnread tries the objects that have failed, and stops at the first that fails again.
+func (s *set) retryUnread(ctx context.Context) {
+	u := &s.unread
+	u.mu.Lock()
+	tried := maps.Clone(u.failures)
+	u.mu.Unlock()
+	for _, r := range slices.SortedFunc(maps.Keys(tried), func(a, b catalog.Run) int { return run.Compare(a.Info, b.Info) }) {
+		if err := s.reach(ctx, r); err != nil {
+			_ = s.problems.report(fetching, err)
+			return
+		}
+		u.mu.Lock()
+		if u.failures[r] == tried[r] {
+			delete(u.failures, r)
+		}
+		if len(u.failures) == 0 {
+			_ = s.problems.report(fetching, nil)
+		}
+		u.mu.Unlock()
+	}
+}
+
+// reach checks that the object of a current, archived run is there, and reads the block that last failed, if any.
+// Object storage guards the other bytes itself. A run with no events needs no object.
+func (s *set) reach(ctx context.Context, r catalog.Run) error {
+	if !r.Archived || r.Events == 0 || !slices.Contains(s.runs(), r) {
+		return nil
+	}
+	object := s.object(ctx, r.Info, oneStream)
+	_, err := run.Open(r.Info, object)
+	s.unread.mu.Lock()
+	failed := s.unread.failures[r]
+	s.unread.mu.Unlock()
+	if err != nil || failed == nil || !failed.InBlock {
+		return err
+	}
+	h, err := s.catalog.Hold(r)
+	if err != nil {
+		return err
+	}
+	defer h.Release()
+	return h.VerifyBlock(object, failed.Offset)
+}
+
+// objectState turns the outcome of reading an object into its state. It fails unless the archive has given a clear answer.
+func (s *set) objectState(read error) (ObjectState, error) {
+	failed, _ := errors.AsType[*run.Error](read)
+	switch {
+	case read == nil:
+		return ObjectFound, nil
+	case errors.Is(read, fs.ErrNotExist) && failed != nil && s.node.archive != nil:
+		return ObjectMissing, s.node.archive.CheckPresent()
+	case errors.Is(read, run.ErrDamaged):
+		return ObjectDamaged, nil
+	}
+	return 0, read
+}
+
+// surveyUnfetched yields the runs that the ledger names, and of which both the object and this node's index are missing.
+func (s *set) surveyUnfetched(ctx context.Context, l *layout, yield func(Holding)) error {
+	archived, _ := sortLedger(l.state.GetArchived())
+	for _, a := range archived {
+		if l.runs.Reach(a.After) >= a.Through {
+			continue
+		}
+		if state, err := s.objectState(s.find(ctx, a.Info)); err != nil {
+			return err
+		} else if state != ObjectFound {
+			yield(Holding{Extent: a.Extent, Object: ObjectAndIndexMissing})
+		}
+	}
+	return nil
+}

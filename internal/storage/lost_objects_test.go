@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// objectStates returns what a survey says of each archived run.
+func (n *node) objectStates() (states []ObjectState, _ error) {
+	return states, n.remote.Survey(n.t.Context(), 0, 0, func(h Holding) {
+		if h.Object != NotArchived {
+			states = append(states, h.Object)
+		}
+	})
+}
+
+func TestAReadThatFailsInTheArchiveIsReportedUntilTheSameBytesReadWell(t *testing.T) {
+	t.Parallel()
+	for _, want := range []ObjectState{ObjectMissing, ObjectDamaged} {
+		h, objects, r := newHistory(7, 40), newMem(9), new(record)
+		n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: objects}))
+		h.grow(400)
+		n.settle()
+		must(t, n.tryArchive(r, true))
+		name := objects.Files()[1]
+		sound, err := disk.ReadFile(objects, name)
+		must(t, err)
+		if want == ObjectMissing {
+			must(t, objects.Remove(name))
+		} else {
+			must(t, objects.Corrupt(name, 10, 1))
+		}
+		if n.readAll() == nil || n.tryArchive(r, false) != nil || !strings.Contains(n.problem(), strings.TrimSuffix(name, ".run")) {
+			t.Fatalf("after a read of %s the problem is %q", name, n.problem())
+		}
+		if states, err := n.objectStates(); err != nil || states[1] != want || states[0] != ObjectFound {
+			t.Errorf("a survey gave %v, %v", states, err)
+		}
+		must(t, disk.Replace(objects, name, func(w io.Writer) error { _, err := w.Write(sound); return err }))
+		if must(t, n.tryArchive(r, true)); n.problem() != "" {
+			t.Error(n.problem())
+		}
+		n.check()
+	}
+}
+
+// swappable is a path at which a share may be mounted.
+type swappable struct{ disk.FS }
+
+func TestAnArchiveThatIsNotMountedTakesNoFirstUploadAndIsNotLost(t *testing.T) {
+	t.Parallel()
+	share, mountPoint := newMem(9), newMem(8)
+	h, r, path := newHistory(1, 40), new(record), &swappable{share}
+	n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: path, Dir: "cluster"}))
+	must(t, n.tryArchive(r, true))
+	path.FS = mountPoint
+	n.shut()
+	n.open()
+	h.grow(300)
+	n.settle()
+	if err := n.tryArchive(r, true); err == nil || len(mountPoint.Files()) > 0 || !strings.Contains(n.problem(), "mounted") {
+		t.Fatalf("the mount point has %v, and the problem is %q", mountPoint.Files(), n.problem())
+	}
+	path.FS = share
+	if must(t, n.tryArchive(r, true)); len(r.runs) == 0 || n.problem() != "" {
+		t.Fatalf("the ledger has %v, and the problem is %q", r.runs, n.problem())
+	}
+	path.FS = mountPoint
+	if states, err := n.objectStates(); err == nil {
+		t.Errorf("a survey gave %v", states)
+	}
+}
+
+func TestAnObjectOfALostHistoryIsNotCollected(t *testing.T) {
+	t.Parallel()
+	h, objects, r := newHistory(3, 40), newMem(9), new(record)
+	n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: objects}))
+	h.grow(400)
+	n.settle()
+	first := n.runs()[0]
+	lost := n.objectName(run.Info{Extent: run.Extent{After: first.After, Through: first.Through - 1, Level: 1, Digest: 7}, Events: 1, Bytes: 1})
+	must(t, disk.Replace(objects, lost, func(io.Writer) error { return nil }))
+	if must(t, n.tryArchive(r, true)); !slices.Contains(objects.Files(), lost) {
+		t.Errorf("%s was deleted", lost)
+	}
+}
