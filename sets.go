@@ -34,7 +34,7 @@ const (
 	SetDrained SetState = pb.SetDrained
 	// SetRemoving is having its events copied by the servers.
 	SetRemoving SetState = pb.SetRemoving
-	// SetRemoved is held by the servers. Its own nodes can be stopped for good.
+	// SetRemoved is held by the servers, which have all copied it. Its own nodes can be stopped for good.
 	SetRemoved SetState = pb.SetRemoved
 )
 
@@ -45,7 +45,7 @@ type StorageSet struct {
 	// Slots is how many of the 256 slots, among which the shards are spread, send their appends to the set.
 	Slots int
 	Nodes []StorageNodeStatus
-	// Problem says why the set takes no appends, or what it is busy with. It is empty if the set is well.
+	// Problem says why the set takes no appends, or what a change of its members is waiting for. It is empty if the set is well.
 	Problem string
 }
 
@@ -60,7 +60,7 @@ func setOf(s *pb.StorageSet) StorageSet {
 	return set
 }
 
-// Sets describes every storage set, in the order of their ids. Like Status it needs no quorum, and may be a moment behind.
+// Sets describes every storage set, in the order of their ids. Like Status it needs no quorum, and a leader asks every node anew.
 func (a Admin) Sets(ctx context.Context) ([]StorageSet, error) {
 	status, err := a.Status(ctx)
 	if err == nil && len(status.Sets) == 0 {
@@ -76,7 +76,7 @@ func (a Admin) AddSet(ctx context.Context, nodes ...StorageNode) (int, error) {
 }
 
 // ReplaceStorageNode puts a running node in the place of another, which may be dead, and returns their set's id.
-// The new node then copies the set's events. The old one can be stopped once Sets no longer lists it.
+// The new node then copies the set's events. The old one can be stopped once Sets no longer lists it, and shows no problem with the others.
 func (a Admin) ReplaceStorageNode(ctx context.Context, old uint64, node StorageNode) (int, error) {
 	return a.changeSets(ctx, &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_REPLACE_NODE, OldNode: old}, node)
 }
@@ -94,6 +94,11 @@ func (a Admin) ResumeSet(ctx context.Context, set int) error {
 // RemoveSet has the servers begin to copy a drained set's events. Keep its nodes running until Sets shows SetRemoved.
 func (a Admin) RemoveSet(ctx context.Context, set int) error {
 	return a.changeWholeSet(ctx, pb.ChangeSetsRequest_ACTION_REMOVE, set)
+}
+
+// CancelSetChange ends the replacement or removal that is under way in a set, if any. The set keeps the nodes that it had.
+func (a Admin) CancelSetChange(ctx context.Context, set int) error {
+	return a.changeWholeSet(ctx, pb.ChangeSetsRequest_ACTION_CANCEL, set)
 }
 
 func (a Admin) changeWholeSet(ctx context.Context, action pb.ChangeSetsRequest_Action, set int) error {

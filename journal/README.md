@@ -77,6 +77,7 @@ whose design has been replaced since, in that change or another.
 | [caught-up](caught-up.md) | When a server may say that it is healthy and ready | |
 | [monitoring](monitoring.md) | Metrics and alerts | |
 | [deployment-files](deployment-files.md) | The files for systemd, Docker and Kubernetes, read against those tools | |
+| [fresh-reports](fresh-reports.md) | Making "healthy", "ready" and "can be stopped" true | |
 | **Overload** | | |
 | [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing | |
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | |

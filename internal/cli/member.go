@@ -161,7 +161,10 @@ func isWholeServer(status driftproof.Status, id uint64) bool {
 	votes := slices.ContainsFunc(status.Members, func(m driftproof.MemberStatus) bool {
 		return m.ID == id && !m.Learner && m.Problem == "" && (m.Role == "follower" || m.Role == "leader")
 	})
-	return votes && len(status.Sets) > 0 && hasWholeCopy(status.Sets[0], id)
+	return votes && len(status.Sets) > 0 && nodeOf(status.Sets[0], id) != nil && !slices.ContainsFunc(status.Sets, func(set driftproof.StorageSet) bool {
+		own := nodeOf(set, id)
+		return own != nil && lacksCopy(*own)
+	})
 }
 
 type memberVouchCmd struct {

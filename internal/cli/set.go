@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/clock"
@@ -18,6 +21,7 @@ type setCmd struct {
 	Drain      setDrainCmd   `cmd:"" help:"Send a set's new appends to the other sets. It keeps its events."`
 	Resume     setResumeCmd  `cmd:"" help:"Give a drained set a share of new appends again."`
 	Remove     setRemoveCmd  `cmd:"" help:"Have the servers copy a drained set's events, and wait until its nodes can go."`
+	Cancel     setCancelCmd  `cmd:"" help:"End a replacement or a removal that is under way. The set keeps the nodes that it had."`
 	AcceptLoss acceptLossCmd `cmd:"" help:"Give up events that are gone from every disk of their set, so that the set goes on."`
 }
 
@@ -81,7 +85,7 @@ type setReplaceCmd struct {
 	New storageSpec `arg:"" help:"The new, running node, as ID=PEER_ADDR."`
 }
 
-const waitsForCopy = "It waits for as long as copying takes. If it is interrupted, the copying goes on: run it again to wait."
+const waitsForCopy = "It waits for as long as copying takes, and says what it is waiting for. If it is interrupted, the copying goes on: run it again to wait, or end it with 'driftproof set cancel'."
 
 func (setReplaceCmd) Help() string { return waitsForCopy }
 
@@ -94,28 +98,65 @@ func (c setReplaceCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	return a.awaitSet(id, fmt.Sprintf("Storage node %d has the events of set %d, and node %d can be stopped.", c.New.ID, id, c.Old), func(set driftproof.StorageSet) bool {
-		return !slices.ContainsFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool { return n.ID == c.Old }) && hasWholeCopy(set, c.New.ID)
+	return a.awaitSet(id, fmt.Sprintf("Storage node %d has the events of set %d, and node %d can be stopped.", c.New.ID, id, c.Old), func(set driftproof.StorageSet) (string, error) {
+		added, whole := nodeOf(set, c.New.ID), slices.DeleteFunc(slices.Clone(set.Nodes), lacksCopy)
+		switch {
+		case added == nil:
+			return "", errCancelled
+		case nodeOf(set, c.Old) != nil || lacksCopy(*added) || 2*len(whole) <= len(set.Nodes):
+			return waitOf(set), nil
+		}
+		return "", nil
 	})
 }
 
-func hasWholeCopy(set driftproof.StorageSet, id uint64) bool {
-	return slices.ContainsFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool {
-		return n.ID == id && n.Problem == "" && n.DiskFreeBytes > 0 // until the leader has asked the node, it knows neither
-	})
+var errCancelled = errors.New("the change was cancelled, or another took its place: see `driftproof set list` before you stop any node")
+
+func nodeOf(set driftproof.StorageSet, id uint64) *driftproof.StorageNodeStatus {
+	if i := slices.IndexFunc(set.Nodes, func(n driftproof.StorageNodeStatus) bool { return n.ID == id }); i >= 0 {
+		return &set.Nodes[i]
+	}
+	return nil
 }
 
-// awaitSet waits until a leader's account of a set passes a test, and then prints a line.
-func (a *app) awaitSet(id int, line string, passes func(driftproof.StorageSet) bool) error {
+func lacksCopy(n driftproof.StorageNodeStatus) bool {
+	return n.Problem != "" || n.DiskFreeBytes == 0 // unless the leader has asked the node, it knows neither
+}
+
+// waitOf says in words what is not yet well with a set.
+func waitOf(set driftproof.StorageSet) string {
+	var problems []string
+	for _, n := range set.Nodes {
+		if n.Problem != "" {
+			problems = append(problems, fmt.Sprintf("node %d %s", n.ID, n.Problem))
+		}
+	}
+	return cmp.Or(set.Problem, strings.Join(problems, "; "), "the leader has yet to hear from its nodes")
+}
+
+// tellWaitEvery is the least time between two lines on what a change is waiting for.
+const tellWaitEvery = 2 * time.Second
+
+// awaitSet waits until a leader's account of a set leaves nothing to wait for, and then prints a line.
+func (a *app) awaitSet(id int, line string, waits func(driftproof.StorageSet) (string, error)) error {
 	return a.withClient(func(client *driftproof.Client) error {
+		told, toldAt := "", a.clock.Now()
 		for clock.Sleep(a.ctx, a.clock, 4*statusEvery) == nil {
-			// An error may be a failover.
-			if s, err := client.Admin().Status(a.ctx); err == nil && s.Totals == driftproof.TotalsCurrent && id < len(s.Sets) && passes(s.Sets[id]) {
+			why := "no leader answers: see `driftproof status`"
+			if s, err := client.Admin().Status(a.ctx); err == nil && s.Totals == driftproof.TotalsCurrent && id < len(s.Sets) {
+				if why, err = waits(s.Sets[id]); err != nil {
+					return err
+				}
+			}
+			if now := a.clock.Now(); why == "" {
 				a.out.printf("%s\n", line)
 				return nil
+			} else if why != told && now.Sub(toldAt) >= tellWaitEvery {
+				told, toldAt = why, now
+				a.out.printf("Waiting for set %d: %s.\n", id, why)
 			}
 		}
-		return fmt.Errorf("%w while set %d was still being copied; keep its nodes running, and run the command again", errInterrupted, id)
+		return fmt.Errorf("%w while set %d was still being copied; keep its nodes running, and run the command again, or `driftproof set cancel %[2]d`", errInterrupted, id)
 	})
 }
 
@@ -157,7 +198,21 @@ func (c setRemoveCmd) Run(a *app) error {
 		return err
 	}
 	return a.awaitSet(c.Set, fmt.Sprintf("Set %d is removed. Stop its storage nodes, and delete their data folders.", c.Set),
-		func(set driftproof.StorageSet) bool { return set.State == driftproof.SetRemoved })
+		func(set driftproof.StorageSet) (string, error) {
+			switch {
+			case set.State == driftproof.SetRemoved && !slices.ContainsFunc(set.Nodes, lacksCopy):
+				return "", nil
+			case set.State == driftproof.SetRemoved || set.State == driftproof.SetRemoving:
+				return waitOf(set), nil
+			}
+			return "", errCancelled
+		})
+}
+
+type setCancelCmd struct{ setID }
+
+func (c setCancelCmd) Run(a *app) error {
+	return c.act(a, driftproof.Admin.CancelSetChange, "has no change under way. `driftproof set list` shows the nodes that it needs")
 }
 
 type setView struct {

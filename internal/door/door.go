@@ -59,6 +59,8 @@ type Voter interface {
 	KeepPassSecret(secret []byte)
 	// Strained reports whether the server has lately been short of time to apply the log.
 	Strained() bool
+	// Whole says why the server still lacks events from before it started, or returns nil.
+	Whole() error
 }
 
 // Door serves clients.

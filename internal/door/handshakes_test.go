@@ -42,3 +42,5 @@ func TestHandshakesLeaveAStrainedVoterMostOfItsCores(t *testing.T) {
 		})
 	}
 }
+
+func (fakeVoter) Whole() error { return nil }

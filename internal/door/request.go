@@ -49,7 +49,7 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply replyFunc) {
 	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_SetSteps, *pb.Request_ChangeSet, *pb.Request_Compare, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
 		reply(failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
 	case *pb.Request_Status:
-		go func() { reply(wire.AppendMessage(nil, d.status(req.GetKeyId()))) }()
+		go func() { reply(wire.AppendMessage(nil, d.status(req.GetKeyId(), req.GetStatus()))) }()
 	default:
 		d.queries.add(req, d.routeFor(req), reply)
 	}

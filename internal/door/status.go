@@ -19,15 +19,13 @@ const (
 
 // status asks every server how it sees itself, so it works with no leader too. Any key may ask,
 // unless a server knows that it was revoked.
-func (d *Door) status(key uint64) *pb.Response {
+func (d *Door) status(key uint64, asked *pb.StatusRequest) *pb.Response {
 	u := d.upstream
 	u.mu.Lock()
-	members := u.members
+	members, leader := u.members, u.leader
 	u.mu.Unlock()
 
-	ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, statusTimeout)
-	defer cancel()
-	req := &pb.Request{KeyId: key, Body: &pb.Request_MemberStatus{MemberStatus: &pb.StatusRequest{}}}
+	req := &pb.Request{KeyId: key, Body: &pb.Request_MemberStatus{MemberStatus: asked}}
 	views := make([]*pb.ClusterStatus, len(members))
 	errs := make([]error, len(members))
 	var asking sync.WaitGroup
@@ -36,7 +34,13 @@ func (d *Door) status(key uint64) *pb.Response {
 		if l, _ := u.pick(r, nil); l == nil {
 			continue
 		}
+		patience := statusTimeout
+		if !asked.GetDoorsOnly() && (leader == nil || leader.id == m.GetId()) {
+			patience += sets.ReportTimeout // the leader asks the storage nodes first
+		}
 		asking.Go(func() {
+			ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, patience)
+			defer cancel()
 			resp, err := d.await(ctx, func(reply replyFunc) { d.queries.add(req, r, reply) })
 			views[i], errs[i] = resp.GetStatus(), err
 		})
@@ -48,7 +52,9 @@ func (d *Door) status(key uint64) *pb.Response {
 		}
 	}
 	status := judge(members, views, u.diskFull.Load())
-	status.Cluster = d.cfg.Cluster
+	if status.Cluster = d.cfg.Cluster; asked.GetDoorsOnly() {
+		status.Health, status.Reasons = "", nil
+	}
 	return &pb.Response{Body: &pb.Response_Status{Status: status}}
 }
 
@@ -88,6 +94,9 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		if m.GetProblem() == "" && leader != nil && views[i].GetLeader() != status.GetLeader() {
 			m.Problem = "does not hear the leader"
 		}
+		if m.GetProblem() == "" { // its own state may be too old to show what it lacks
+			m.Problem = problemInSets(status.GetSets(), m.GetMember().GetId())
+		}
 		if m.GetProblem() != "" {
 			status.Health = "degraded"
 			status.Reasons = append(status.Reasons, fmt.Sprintf("server %d: %s", m.GetMember().GetId(), m.GetProblem()))
@@ -117,6 +126,18 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	}
 	status.Health, status.Reasons = "down", append([]string{down}, status.GetReasons()...)
 	return status
+}
+
+// problemInSets returns the first problem that the leader has found with a node.
+func problemInSets(all []*pb.StorageSet, id uint64) string {
+	for _, set := range all {
+		for _, n := range set.GetNodes() {
+			if n.GetNode().GetId() == id && n.GetProblem() != "" {
+				return n.GetProblem()
+			}
+		}
+	}
+	return ""
 }
 
 // fillIn takes from the other servers what no leader could say. The status is the leader's view, or empty.

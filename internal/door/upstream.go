@@ -1,7 +1,6 @@
 package door
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -167,20 +166,6 @@ func (d *Door) InTouch() bool {
 	u := d.upstream
 	defer u.mu.leave(u.mu.enter())
 	return u.leader != nil && u.leader.alive()
-}
-
-// Ready says why clients should not be sent to this door now, or returns nil.
-func (d *Door) Ready() error {
-	if !d.InTouch() {
-		return errors.New("the door is not in touch with a leader")
-	}
-	u := d.upstream
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if d.cfg.Server != 0 && !slices.ContainsFunc(u.links, func(l *link) bool { return l.id == d.cfg.Server && l.topology.GetServing() }) {
-		return errors.New("the server has not caught up with the leader")
-	}
-	return nil
 }
 
 // route says which servers may answer a query. The zero value allows any.

@@ -52,10 +52,18 @@ func (c *Caretaker) free() uint64 {
 	return unclaimed(report)
 }
 
-// Ready says why the node is not a working copy of its sets. One that no set has listed yet is ready to be added.
-func (c *Caretaker) Ready() error {
+// Ready says why the node is not a working copy of its sets. One that no set lists is ready to be added. Its empty
+// folder does not show that, since it may have lost its disk.
+func (c *Caretaker) Ready(listed func() (bool, error)) error {
 	report, _ := c.node.Report(context.Background())
 	problem := cmp.Or(c.network.Problem(), report.GetProblem(), c.node.Lack())
+	if problem == "" && len(report.GetSets()) == 0 {
+		if is, err := listed(); err != nil {
+			problem = "has no events, and cannot tell whether it should: " + err.Error()
+		} else if is {
+			problem = "has yet to copy the events of its set"
+		}
+	}
 	if unclaimed(report) < diskReserve {
 		problem = lacksReserve
 	}
@@ -66,10 +74,10 @@ func (c *Caretaker) Ready() error {
 }
 
 // Metrics reports on the node. The names are those that a server uses for its own disk.
-func (c *Caretaker) Metrics() metrics.Collector {
+func (c *Caretaker) Metrics(listed func() (bool, error)) metrics.Collector {
 	return func(m metrics.Sink) {
 		report, _ := c.node.Report(context.Background())
-		m.Flag("problem", problemHelp, c.Ready() != nil)
+		m.Flag("problem", problemHelp, c.Ready(listed) != nil)
 		sumUp(report).report(m, &c.node.Writes)
 		reportDisk(m, unclaimed(report), c.fillRate.Load())
 	}

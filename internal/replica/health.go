@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -10,8 +11,9 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 )
 
-// setsHealth is what the steward last found.
+// setsHealth is what the nodes' reports show.
 type setsHealth struct {
+	judged  bool // or else there were no reports, and it has only what the state says of the sets
 	sets    []*pb.StorageSet
 	full    []uint32 // the sets with no majority that has disk space
 	stopped []uint32 // those, and the others that cannot take their shards' appends
@@ -19,7 +21,7 @@ type setsHealth struct {
 }
 
 func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]sets.Report) *setsHealth {
-	h := &setsHealth{sets: sets.Describe(views)}
+	h := &setsHealth{judged: true, sets: sets.Describe(views)}
 	for i, v := range views {
 		set := h.sets[i]
 		var answering, roomy []*pb.SetMember
@@ -48,7 +50,7 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 		case !v.OnServers && !v.Drained && !q.Met(sets.Receipts(roomy)):
 			set.Problem, h.full = sets.NoSpace, append(h.full, uint32(v.ID))
 		case len(v.GetNext()) > 0 || v.OnServers && !sets.SameNodes(v.GetMembers(), voters):
-			set.Problem = sets.Changing
+			set.Problem = v.DescribeChange(reports)
 		default:
 			continue
 		}
@@ -66,13 +68,16 @@ func (h *setsHealth) isNewsAfter(old *setsHealth) bool {
 	return !slices.Equal(old.full, h.full) || !slices.Equal(old.stopped, h.stopped)
 }
 
-// describeSets gives the leader's findings, or on another server the sets as its state has them.
-func (r *Replica) describeSets() []*pb.StorageSet {
-	if health := r.health.Load(); health != nil {
-		return health.sets
+// presentHealth has the leader ask the nodes. Another server describes the sets as its state has them.
+func (r *Replica) presentHealth(ctx context.Context) setsHealth {
+	s := r.standing.Load()
+	if s.Leading {
+		if found, err := r.inquire(ctx); err == nil {
+			return *judgeSets(found.views, votersOf(s), found.reports)
+		}
 	}
-	views, _ := r.viewSets(r.standing.Load()) // with no state there are none to tell
-	return sets.Describe(views)
+	views, _ := r.viewSets(s) // with no state there are none to tell
+	return setsHealth{sets: sets.Describe(views)}
 }
 
 // report gives the figures that only the leader has, since it polls every node.

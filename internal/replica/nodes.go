@@ -24,7 +24,10 @@ type storageNodes struct {
 	own  *storageNode
 	turn atomic.Uint64 // spreads queries over a set
 	// fed are those that this server feeds the ledger: its own, and as the leader those that are not servers.
-	fed atomic.Pointer[[]*storageNode]
+	fed       atomic.Pointer[[]*storageNode]
+	inquiries inquiries
+	// whole says that own has had every event from before this process started.
+	whole atomic.Bool
 
 	mu     sync.Mutex
 	remote map[uint64]*storageNode
@@ -81,6 +84,7 @@ type storageNode struct {
 	shunnedUntil atomic.Int64
 	silent       atomic.Bool  // from a question that it left unanswered until it answers a probe
 	questions    atomic.Int32 // unanswered
+	timedOut     atomic.Bool  // it kept the leader waiting for its last report
 	feeder       feeder
 	watched      uint64                      // the last term in which this server began to watch it; the steward's
 	report       atomic.Pointer[sets.Report] // the latest, while it does

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -12,7 +14,11 @@ import (
 func (r *Replica) Members() []*pb.Member { return r.node.Status().Members }
 
 // status tells a door how this server sees itself. The door merges all the servers' answers.
-func (r *Replica) status() *pb.Response {
+func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Response {
+	var health setsHealth
+	if !req.GetDoorsOnly() {
+		health = r.presentHealth(ctx)
+	}
 	totals, known := r.knownTotals()
 	freshness := pb.TotalsLastKnown
 	switch s := r.standing.Load(); {
@@ -30,19 +36,15 @@ func (r *Replica) status() *pb.Response {
 	if r.diskFull() {
 		own.Problem = lacksReserve
 	}
-	var reasons []string
-	if health := r.health.Load(); health != nil {
-		reasons = health.reasons
-	} else if node.Leading {
-		reasons = []string{"the leader has yet to hear from the storage nodes"}
+	if node.Leading && !health.judged {
+		health.reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
-	described := r.describeSets()
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
-		Reasons: reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
+		Reasons: health.reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
-		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: described,
+		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.sets,
 	}}}
 }
 
@@ -58,4 +60,25 @@ func (r *Replica) stored() (sum storedHistory) {
 		}
 	}
 	return sum
+}
+
+// Whole implements door.Voter. A rolling restart goes by it, and must not take the next server while this one lacks events.
+// It does not wait for a set that the server is only joining, nor for events that no peer can give.
+func (r *Replica) Whole() error {
+	if r.nodes.whole.Load() {
+		return nil
+	}
+	views, err := r.viewSets(r.standing.Load())
+	if err != nil {
+		return err
+	}
+	report, _ := r.storage.Report(r.ctx)
+	for _, v := range views {
+		own, said := sets.Find(v.GetMembers(), r.cfg.ID), sets.Report{NodeReport: report}
+		if own != nil && !v.HasCopy(own, said) && said.Of(v.ID).GetProblem() == "" {
+			return fmt.Errorf("the server %s", v.Trouble(own, said))
+		}
+	}
+	r.nodes.whole.Store(true)
+	return nil
 }

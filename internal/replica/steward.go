@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -16,7 +15,7 @@ import (
 // The steward is the leader's care for the sets: it polls every storage node, feeds those that are not servers,
 // and commits what sets.Decide makes of their reports.
 
-const reportTimeout = time.Second
+const reportTimeout = sets.ReportTimeout
 
 func (r *Replica) steward() {
 	for {
@@ -89,6 +88,7 @@ func (r *Replica) tendSets(s *standing) {
 func (r *Replica) watchNode(s *standing, n *storageNode, isServer bool) {
 	n.watched = s.Term
 	n.report.Store(nil)
+	n.timedOut.Store(false)
 	ctx, cancel := context.WithCancel(s.ctx)
 	stop := context.AfterFunc(n.ctx, cancel)
 	if !isServer {
@@ -124,23 +124,28 @@ func (r *Replica) poll(leading context.Context, s *standing, n *storageNode) {
 	defer cancel()
 	report.NodeReport, _ = n.Report(ctx) // status says that it does not answer
 	if leading.Err() == nil {
+		n.timedOut.Store(report.NodeReport == nil && ctx.Err() != nil)
 		n.report.Store(&report)
 		r.news.Ring()
 	}
 }
 
-// awaitLeaving waits until no set lists a server that has been removed, so that its disk is no longer needed.
+// awaitLeaving waits until the disk of a server that has been removed is no longer needed.
 func (r *Replica) awaitLeaving(ctx context.Context, id uint64) error {
-	for {
+	why := "the others are still copying its events"
+	for ctx.Err() == nil {
 		pulse := r.pulse.Wait()
-		views, err := r.viewSets(r.standing.Load())
-		if err != nil || !slices.ContainsFunc(views, func(v sets.View) bool { return v.OnServers && lists(v, id) }) {
+		if found, err := r.inquire(ctx); err == nil {
+			if why = sets.StillNeeded(id, found.views, found.reports); why == "" {
+				return nil
+			}
+		} else if ctx.Err() == nil {
 			return err
 		}
 		select {
 		case <-pulse:
 		case <-ctx.Done():
-			return r.unavailable(fmt.Sprintf("has removed server %d as a voter, but the others are still copying its events: keep it running, and ask again", id))
 		}
 	}
+	return r.unavailable(fmt.Sprintf("has removed server %d as a voter, but %s: keep it running, and ask again", id, why))
 }

@@ -89,7 +89,7 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 	caretaker := replica.StartCaretaker(node, files, network, c.Clock, c.Logger)
 	undo.addFunc(caretaker.Stop)
 	if probes != nil {
-		undo.addFunc(c.serveProbes(network, probes, caretaker))
+		undo.addFunc(c.serveProbes(network, probes, c.ID, caretaker))
 	}
 	c.Logger.Info("storage node started", "cluster", c.Cluster, "id", c.ID, "peers", peers.Addr().String())
 	return &Storage{stop: sync.OnceValue(undo.run)}, nil
@@ -100,11 +100,12 @@ func (s *Storage) Stop() error { return s.stop() }
 
 // serveProbes serves metrics and probes, and returns what stops that. Keys are checked as at any door, so the node
 // has one for that alone, which takes no clients.
-func (n *Node) serveProbes(network *transport.Network, l net.Listener, caretaker *replica.Caretaker) func() {
+func (n *Node) serveProbes(network *transport.Network, l net.Listener, id uint64, caretaker *replica.Caretaker) func() {
 	config := n.doorConfig(network, l)
 	config.OnlyHTTP = true
 	d := door.Start(config)
-	site := web.StartProbes(n.siteConfig(d, caretaker.Metrics()), caretaker.Ready)
+	listed := func() (bool, error) { return d.Lists(id) }
+	site := web.StartProbes(n.siteConfig(d, caretaker.Metrics(listed)), func() error { return caretaker.Ready(listed) })
 	d.Serve(l, site.Serve)
 	return func() {
 		site.Close()

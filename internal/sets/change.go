@@ -37,7 +37,10 @@ func Plan(views []View, req *pb.ChangeSetsRequest) (command *pb.SetRequest, fres
 	}
 	action, known := wholeSetActions[req.GetAction()]
 	if !known || req.Set == nil || len(nodes) > 0 {
-		return nil, nil, invalid("a change of the sets needs an action, and one that drains, resumes or removes needs a set and no nodes")
+		return nil, nil, invalid("a change of the sets needs an action, and one that drains, resumes, removes or cancels needs a set and no nodes")
+	}
+	if set := int(req.GetSet()); action == pb.SetRequest_ACTION_RESUME && set < len(views) && views[set].Removing {
+		return nil, nil, invalid("set %d is being removed, and its nodes are still needed: to keep it, run `driftproof set cancel %[1]d` first", set)
 	}
 	return &pb.SetRequest{Action: action, Set: req.GetSet()}, nil, nil
 }
@@ -46,6 +49,7 @@ var wholeSetActions = map[pb.ChangeSetsRequest_Action]pb.SetRequest_Action{
 	pb.ChangeSetsRequest_ACTION_DRAIN:  pb.SetRequest_ACTION_DRAIN,
 	pb.ChangeSetsRequest_ACTION_RESUME: pb.SetRequest_ACTION_RESUME,
 	pb.ChangeSetsRequest_ACTION_REMOVE: pb.SetRequest_ACTION_REMOVE,
+	pb.ChangeSetsRequest_ACTION_CANCEL: pb.SetRequest_ACTION_CANCEL,
 }
 
 func planReplacement(views []View, old uint64, node *pb.SetMember) (*pb.SetRequest, error) {

@@ -3,6 +3,7 @@ package sets
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -22,9 +23,14 @@ type View struct {
 	// Due is an index that a node in good health is complete through.
 	Due                uint64
 	OnServers, Drained bool
+	// Removing is as the function of that name says.
+	Removing bool
 	// Slots counts those whose appends the set takes.
 	Slots int
 }
+
+// ReportTimeout is how long the leader waits for a node's report.
+const ReportTimeout = time.Second
 
 // Report is a node's report as the leader got it.
 type Report struct {
@@ -72,8 +78,8 @@ func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb
 			}
 		}
 		if len(v.GetNext()) > 0 {
-			step := v.reached(v.ChangeBegan, reports, func(s *pb.SetReport) bool { return s.GetComplete() >= v.ChangeBegan })
-			if Majority(Receipts(v.GetNext()), Receipts(step.GetNodes())) {
+			step := v.reached(v.ChangeBegan, reports, v.hasCopied)
+			if v.copiedBy(Receipts(step.GetNodes())) {
 				steps.Copied = append(steps.Copied, step)
 			}
 		}
@@ -104,6 +110,12 @@ func (v View) dueOf(m *pb.SetMember, r Report) uint64 {
 	return v.Due
 }
 
+// HasCopy reports whether one of a set's nodes, as the log now knows it, has all the events that are due.
+func (v View) HasCopy(m *pb.SetMember, r Report) bool {
+	own := r.Of(v.ID)
+	return own != nil && r.GetIncarnation() == m.GetIncarnation() && max(own.GetComplete(), own.GetHeld()) >= v.dueOf(m, r)
+}
+
 // Trouble says why one of a set's nodes is not a whole and working copy, or returns "".
 func (v View) Trouble(m *pb.SetMember, r Report) string {
 	switch own := r.Of(v.ID); {
@@ -115,7 +127,7 @@ func (v View) Trouble(m *pb.SetMember, r Report) string {
 		return own.GetProblem()
 	case r.GetIncarnation() != m.GetIncarnation():
 		return "has just started, and does not count toward stored appends yet"
-	case max(own.GetComplete(), own.GetHeld()) < v.dueOf(m, r):
+	case !v.HasCopy(m, r):
 		return fmt.Sprintf("is copying the events of set %d that it lacks", v.ID)
 	}
 	return ""

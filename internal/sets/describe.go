@@ -1,10 +1,6 @@
 package sets
 
-import (
-	"slices"
-
-	"github.com/driftproof/driftproof/internal/pb"
-)
+import "github.com/driftproof/driftproof/internal/pb"
 
 // These are a set's problems.
 const (
@@ -12,13 +8,13 @@ const (
 	NoSpace    = "too few of its nodes have disk space, so its shards take no appends"
 	// Unreadable stands for NoMajority in a set that takes no appends in any case.
 	Unreadable = "it has no majority, so reads of its events, feeds and backups may have to wait"
-	Changing   = "its members are changing"
+	changing   = "its members are changing"
 )
 
 // Describe says what the state machine knows of each set. It leaves out what only the nodes' reports can tell.
 func Describe(views []View) (all []*pb.StorageSet) {
 	for _, v := range views {
-		set := &pb.StorageSet{Id: uint32(v.ID), State: v.stage(views[0]), Slots: uint32(v.Slots)}
+		set := &pb.StorageSet{Id: uint32(v.ID), State: v.stage(), Slots: uint32(v.Slots)}
 		for _, m := range Nodes(v) {
 			node := &pb.StorageNodeStatus{Node: &pb.StorageNode{Id: m.GetId(), PeerAddr: m.GetPeerAddr()}, Role: pb.NodeMember}
 			if Find(v.GetMembers(), m.GetId()) == nil {
@@ -33,14 +29,13 @@ func Describe(views []View) (all []*pb.StorageSet) {
 	return all
 }
 
-func (v View) stage(servers View) string {
-	isOwnNode := func(m *pb.SetMember) bool { return Find(Nodes(servers), m.GetId()) == nil }
+func (v View) stage() string {
 	switch {
 	case !v.Drained:
 		return pb.SetActive
 	case !v.OnServers || v.ID == 0:
 		return pb.SetDrained
-	case slices.ContainsFunc(v.GetMembers(), isOwnNode):
+	case v.Removing:
 		return pb.SetRemoving
 	}
 	return pb.SetRemoved

@@ -148,10 +148,20 @@ func (m *Machine) changeSet(key uint64, r *pb.SetRequest) error {
 		}
 		l.OnServers = true
 		m.beginChange(l, sets.Target(m.ledgers[0].State))
+	case pb.SetRequest_ACTION_CANCEL:
+		if l.OnServers && !m.removing(l) {
+			return invalid("the servers hold set %d, so there is no replacement or removal to cancel", r.GetSet())
+		}
+		l.OnServers = false
+		m.beginChange(l, l.State.Members)
 	default:
 		return invalid("a request about a set needs an action")
 	}
 	return nil
+}
+
+func (m *Machine) removing(l *ledger) bool {
+	return sets.Removing(l.OnServers, l.State, m.ledgers[0].State)
 }
 
 func (m *Machine) addSet(existing *ledger, r *pb.SetRequest) error {
@@ -218,7 +228,7 @@ func (m *Machine) Due(set wire.SetID) uint64 {
 func (m *Machine) Sets() []sets.View {
 	views := make([]sets.View, len(m.ledgers))
 	for set, l := range m.ledgers {
-		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), OnServers: l.OnServers, Drained: l.Drained}
+		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), OnServers: l.OnServers, Drained: l.Drained, Removing: m.removing(l)}
 		if v.Slots = bytes.Count(m.slotOwners(), []byte{byte(set)}); len(m.owners) == 0 {
 			v.Slots = sets.Slots
 		}

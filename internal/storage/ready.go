@@ -15,10 +15,11 @@ func (n *Node) Lack() string {
 		s.mu.Lock()
 		known, sealed := s.chain.Known, s.chain.Sealed
 		s.mu.Unlock()
+		shown := n.shown.Load()
 		switch _, held := s.completeThrough(); {
-		case !n.current(known):
+		case shown == nil || !n.current(known):
 			return fmt.Sprintf("has not heard from the leader that it is a member of set %d", s.id)
-		case held < sealed:
+		case held < max(sealed, shown.index):
 			return fmt.Sprintf("is copying the events of set %d that it lacks", s.id)
 		}
 	}

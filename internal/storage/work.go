@@ -42,6 +42,8 @@ type work struct {
 	// behindSince is when the indexer took up its present verdict, or zero.
 	behindSince  atomic.Int64
 	awaitsBundle atomic.Bool
+	// unlisted says that the set has dropped this node, which then copies no more and has no problem with it.
+	unlisted atomic.Bool
 }
 
 // rest says when a task ended, and how.
@@ -84,7 +86,7 @@ func (s *set) hasRoom(bytes int64) bool {
 func (s *set) planOnce(short bool) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.state == nil || s.erasure.left {
+	if s.state == nil || s.erasure.left || s.unlisted.Load() {
 		return 0
 	}
 	s.watchPeers()

@@ -1,0 +1,48 @@
+package sets
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func listed(ids ...uint64) (all []*pb.SetMember) {
+	for _, id := range ids {
+		all = append(all, &pb.SetMember{Id: id, PeerAddr: "host:1", Incarnation: 7})
+	}
+	return all
+}
+
+// completeThrough gives nodes 1 and up reports of set 1 with these indexes.
+func completeThrough(indexes ...uint64) map[uint64]Report {
+	reports := map[uint64]Report{}
+	for i, index := range indexes {
+		reports[uint64(i+1)] = Report{NodeReport: &pb.NodeReport{Incarnation: 7, Sets: []*pb.SetReport{{Set: 1, Complete: index}}}}
+	}
+	return reports
+}
+
+func TestARemovalEndsOnlyOnceEveryServerHasCopiedTheSet(t *testing.T) {
+	v := View{ID: 1, SetState: &pb.SetState{Members: listed(4, 5, 6), Next: listed(1, 2, 3)}, ChangeBegan: 50, Due: 40, OnServers: true, Removing: true}
+	reports := completeThrough(50, 50, 10, 50, 50, 50)
+	if steps := Decide([]View{v}, listed(1, 2, 3), reports); steps != nil {
+		t.Errorf("while a server is copying, the leader commits %v", steps)
+	}
+	if got, want := v.DescribeChange(reports), "its members are changing, and node 3 is copying the events of set 1 that it lacks"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	if steps := Decide([]View{v}, listed(1, 2, 3), completeThrough(50, 50, 50)); len(steps.GetCopied()) != 1 {
+		t.Errorf("once all have copied, the leader commits %v", steps)
+	}
+}
+
+func TestARemovedServerIsNeededWhileMostOthersLackEvents(t *testing.T) {
+	views := []View{{ID: 1, SetState: &pb.SetState{Members: listed(1, 2, 3)}, Due: 40, OnServers: true}}
+	if why := StillNeeded(4, views, completeThrough(50, 0, 0)); !strings.Contains(why, "most of the others") {
+		t.Errorf("with two of three disks emptied, the reason is %q", why)
+	}
+	if why := StillNeeded(4, views, completeThrough(50, 50, 0)); why != "" {
+		t.Errorf("with a whole majority, the reason is %q", why)
+	}
+}

@@ -1,0 +1,43 @@
+# What an operator is told
+
+## The problem
+
+The runbook says to take one node at a time, and to wait for "healthy" in between. Several answers that such a wait goes by could be false.
+
+| Answer | Why it was false |
+| --- | --- |
+| `status --wait` said healthy 26 ms after a storage node was emptied. Doing that to each node in turn lost every event | The leader answered from its last poll, which was up to 100 ms old |
+| An emptied storage node's `/readyz` gave 200 | A node with no files took itself for a new one. Once it was fed, only sealed events counted |
+| An emptied server's `/readyz` gave 200 | It went by the Raft log alone, and events are no longer in the log |
+| `set remove` said that the folders could go while a server was copying, or down | A change ended once a majority had copied |
+| `member remove`, run again later, said that the server could be stopped | That no set listed it only showed that a majority once had its events |
+| `member replace` took the new server for whole | It looked at set 0, and not at the removed sets |
+| `set resume` said "has been removed" of a set that had the only copies | The state has one flag for both stages |
+
+The first came from a script that follows the runbook, and the fourth and last from a trial. Reading for their relatives found the others.
+
+## Options for the status
+
+| Option | Why or why not |
+| --- | --- |
+| Poll more often | It shortens the time in which the answer is false, and a script still fits in it |
+| Ask anew only for `status --wait` | Programs that call `Status` take the same decisions |
+| Wait for each node's next regular poll | It adds up to 100 ms, and a second round trip if a poll is under way |
+| **Ask every node after the question** | Chosen |
+
+Callers who are waiting share the next round, and rounds begin at least 20 ms apart. So a node is asked at most 50 more times a second, however many callers there are.
+A node that falls silent holds up one round for 1 s, and is not waited for again until it answers a poll. Clients that only want the list of doors say so, and cause no round.
+Metrics and the doors' list of stopped sets still come from the polls, since nobody destroys anything on their word.
+
+## The end of a change
+
+A majority is enough for safety. But a removal is followed by deleting three or five disks at once, so it now waits for every server. Until then the old nodes stay
+in the set, and the last server can copy from them. A server that is down thus blocks a removal, which is why a change now says what it waits for, and can be cancelled.
+
+Replacing a node still ends on a majority. Waiting for the new node would keep both lists in force for the whole copy: with the old node dead, the loss of one more
+would stop appends, although the new node could give receipts. So the command waits for the new node, and the set does not.
+
+## A server's readiness
+
+If `/readyz` failed whenever a server lacked events, a removal or a loss would take every door out of a load balancer at once. So it waits only until the process has been whole once,
+only for sets of which the server is a full member, and not for a set whose copying is failing.
