@@ -59,6 +59,10 @@ type PoolInfo struct {
 	// Group is set for a consumer group, and Lag is then the age of the oldest position that its shares have saved.
 	Group *Group
 	Lag   time.Duration
+	// SkipsTrimmed says that the group always goes on past trimmed events. See Admin.SkipTrimmed.
+	SkipsTrimmed bool
+	// CursorAge, for a pool with partitions, is the greatest ShardInfo.CursorAge among its blocks.
+	CursorAge time.Duration
 }
 
 // PutPool creates a pool, or grows or changes one. Calling it twice changes nothing.
@@ -107,6 +111,7 @@ func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
 			Workers: int(p.Workers), Held: int(p.Held), Recalling: int(p.Recalling),
 			LeastPerWorker: int(p.LeastPerWorker), MostPerWorker: int(p.MostPerWorker), Grants: p.Grants,
 			State: poolStates[p.State], OnProbation: int(p.OnProbation), Lag: millis(p.LagMs),
+			SkipsTrimmed: p.SkipsTrimmed, CursorAge: millis(p.CursorAgeMs),
 		})
 		if g, info := s.GetGroup(), &pools[len(pools)-1]; g != nil {
 			info.Group = &Group{Name: info.Name, Prefix: g.Prefix, Shares: info.Shards, FromNow: g.FromNow,

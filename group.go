@@ -67,42 +67,73 @@ func (s *Share) Draining() context.Context { return s.lease.Draining() }
 
 // PageOptions says how a share is read.
 type PageOptions struct {
-	// Position, unless it is empty, is where to go on in place of the group's saved position. It is for a consumer
-	// that stores each page's position in one transaction with the page's effects.
-	Position []byte
+	// MaxEvents, unless it is 0, bounds a page. By default the service starts with one event, and then sizes each page
+	// so that the loop's body takes about a third of the lease. Set it if the body is slow however few events it has.
+	MaxEvents int
 	// SkipTrimmed is as for a feed.
 	SkipTrimmed bool
+	// Position, unless it is nil, makes Pages act as PagesFrom.
+	//
+	// Deprecated: Use PagesFrom. A nil Position from an empty database means the group's position here, and so skips events.
+	Position []byte
 }
 
-// Pages yields the share's events, page by page, until Draining ends. When the loop's body has finished with a page,
-// the page's position is saved under the token. If the body breaks or returns, it is not. So the next holder begins
-// with the one page that was in hand, at the earliest. A page is empty only if it brings the news that the share has
-// caught up. An error is the last thing yielded.
+// Pages yields the share's events, page by page, from the group's saved position until Draining ends. When the loop's
+// body has finished with a page, the page's position is saved under the token. If the body breaks or returns, it is not.
+// So the next holder begins with the one page that was in hand, at the earliest. No page begins unless the share is held.
+// A page has no events only if it lists missed ones, or brings the news that the share has caught up.
+// An error is the last thing yielded.
 func (s *Share) Pages(o PageOptions) iter.Seq2[FeedPage, error] {
-	return iterate(func(yield func(FeedPage) bool) error {
-		if len(o.Position) == 0 {
-			o.Position = s.saved
+	if o.Position != nil {
+		return s.PagesFrom(o.Position, o)
+	}
+	return iterate(func(yield func(FeedPage) bool) error { return s.pages(s.saved, o, yield) })
+}
+
+// PagesFrom is Pages for a consumer that stores each page's position in one transaction with the page's effects.
+// It goes on from that position, whatever the group has saved. An empty or nil position means the group's beginning.
+func (s *Share) PagesFrom(position []byte, o PageOptions) iter.Seq2[FeedPage, error] {
+	return iterate(func(yield func(FeedPage) bool) error { return s.pages(position, o, yield) })
+}
+
+func (s *Share) pages(from []byte, o PageOptions, yield func(FeedPage) bool) error {
+	if !fitsUint32(o.MaxEvents) {
+		return invalid(fmt.Errorf("a page cannot be bounded to %d events", o.MaxEvents))
+	}
+	draining := s.Draining()
+	r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: from, Limit: uint32(o.MaxEvents)}
+	caughtUp := false // as the caller was last told
+	for page, err := range s.lease.session.client.feed(draining, r, true, o.SkipTrimmed) {
+		if !s.awaitHeld() {
+			return nil
+		} else if err != nil {
+			return err
 		}
-		draining := s.Draining()
-		r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: o.Position}
-		caughtUp := false // as the caller was last told
-		for page, err := range s.lease.session.client.feed(draining, r, true, o.SkipTrimmed) {
-			if draining.Err() != nil {
+		position := append([]byte(nil), page.Position...) // the caller owns the page's copy
+		if len(page.Events)+len(page.Missed) > 0 || page.CaughtUp && !caughtUp {
+			if caughtUp = page.CaughtUp; !yield(page) {
 				return nil
-			} else if err != nil {
-				return err
 			}
-			position := append([]byte(nil), page.Position...) // the caller owns the page's copy
-			if len(page.Events)+len(page.Missed) > 0 || page.CaughtUp && !caughtUp {
-				if caughtUp = page.CaughtUp; !yield(page) {
-					return nil
-				}
-			}
-			if _, err := s.lease.Append(position); err != nil {
-				return fmt.Errorf("saving the position: %w", err)
-			}
-			s.saved = position
 		}
-		return nil
-	})
+		if _, err := s.lease.Append(position); err != nil {
+			return fmt.Errorf("saving the position: %w", err)
+		}
+		s.saved = position
+	}
+	return nil
+}
+
+// awaitHeld waits out a suspension, during which another consumer may have the share. It returns false once Draining has ended.
+func (s *Share) awaitHeld() bool {
+	for draining := s.Draining(); draining.Err() == nil; {
+		state, changed := s.lease.State()
+		if state == Held {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-draining.Done():
+		}
+	}
+	return false
 }

@@ -25,10 +25,15 @@ type ShardInfo struct {
 	// The stream holds the numbers from First up to, not including, Next.
 	First, Next Seq
 	Cursor      []byte
+	// Lag, for a share of a consumer group, is the age of its saved position.
+	Lag time.Duration
+	// CursorAge, for a block, is the time since its cursor was last stored, or else since it was created.
+	CursorAge time.Duration
 }
 
 func shardInfoOf(s *pb.ShardInfo) ShardInfo {
 	return ShardInfo{
+		Lag: millis(s.GetLagMs()), CursorAge: millis(s.GetCursorAgeMs()),
 		Shard: s.GetShard(), Pool: s.GetPool(), Held: s.GetHeld(), Worker: s.GetWorker(), Token: Token(s.GetToken()),
 		ExpiresIn: millis(s.GetExpiresInMs()), Waiters: int(s.GetWaiters()),
 		First: Seq(s.GetFirst()), Next: Seq(s.GetNext()), Cursor: s.GetCursor(),

@@ -19,7 +19,7 @@ func (p *projector) consume(ctx context.Context, group string) error {
 			return err
 		}
 		slog.Info("consuming", "share", share.Name(), "token", share.Token())
-		for page, err := range share.Pages(driftproof.PageOptions{Position: position}) {
+		for page, err := range share.PagesFrom(position, driftproof.PageOptions{}) {
 			if err == nil {
 				err = p.writePage(ctx, share, page)
 			}

@@ -17,12 +17,13 @@ import (
 )
 
 type feedCmd struct {
-	Prefix       string `arg:"" optional:"" help:"Only the streams whose names start with this."`
+	Prefix       string `arg:"" optional:"" help:"Only the streams under this prefix."`
 	Follow       bool   `short:"f" help:"Wait for new events, instead of stopping once caught up."`
 	FromNow      bool   `help:"Without a saved position, start at the newest event instead of the oldest."`
 	PositionFile string `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
 	Share        int    `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
 	Shares       int    `placeholder:"N" help:"How many shares there are."`
+	BlockSplit   bool   `help:"Split the streams among the shares as the first release did. Its positions need this, and then so do all shares of that feed."`
 	SkipTrimmed  bool   `help:"Go on, with a warning, past events that were deleted before the feed reached them."`
 	Progress     bool   `help:"Report the lag on standard error each second."`
 	format
@@ -47,7 +48,7 @@ func (c feedCmd) Run(a *app) error {
 		return err
 	}
 	options := driftproof.FeedOptions{Prefix: c.Prefix, Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow,
-		SkipTrimmed: c.SkipTrimmed}
+		BlockSplit: c.BlockSplit, SkipTrimmed: c.SkipTrimmed}
 	out := &delivery{out: a.out}
 	if c.PositionFile != "" {
 		if err := out.watch(os.Stdout); err != nil {

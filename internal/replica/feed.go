@@ -37,8 +37,8 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
 		grew := a.grew.Wait()
-		f := &feedPage{asked: a, missed: map[wire.ShardID]wire.Seq{}}
-		if err := f.begin(req, group); err != nil {
+		f := &feedPage{asked: a, group: group, missed: map[wire.ShardID]wire.Seq{}, skipped: map[wire.ShardID]wire.Seq{}}
+		if err := f.begin(req); err != nil {
 			return err
 		}
 		var rest *pb.FeedResponse
@@ -48,7 +48,7 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 			}
 			outdated := first && wake.Fired(grew) // by the wait for its turn
 			over := behind == emptyTurns || rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || patience.Err() != nil)
-			if len(p.body) == 0 && len(rest.GetMissed()) == 0 && !over {
+			if len(p.body) == 0 && len(f.missed)+len(f.skipped) == 0 && !over {
 				return false, nil
 			}
 			p.body = wire.AppendMessage(p.body, rest)

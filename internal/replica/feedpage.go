@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/state"
@@ -14,11 +16,24 @@ import (
 // missedBytes is about what a stream takes in a page's list of missed events.
 const missedBytes = 32 + wire.MaxNameBytes
 
+// A node that is asked for a page with a limit sends this many bytes for each event, or at least leastBytes. It cannot
+// count the events, since it does not know which streams have the prefix.
+const bytesPerEvent, leastBytes = 1 << 10, 64 << 10
+
 // feedPage is one page of the feed being filled from the sets.
 type feedPage struct {
 	asked
-	page *page
-	at   position // exactly after what the page has
+	page  *page
+	at    position     // exactly after what the page has
+	group *state.Group // nil unless the feed is a share of one
+	token wire.Token   // of the share
+
+	// The page has so many events, and may have limit, unless that is 0. Past that, cut is the place at which it ends.
+	events, limit int
+	cut           *place
+	// Where the present stretch of events began, and what the page had then.
+	stretch       place
+	beforeStretch contents
 
 	// The state that the page goes up to.
 	index   uint64
@@ -28,7 +43,8 @@ type feedPage struct {
 	moves   []uint64
 	ranges  []wire.ShardID
 
-	missed map[wire.ShardID]wire.Seq // the feed passed over trimmed events, all below these numbers
+	// The feed passed over events, all below these numbers: trimmed ones, and those that an operator let the group skip.
+	missed, skipped map[wire.ShardID]wire.Seq
 	// The stream of the last event, and its first kept number.
 	shard wire.ShardID
 	kept  wire.Seq
@@ -42,51 +58,52 @@ func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (
 	if err := f.advance(ctx, query); err != nil && len(p.body) == 0 {
 		return nil, err
 	}
-	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp()}
+	if f.group != nil {
+		f.at.Pace = pace{uint16(f.token), uint32(f.serviceMilli()), uint16(min(f.events, math.MaxUint16)), uint16(min(f.limit, math.MaxUint16))}
+	}
+	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp(), Missed: f.named(f.missed), Skipped: f.named(f.skipped)}
 	if !rest.CaughtUp {
 		rest.LagMs = uint64(max(f.nowMs-f.at.oldestMilli(), 0))
-	}
-	for _, id := range slices.Sorted(maps.Keys(f.missed)) {
-		rest.Missed = append(rest.Missed, &pb.MissedEvents{Shard: string(f.appendName(p.name[:0], id)), Before: uint64(f.missed[id])})
 	}
 	return rest, nil
 }
 
-// begin picks the state that the page goes up to, and waits for the server's own node to reach it.
-func (f *feedPage) begin(req *pb.FeedRequest, group *state.Group) (err error) {
-	fresh := len(req.GetPosition()) == 0
-	split := newPosition(f.cfg.Cluster, req).Share // of a group
-	if f.at = newPosition(f.cfg.Cluster, req); !fresh {
-		if f.at, err = parsePosition(f.cfg.Cluster, req); err != nil {
-			return err
-		}
+func (f *feedPage) named(before map[wire.ShardID]wire.Seq) (list []*pb.MissedEvents) {
+	for _, id := range slices.Sorted(maps.Keys(before)) {
+		list = append(list, &pb.MissedEvents{Shard: string(f.appendName(f.page.name[:0], id)), Before: uint64(before[id])})
 	}
+	return list
+}
+
+func (r *Replica) serviceMilli() int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.ServiceTime().Milliseconds()
+}
+
+// begin picks the state that the page goes up to, and waits for the server's own node to reach it.
+func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
+	f.at = newPosition(f.cfg.Cluster, req)
+	var share state.Share
 	f.index, err = f.view(func(m *state.Machine) error {
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), allSources(m), m.Moves(), m.Ranges(req.GetPrefix())
-		if group != nil {
+		if f.group != nil {
 			first, count := m.WidestRange(req.GetGroup())
-			split.WideFirst, split.WideCount = uint32(first), count
+			f.at.Share.WideFirst, f.at.Share.WideCount, share = uint32(first), count, m.Share(req.GetGroup(), req.GetPart())
 		}
 		for set := range m.SetCount() {
 			f.added = append(f.added, m.Added(wire.SetID(set)))
 		}
 		return nil
 	})
-	if fresh {
-		f.at.Share = split
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case group != nil && f.at.Share != split:
-		return pb.Errorf(pb.Code_CODE_INVALID, "the position is of a feed that splits its streams otherwise than the group %q, and would skip events: give one of the group's own", req.GetGroup())
-	case !fresh:
-	case group != nil && group.FromNow:
-		f.at.Began, f.at.At = group.Index, place{After: group.Index, Milli: group.Created.Milliseconds()}
-	case req.GetFromNow():
-		f.at.Began, f.at.At = f.index, place{After: f.index, Milli: f.nowMs}
-	default:
-		f.at.Began, f.at.At = f.index, place{After: state.Origin}
+	}
+	if err := f.locate(req); err != nil {
+		return err
+	}
+	if f.token, f.limit = share.Token, int(req.GetLimit()); f.limit == 0 && share.Lease > 0 {
+		f.limit = f.at.Pace.next(share, f.nowMs)
 	}
 	if max(f.at.At.After, f.at.At.Through, f.at.To.Index) > f.index || int(f.at.Set) >= len(f.sources) {
 		return f.unavailable("has not reached the feed's position yet")
@@ -97,10 +114,39 @@ func (f *feedPage) begin(req *pb.FeedRequest, group *state.Group) (err error) {
 	return nil
 }
 
+// locate finds where the page begins. f.at has the request's streams, and no place yet.
+func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
+	start, sought := state.ParseStart(req.GetPosition())
+	switch split := f.at.Share; {
+	case sought && f.group != nil:
+	case len(req.GetPosition()) > 0:
+		if f.at, err = parsePosition(f.cfg.Cluster, req); err == nil && split.Of > 1 && f.at.Share != split {
+			err = pb.Errorf(pb.Code_CODE_INVALID, "the position comes from a feed that splits its streams in another way, and would skip events: "+
+				"a consumer group's positions are good only for that group, and it takes no others")
+		}
+		return err
+	case f.group != nil:
+		start = f.group.Start()
+	default:
+		start = state.Start{Index: f.index, Time: time.Duration(f.nowMs) * time.Millisecond, FromNow: req.GetFromNow()}
+	}
+	switch f.at.Began = start.Index; {
+	case start.Index > f.index:
+		return f.unavailable("has not reached the feed's position yet")
+	case start.FromNow:
+		f.at.At = place{After: start.Index, Milli: start.Time.Milliseconds()}
+	case start.SinceUnixMilli != 0:
+		f.at.At, err = f.placeAtTime(start, f.sources)
+	default:
+		f.at.At = place{After: state.Origin}
+	}
+	return err
+}
+
 func (f *feedPage) caughtUp() bool { return f.at.To.Index == 0 && f.at.At.After >= f.index }
 
 func (f *feedPage) full() bool {
-	return len(f.page.body)+len(f.page.stream)+len(f.missed)*missedBytes >= f.pageBytes
+	return f.cut != nil || len(f.page.body)+len(f.page.stream)+(len(f.missed)+len(f.skipped))*missedBytes >= f.pageBytes
 }
 
 // advance goes on until the page is full or has caught up.
@@ -118,6 +164,8 @@ func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 			}
 		}
 		switch {
+		case f.cut != nil && f.events == 0: // see cutBefore
+			f.cut = nil
 		case at.At.After < at.To.Index:
 			if len(f.sources) == 1 { // no other set waits its turn, so the next page may aim further
 				at.From, at.To = mark{}, mark{}
@@ -149,64 +197,21 @@ func (f *feedPage) take(ctx context.Context, src source, query storage.PageQuery
 		return nil
 	}
 	query.From, query.Goal, query.Bytes = f.at.At.message(), f.at.To.Index, f.pageBytes-len(f.page.body)
+	if f.limit > 0 {
+		query.Bytes = min(query.Bytes, max((f.limit-f.events)*bytesPerEvent, leastBytes))
+	}
 	return f.ask(ctx, src, f.local, func(h storage.History) error {
-		size, missed := len(f.page.body), maps.Clone(f.missed)
+		before := f.contents()
 		next, err := h.Page(ctx, src.at, query, f)
-		if f.endStream(); err != nil {
-			f.page.body, f.missed = f.page.body[:size], missed
+		switch f.endStream(); {
+		case f.cut != nil:
+			f.at.At = *f.cut
+		case err != nil:
+			f.goBackTo(before)
 			return err
+		default:
+			f.at.At = placeOf(next)
 		}
-		f.at.At = placeOf(next)
 		return nil
 	})
-}
-
-func (f *feedPage) endStream() {
-	if p := f.page; len(p.stream) > 0 {
-		p.body, p.stream = appendBytes(p.body, feedStreams, p.stream), p.stream[:0]
-	}
-}
-
-func (f *feedPage) look(id wire.ShardID) {
-	if f.kept == 0 || id != f.shard {
-		f.endStream()
-		f.shard, f.kept = id, f.firstKept(id)
-	}
-}
-
-// Event implements storage.PageSink.
-func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
-	if f.look(id); e.Seq < f.kept {
-		f.Gone(id, e.Seq+1)
-		return
-	}
-	p := f.page
-	if len(p.stream) == 0 {
-		p.name = f.appendName(p.name[:0], id)
-		p.stream = appendBytes(p.stream, streamShard, p.name)
-	}
-	p.stream = appendEvent(p.stream, streamEvents, e)
-}
-
-// Gone implements storage.PageSink. If the stream has been trimmed since the feed began, that trim took either these
-// events or later ones, and the feed has delivered neither. If it has not, they were gone before, and are not missed.
-func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
-	if f.look(id); before > f.kept || f.lastTrimOf(id) > f.at.Began {
-		f.missed[id] = max(f.missed[id], before, f.kept)
-	}
-}
-
-// firstKept spares the state machine's lock where it can.
-func (r *Replica) firstKept(id wire.ShardID) wire.Seq {
-	if r.lastTrim.Load() == 0 {
-		return 1
-	}
-	first, _ := r.bounds(id)
-	return first
-}
-
-func (r *Replica) lastTrimOf(id wire.ShardID) uint64 {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.machine.LastTrimOf(id)
 }

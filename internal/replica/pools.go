@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/metrics"
@@ -23,8 +24,8 @@ func (a asked) joinGroup(req *pb.FeedRequest) (group *state.Group, authorize fun
 		}
 		return nil, authorize, authorize()
 	}
-	if req.GetPrefix() != "" || req.GetParts() != 0 || req.GetFromNow() {
-		return nil, nil, pb.Errorf(pb.Code_CODE_INVALID, "a consumer group supplies the feed's prefix, parts and from_now: leave them out")
+	if req.GetPrefix() != "" || req.GetParts() != 0 || req.GetFromNow() || req.GetBlockSplit() {
+		return nil, nil, pb.Errorf(pb.Code_CODE_INVALID, "a consumer group supplies the feed's prefix, parts, split and from_now: leave them out")
 	}
 	group = new(state.Group)
 	authorize = func() error {
@@ -39,19 +40,33 @@ func (a asked) joinGroup(req *pb.FeedRequest) (group *state.Group, authorize fun
 	return group, authorize, err
 }
 
-// addLag fills in the lag of the consumer groups among some pools. A share that has saved no position is as old as its group.
+// lagOf returns the age of a share's saved position, in milliseconds. A share that has saved none is as old as its group.
+func lagOf(m *state.Machine, group *state.Group, cursor []byte) uint64 {
+	reached := group.Created.Milliseconds()
+	if start, sought := state.ParseStart(cursor); sought {
+		reached = start.Time.Milliseconds()
+	} else if p := new(position); p.read(cursor) == nil {
+		reached = p.oldestMilli()
+	}
+	return uint64(max(m.ServiceTime().Milliseconds()-reached, 0))
+}
+
+// addLag fills in the lag of the consumer groups among some pools.
 func addLag(m *state.Machine, pools []*pb.PoolInfo) {
 	for _, info := range pools {
-		if info.GetSpec().GetGroup() == nil {
-			continue
-		}
-		group, cursors := m.Positions(info.GetSpec().GetName())
-		for cursor := range cursors {
-			reached := group.Created.Milliseconds()
-			if p := new(position); p.read(cursor) == nil {
-				reached = p.oldestMilli()
+		if group := m.GroupNamed(info.GetSpec().GetName()); group != nil {
+			for cursor := range m.Positions(info.GetSpec().GetName()) {
+				info.LagMs = max(info.LagMs, lagOf(m, group, cursor))
 			}
-			info.LagMs = max(info.LagMs, uint64(max(m.ServiceTime().Milliseconds()-reached, 0)))
+		}
+	}
+}
+
+// addShareLag fills in the lag of the shares among some shards.
+func addShareLag(m *state.Machine, shards ...*pb.ShardInfo) {
+	for _, info := range shards {
+		if group := m.GroupNamed(info.GetPool()); group != nil {
+			info.LagMs = new(lagOf(m, group, info.GetCursor()))
 		}
 	}
 }
@@ -80,5 +95,26 @@ func (r *Replica) reportPools(m metrics.Sink) {
 		if spec.GetGroup() != nil {
 			gauge("consumer_lag_seconds", "The age of the oldest position that a consumer group's shares have saved.", (time.Duration(p.GetLagMs()) * time.Millisecond).Seconds())
 		}
+		r.reportProgress(m, spec.GetName())
+	}
+}
+
+// reportProgress reports on each of a pool's shares or blocks, if it has any.
+func (r *Replica) reportProgress(sink metrics.Sink, pool string) {
+	var lags, ages []time.Duration
+	_, _ = r.viewReplayed(func(m *state.Machine) error {
+		if group := m.GroupNamed(pool); group != nil {
+			for cursor := range m.Positions(pool) {
+				lags = append(lags, time.Duration(lagOf(m, group, cursor))*time.Millisecond)
+			}
+		}
+		ages = m.CursorAges(pool)
+		return nil
+	})
+	for share, lag := range lags {
+		sink.Gauge("share_lag_seconds", "The age of a share's saved position.", lag.Seconds(), "pool", pool, "share", strconv.Itoa(share))
+	}
+	for block, age := range ages {
+		sink.Gauge("block_cursor_age_seconds", "The time since a block's cursor was last stored.", age.Seconds(), "pool", pool, "block", strconv.Itoa(block))
 	}
 }

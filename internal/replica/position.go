@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
@@ -21,6 +22,7 @@ type position struct {
 	From, To mark
 	Set      wire.SetID
 	At       place
+	Pace     pace // version 2 lacks it
 }
 
 // mark is a log index, and a service time that the feed has reached once it is there.
@@ -44,7 +46,7 @@ type positionHead struct {
 	// Began is the log index at which the feed began. What was trimmed by then, it never missed.
 	Began  uint64
 	Prefix [8]byte // see prefixSum
-	// Share is InBlocks if the position descends from one of version 1.
+	// Share is InBlocks if the position is of version 1, or its feed asked for that version's split.
 	Share storage.Share
 }
 
@@ -66,7 +68,7 @@ type firstPosition struct {
 	Began   uint64
 }
 
-const positionVersion = 2
+const positionVersion = 3
 
 func (p place) message() *pb.FeedPlace {
 	return &pb.FeedPlace{After: p.After, Milli: p.Milli, Through: p.Through, Shard: uint32(p.Shard), Seq: uint64(p.Seq)}
@@ -79,7 +81,7 @@ func placeOf(p *pb.FeedPlace) place {
 // newPosition returns a position that has no place yet.
 func newPosition(cluster string, req *pb.FeedRequest) position {
 	return position{positionHead: positionHead{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)),
-		Prefix: prefixSum(prefix.Parse(req.GetPrefix())), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1)}}}
+		Prefix: prefixSum(prefix.Parse(req.GetPrefix())), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1), InBlocks: req.GetBlockSplit()}}}
 }
 
 func (p *position) encode() []byte {
@@ -105,6 +107,12 @@ func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
 		return p, pb.Errorf(pb.Code_CODE_INVALID,
 			"the feed's position is for share %d of %d, and would skip events of share %d of %d: give the share that it was saved with, or start a new feed",
 			p.Share.Number, p.Share.Of, want.Share.Number, want.Share.Of)
+	case p.Share.Of > 1 && p.Share.InBlocks && !want.Share.InBlocks:
+		return p, pb.Errorf(pb.Code_CODE_INVALID, "the feed's position splits the streams in blocks, as the first release did, so together with a share "+
+			"that started later it would skip streams: give every share of this feed the option --block-split (BlockSplit, block_split)")
+	case p.Share.Of > 1 && !p.Share.InBlocks && want.Share.InBlocks:
+		return p, pb.Errorf(pb.Code_CODE_INVALID, "the feed's position splits the streams evenly, so together with shares that are split in blocks "+
+			"it would skip streams: start this share again with no position")
 	}
 	return p, nil
 }
@@ -121,6 +129,14 @@ func (p *position) read(b []byte) error {
 	return nil
 }
 
+// lacking returns how many bytes at the end of a position an earlier version does not have.
+func lacking(version uint8) int {
+	if version == 2 {
+		return binary.Size(pace{})
+	}
+	return 0
+}
+
 func (p *position) decode(b []byte) bool {
 	whole := func(b []byte, fields any) bool {
 		n, err := binary.Decode(b, binary.LittleEndian, fields)
@@ -132,9 +148,10 @@ func (p *position) decode(b []byte) bool {
 			return false
 		}
 		p.Cluster, p.Began, p.Share.InBlocks, p.At = first.Cluster, first.Began, true, first.Place
-	} else if !whole(b, p) {
+	} else if !whole(append(slices.Clip(b), make([]byte, lacking(b[0]))...), p) {
 		return false
 	}
+	p.Version = positionVersion
 	if p.At.After < state.Origin || p.At.Through != 0 && p.At.Through <= p.At.After {
 		return false
 	}

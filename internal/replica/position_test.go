@@ -27,7 +27,7 @@ func TestAPositionOfVersion1KeepsItsPlaceAndItsSplit(t *testing.T) {
 		version1Fresh:  {place{After: 1}, 1},
 		version1Inside: {place{After: 7, Milli: 1234, Through: 90, Shard: 4100, Seq: 55}, 3},
 	} {
-		req := &pb.FeedRequest{Prefix: "scans/", Part: 1, Parts: 3, Position: must(hex.DecodeString(text))}
+		req := &pb.FeedRequest{Prefix: "scans/", Part: 1, Parts: 3, BlockSplit: true, Position: must(hex.DecodeString(text))}
 		for range 2 { // as it was saved, and as it is given out again
 			p := must(parsePosition("test", req))
 			if p.To.Index != 0 || p.At != want.place || p.Began != want.began {
@@ -43,6 +43,28 @@ func TestAPositionOfVersion1KeepsItsPlaceAndItsSplit(t *testing.T) {
 		if _, err := parsePosition("test", &pb.FeedRequest{Position: req.Position}); pb.CodeOf(err) != pb.Code_CODE_INVALID {
 			t.Errorf("once used, it was taken for other streams: %v", err)
 		}
+	}
+}
+
+func TestSharesThatAreSplitInDifferentWaysAreNotMixed(t *testing.T) {
+	even := newPosition("test", &pb.FeedRequest{Parts: 2})
+	even.At.After = 1
+	old := must(hex.DecodeString(version1Inside))
+	for _, c := range []struct {
+		req     *pb.FeedRequest
+		refused bool
+	}{
+		{&pb.FeedRequest{Parts: 2, Position: old}, true},
+		{&pb.FeedRequest{Parts: 2, Position: even.encode(), BlockSplit: true}, true},
+		{&pb.FeedRequest{Parts: 2, Position: even.encode()}, false},
+		{&pb.FeedRequest{Position: old}, false}, // one share has no split
+	} {
+		if _, err := parsePosition("test", c.req); (err != nil) != c.refused {
+			t.Errorf("%v: %v", c.req, err)
+		}
+	}
+	if !newPosition("test", &pb.FeedRequest{Parts: 2, BlockSplit: true}).Share.InBlocks {
+		t.Error("a new share does not join the split in blocks")
 	}
 }
 

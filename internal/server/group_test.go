@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof"
 )
@@ -54,6 +55,89 @@ func TestAGroupSplitsEverySetAlike(t *testing.T) {
 	for i := range shards {
 		if events := got[fmt.Sprint("p/", i)]; events != "1 in 0, 2 in 0, " && events != "1 in 1, 2 in 1, " {
 			t.Fatalf("shard %d gave %q", i, events)
+		}
+	}
+}
+
+// Half of the shares have their slots in a set that is down, and the group reads only the other.
+func TestAStoppedSetHoldsUpNoGroupsSaves(t *testing.T) {
+	const shares = 8
+	c := startSetsCluster(t)
+	admin := c.client.Admin()
+	c.startStorage(11, 12, 13)
+	c.addSet()
+	c.healthy()
+	c.check(admin.PutGroup(c.ctx, driftproof.Group{Name: "g", Prefix: "p/", Shares: shares}))
+	c.stopStorage(11, 12, 13)
+	ctx, stop := context.WithCancel(c.ctx)
+	var consumer sync.WaitGroup
+	defer consumer.Wait()
+	defer stop()
+	consumer.Go(func() {
+		_ = c.client.Consume(ctx, "g", func(s *driftproof.Share) error {
+			for _, err := range s.Pages(driftproof.PageOptions{}) {
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	for share := range shares {
+		c.until(fmt.Sprint("share ", share, " saves"), func() bool {
+			info, err := c.client.Describe(c.ctx, fmt.Sprint("g/", share))
+			return err == nil && info.Cursor != nil
+		})
+	}
+}
+
+// A storage node cannot tell which streams have the prefix, so the server ends its pages at the limit.
+func TestAShareSeeksAndTakesSmallPagesFromAnotherNode(t *testing.T) {
+	c := startSetsCluster(t)
+	admin := c.client.Admin()
+	c.startStorage(11, 12, 13)
+	c.addSet()
+	c.healthy()
+	c.check(admin.PutGroup(c.ctx, driftproof.Group{Name: "g", Prefix: "p/", Shares: 1}))
+	var leases []*driftproof.Lease
+	for i := range 16 {
+		l, err := c.client.Acquire(c.ctx, fmt.Sprint([]string{"p/", "q/"}[i%2], i))
+		c.check(err)
+		leases = append(leases, l)
+	}
+	round := func() {
+		for _, l := range leases {
+			_, err := l.Append(nil, make([][]byte, 5)...)
+			c.check(err)
+		}
+	}
+	round()
+	time.Sleep(2 * time.Millisecond) // labels count milliseconds
+	since := time.Now()
+	round()
+	round()
+	c.check(admin.Seek(c.ctx, "g", driftproof.SeekOptions{Since: since}))
+
+	got := map[string][]driftproof.Seq{}
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	c.check(c.client.Consume(ctx, "g", func(s *driftproof.Share) error {
+		for page, err := range s.Pages(driftproof.PageOptions{MaxEvents: 3}) {
+			if err != nil || len(page.Events) > 3 {
+				t.Errorf("a page has %d events and the error %v", len(page.Events), err)
+			}
+			for _, e := range page.Events {
+				got[e.Shard] = append(got[e.Shard], e.Seq)
+			}
+			if page.CaughtUp {
+				stop()
+			}
+		}
+		return nil
+	}))
+	for i := 0; i < len(leases); i += 2 {
+		if events := fmt.Sprint(got[leases[i].Shard()]); events != "[6 7 8 9 10 11 12 13 14 15]" || len(got) != len(leases)/2 {
+			t.Errorf("%s gave %s, among %d streams", leases[i].Shard(), events, len(got))
 		}
 	}
 }

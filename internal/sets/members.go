@@ -60,7 +60,7 @@ func SameNodes(a, b []*pb.SetMember) bool {
 func PlacementOf(l *pb.Layout) Placement {
 	p := Placement{Owners: Owners(l.GetOwners())}
 	for _, e := range l.GetExtents() {
-		p.Extents = append(p.Extents, Extent{wire.ShardID(e.GetFirst()), e.GetCount(), e.GetIndex(), e.GetPool(), max(e.GetBlock(), 1)})
+		p.Extents = append(p.Extents, Extent{wire.ShardID(e.GetFirst()), e.GetCount(), e.GetIndex(), e.GetPool(), max(e.GetBlock(), 1), e.GetShares()})
 	}
 	return p
 }

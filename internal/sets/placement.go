@@ -19,6 +19,8 @@ type Extent struct {
 	First              wire.ShardID
 	Count, Index       uint32
 	Pool, ShardsABlock uint32
+	// Shares says that they are a consumer group's, whose saves go to set 0.
+	Shares bool
 }
 
 // Slot returns the slot of a shard in the extent. A block's shards share one, even across extents.
@@ -37,13 +39,13 @@ type Placement struct {
 	Extents []Extent
 }
 
-// Slot returns a shard's slot.
-func (p *Placement) Slot(id wire.ShardID) int {
+// Slot returns a shard's slot, and whether it is a consumer group's share.
+func (p *Placement) Slot(id wire.ShardID) (slot int, share bool) {
 	i := sort.Search(len(p.Extents), func(i int) bool { return p.Extents[i].First > id }) - 1
 	if i >= 0 && uint32(id-p.Extents[i].First) < p.Extents[i].Count {
-		return p.Extents[i].Slot(id)
+		return p.Extents[i].Slot(id), p.Extents[i].Shares
 	}
-	return NamedSlot(id)
+	return NamedSlot(id), false
 }
 
 // SetOf returns the set that takes a shard's appends.
@@ -51,7 +53,10 @@ func (p *Placement) SetOf(id wire.ShardID) wire.SetID {
 	if len(p.Owners) == 0 {
 		return 0
 	}
-	return p.Owners[p.Slot(id)]
+	if slot, share := p.Slot(id); !share {
+		return p.Owners[slot]
+	}
+	return 0
 }
 
 // Balance returns the slots' owners once the given sets, which are sorted, share them evenly. As few slots move as can.

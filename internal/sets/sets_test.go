@@ -127,7 +127,7 @@ func TestBalanceIsEvenAndMovesOnlyWhatItMust(t *testing.T) {
 func TestABlockHasOneSlotAcrossExtents(t *testing.T) {
 	p := Placement{Extents: []Extent{{First: 5, Count: 6, Pool: 3, ShardsABlock: 4}, {First: 100, Count: 6, Index: 6, Pool: 3, ShardsABlock: 4}}}
 	for id, want := range map[wire.ShardID]int{4: 4, 5: 3, 8: 3, 9: 4, 10: 4, 11: 11, 100: 4, 101: 4, 102: 5, 106: 106} {
-		if got := p.Slot(id); got != want {
+		if got, _ := p.Slot(id); got != want {
 			t.Errorf("shard %d is in slot %d, want %d", id, got, want)
 		}
 	}

@@ -116,7 +116,7 @@ func (m *Machine) applyBundle(version uint8, set wire.SetID) {
 		case statuses[i] != wire.Stored || !m.live(sh) || !vouched && m.writers[sh.holder].sends(version) != a.Secret:
 			statuses[i] = wire.Fenced
 			m.totals.Fenced++
-		case owners != nil && wire.SetID(owners[m.slotNear(&near, a.Shard)]) != set:
+		case owners != nil && wire.SetID(owners[m.slotNear(&near, a.Shard)]) != set && (set != 0 || !m.savesOnServers(m.extentOf(a.Shard))):
 			statuses[i] = wire.Busy // the door has yet to hear that the slot has moved
 		case a.IsSave() && version > wire.FirstEntryVersion:
 			statuses[i] = m.save(a, sh, i)

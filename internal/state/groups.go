@@ -23,6 +23,29 @@ type Group struct {
 	// Index and Created are the log index and the service time of the group's creation.
 	Index   uint64
 	Created time.Duration
+	// trimsSkipped is the log index through which trims do not stop the group.
+	trimsSkipped uint64
+	// skipped are the events that its pages leave out, oldest first. The slice is never changed in place.
+	skipped []eventID
+}
+
+// Start returns where a share begins that has no position. Whatever is trimmed after the group's creation counts as missed.
+func (g *Group) Start() Start { return Start{Index: g.Index, Time: g.Created, FromNow: g.FromNow} }
+
+// Share is the grant of one share.
+type Share struct {
+	Token wire.Token
+	// Lease is the holder's lease time, or 0 if there is no holder.
+	Lease time.Duration
+}
+
+// Share returns a share of a consumer group. Both must exist.
+func (m *Machine) Share(group string, index uint32) Share {
+	sh := m.shard(m.poolsBy[group].id(index))
+	if !m.live(sh) {
+		return Share{Token: sh.token}
+	}
+	return Share{sh.token, m.sessions[sh.holder].lease}
 }
 
 // WidestRange returns the longest stretch of ids that one pool had under a group's prefix when the group was created. It never changes.
@@ -81,10 +104,18 @@ func (m *Machine) Group(key uint64, name string) (Group, error) {
 	return *p.group, m.checkLending(key, p)
 }
 
-// Positions returns a consumer group, which must exist, and the cursor of each of its shares.
-func (m *Machine) Positions(name string) (Group, iter.Seq[[]byte]) {
+// GroupNamed returns a consumer group, which the caller must not change, or nil if there is none of that name.
+func (m *Machine) GroupNamed(name string) *Group {
+	if p := m.poolsBy[name]; p != nil {
+		return p.group
+	}
+	return nil
+}
+
+// Positions yields the cursor of each share of a consumer group, which must exist.
+func (m *Machine) Positions(name string) iter.Seq[[]byte] {
 	p := m.poolsBy[name]
-	return *p.group, func(yield func([]byte) bool) {
+	return func(yield func([]byte) bool) {
 		for share := uint32(0); share < p.size && yield(m.Cursor(p.id(share))); share++ {
 			continue
 		}
@@ -104,4 +135,10 @@ func (m *Machine) forgetPositions() {
 func (m *Machine) holdsNoEvents(id wire.ShardID) bool {
 	p, _ := m.poolOf(id)
 	return p != nil && (p.outer != nil || p.group != nil)
+}
+
+// savesOnServers says whether an extent is a group's shares, whose saves set 0 takes whatever their slots. They bring
+// no events, and would otherwise wait for a storage set that is full or down, which the group may not even read.
+func (m *Machine) savesOnServers(e *extent) bool {
+	return m.version >= 3 && e != nil && e.pool.group != nil
 }

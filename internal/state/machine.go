@@ -203,6 +203,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 		if d, err := wire.ParseTick(e.Body); err == nil {
 			m.clock.tick(d, m.fleetIsSilent())
 			m.runAgenda(stepBudget)
+			m.timeNewBlocks()
 			m.cutIdle()
 			m.cutForErasure()
 		}
@@ -265,7 +266,7 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_TakeStamp:
 		return m.takeStamp(key)
 	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_SetPoolState, *pb.Request_Trim, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey,
-		*pb.Request_ChangeSet:
+		*pb.Request_Seek, *pb.Request_Skip, *pb.Request_ChangeSet:
 		return m.administer(r)
 	case *pb.Request_Cut:
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")

@@ -42,7 +42,9 @@ type pool struct {
 	inner, outer *pool
 	// adoptedToken is the highest token of the streams that a pool with partitions has adopted.
 	adoptedToken wire.Token
-	group        *Group // nil unless it is a consumer group
+	// cursorTimes has the service time at which each partition's cursor was last stored. See progress.go.
+	cursorTimes []time.Duration
+	group       *Group // nil unless it is a consumer group
 	// Of a pool with partitions, the inner one has the state. The first toRecall blocks have yet to hear of a pause.
 	state    pb.PoolState
 	toRecall uint32

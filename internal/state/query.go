@@ -78,6 +78,9 @@ func (m *Machine) info(id wire.ShardID) *pb.ShardInfo {
 	if p, _ := m.poolOf(id); p != nil {
 		info.Pool = p.named().name
 	}
+	if p, block := m.blockAt(id); p != nil {
+		info.CursorAgeMs = new(uint64(m.cursorAge(p, block).Milliseconds()))
+	}
 	if info.Held {
 		s := m.sessions[sh.holder]
 		info.Worker, info.ExpiresInMs = s.worker, uint32(max(m.deadline(s)-m.clock.now, 0).Milliseconds())
@@ -126,7 +129,7 @@ func (m *Machine) listPools(key uint64, name string) (*pb.Response, error) {
 		if err != nil {
 			return nil, err
 		}
-		return poolsResponse([]*pb.PoolInfo{p.info()}), nil
+		return poolsResponse([]*pb.PoolInfo{m.progressOf(p)}), nil
 	}
 	if _, err := m.keys.use(key, pb.Role_ROLE_READ); err != nil {
 		return nil, err
@@ -138,7 +141,7 @@ func (m *Machine) listPools(key uint64, name string) (*pb.Response, error) {
 func (m *Machine) Pools(wanted func(name string) bool) (infos []*pb.PoolInfo) {
 	for _, p := range m.pools {
 		if p.outer == nil && wanted(p.name) {
-			infos = append(infos, p.info())
+			infos = append(infos, m.progressOf(p))
 		}
 	}
 	return infos

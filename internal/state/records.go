@@ -33,6 +33,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 		if g := p.group; g != nil {
 			b = varint.Append(appendBytes(b, g.Prefix), uint64(g.Shares), uint64(one(g.FromNow)), g.Index, uint64(g.Created))
 		}
+		b = p.appendProgress(b)
 	}
 	b = varint.Append(b, uint64(m.nextPool), uint64(len(m.extents)))
 	for _, e := range m.extents {
@@ -62,8 +63,11 @@ func (m *Machine) readHead(d *decoder) counts {
 			}
 			p.adoptedToken, p.state, p.toRecall = d.token(), pb.PoolState(d.upTo(uint64(pb.PoolState_POOL_STATE_RETIRED))), d.uint32()
 			if d.bool() {
-				p.group = &Group{d.prefix(d.text(wire.MaxNameBytes + 1)), uint32(d.upTo(maxShares)), d.bool(), d.upTo(m.index), d.duration()}
+				p.group = &Group{Prefix: d.prefix(d.text(wire.MaxNameBytes + 1)), Shares: uint32(d.upTo(maxShares)), FromNow: d.bool(), Index: d.upTo(m.index), Created: d.duration()}
 			}
+		}
+		if d.version >= 3 {
+			m.readProgress(d, p)
 		}
 	}
 	m.nextPool = int(d.below(max(len(m.pools), 1)))

@@ -53,6 +53,7 @@ func (m *Machine) save(a *wire.Append, sh *shard, place int) wire.Status {
 		return wire.Stored
 	}
 	m.cursors.set(m.editShard(a.Shard), s.Cursor)
+	m.noteCursor(shards, block)
 	*m.saves.at(uint32(a.Shard)) = lastSave{s.Number, s.Next, s.Sum}
 	if s.HasParts() {
 		m.numberParts(shards, &s, a.Token, place)

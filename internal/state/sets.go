@@ -256,7 +256,8 @@ func (m *Machine) Layout() *pb.Layout {
 	}
 	for i := 0; i < len(m.extents) && len(m.owners) > 0; i++ {
 		e := m.extents[i].placed()
-		layout.Extents = append(layout.Extents, &pb.Layout_Extent{First: uint32(e.First), Count: e.Count, Index: e.Index, Pool: e.Pool, Block: e.ShardsABlock})
+		layout.Extents = append(layout.Extents, &pb.Layout_Extent{First: uint32(e.First), Count: e.Count, Index: e.Index, Pool: e.Pool, Block: e.ShardsABlock,
+			Shares: m.savesOnServers(&m.extents[i])})
 	}
 	return layout
 }

@@ -124,6 +124,14 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 		c = adminCommand{kind: "pool-state", name: b.SetPoolState.GetName(),
 			run:     func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, true) },
 			confirm: func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, false) }}
+	case *pb.Request_Seek:
+		c = adminCommand{kind: "seek", name: b.Seek.GetName(),
+			run:     func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, true) },
+			confirm: func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, false) }}
+	case *pb.Request_Skip:
+		c = adminCommand{kind: "skip", name: skipSubject(b.Skip),
+			run:     func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, true) },
+			confirm: func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, false) }}
 	case *pb.Request_Trim:
 		c = adminCommand{kind: "trim", name: b.Trim.GetShard(), repeatable: true,
 			run: func() (*pb.Response, error) { return m.trimByName(key, b.Trim) }}

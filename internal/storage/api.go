@@ -85,6 +85,9 @@ type PageSink interface {
 	Event(wire.ShardID, Event)
 	// Gone says that the page passed over events of a stream, all below a number, whose space has been freed.
 	Gone(id wire.ShardID, before wire.Seq)
+	// Stretch says that what follows comes from the log indexes above after, so that the sink can end the page where it likes.
+	// If through is 0, it is one bundle. If not, it is the indexes through that one, in the order of (stream, number).
+	Stretch(after, through uint64, serviceMilli int64)
 }
 
 // Share is one of Of parts of all streams, counted from 0. InBlocks asks for the split of version 1 positions.

@@ -144,5 +144,6 @@ func BenchmarkHistory(b *testing.B) {
 
 type countingSink int
 
-func (c *countingSink) Event(wire.ShardID, Event) { *c++ }
-func (*countingSink) Gone(wire.ShardID, wire.Seq) {}
+func (c *countingSink) Event(wire.ShardID, Event)   { *c++ }
+func (*countingSink) Gone(wire.ShardID, wire.Seq)   {}
+func (*countingSink) Stretch(uint64, uint64, int64) {}

@@ -50,8 +50,9 @@ func FuzzRead(f *testing.F) {
 
 type anySink struct{}
 
-func (anySink) Event(wire.ShardID, Event)   {}
-func (anySink) Gone(wire.ShardID, wire.Seq) {}
+func (anySink) Event(wire.ShardID, Event)     {}
+func (anySink) Gone(wire.ShardID, wire.Seq)   {}
+func (anySink) Stretch(uint64, uint64, int64) {}
 
 // FuzzAnswer has a node answer every call with one frame and a result. The server that asks must neither panic nor hang.
 func FuzzAnswer(f *testing.F) {

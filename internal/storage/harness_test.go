@@ -367,6 +367,8 @@ func (c *consumer) Event(id wire.ShardID, e Event) {
 	c.next[id], c.size = e.Seq+1, c.size+len(e.Data)+eventCost
 }
 
+func (*consumer) Stretch(uint64, uint64, int64) {}
+
 func (c *consumer) Gone(id wire.ShardID, before wire.Seq) {
 	if before > c.history.first(id) {
 		c.t.Errorf("the feed passed over events of stream %d below %d, which are kept", id, before)

@@ -144,6 +144,7 @@ func (p *pager) inLogOrder(w *held, through uint64) error {
 				p.at.Through = v.GetIndex()
 				return nil
 			}
+			p.to.Stretch(v.GetIndex()-1, 0, v.GetServiceMs())
 			err = b.Events(p.look, p.deliver)
 			if b.Release(); err != nil {
 				return err
@@ -184,6 +185,7 @@ func (p *pager) inRunOrder(l *layout) error {
 	}
 	spans := run.MergeSparse(parts...)
 	defer spans.Close()
+	p.to.Stretch(p.at.After, p.at.Through, p.at.Milli)
 	for spans.Next() {
 		if err := p.takeSpan(spans); err != nil || p.full() {
 			return err

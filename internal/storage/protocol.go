@@ -44,9 +44,10 @@ const (
 
 // Items of a page.
 const (
-	itemEnd   = iota
-	itemEvent // shard, event
-	itemGone  // shard, before
+	itemEnd     = iota
+	itemEvent   // shard, event
+	itemGone    // shard, before
+	itemStretch // after, through and the service time
 )
 
 func appendEvent(b []byte, e *Event) []byte {

@@ -225,6 +225,10 @@ func (h remote) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.
 		return nil, err
 	}
 	for kind := r.Next(); kind != itemEnd && !r.Bad; kind = r.Next() {
+		if kind == itemStretch {
+			to.Stretch(r.Next(), r.Next(), int64(r.Next()))
+			continue
+		}
 		id := wire.ShardID(r.Next())
 		if matches := !r.Bad && (q.Match == nil || q.Match(id)); kind == itemGone {
 			if before := wire.Seq(r.Next()); matches {

@@ -162,6 +162,11 @@ func (c *historyCall) Gone(id wire.ShardID, before wire.Seq) {
 	c.result, c.bytes = varint.Append(c.result, itemGone, uint64(id), uint64(before)), c.bytes+wire.MaxNameBytes+eventCost
 }
 
+// Stretch implements PageSink.
+func (c *historyCall) Stretch(after, through uint64, serviceMilli int64) {
+	c.result = varint.Append(c.result, itemStretch, after, through, uint64(serviceMilli))
+}
+
 func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 	switch t {
 	case typeExpire:

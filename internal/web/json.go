@@ -36,7 +36,7 @@ func feedJSON(page *pb.FeedResponse) []byte {
 	out = appendList(append(out, `","missed":`...), page.GetMissed(), func(out []byte, m *pb.MissedEvents) []byte {
 		return append(strconv.AppendUint(append(openShard(out, m.GetShard()), `,"before":"`...), m.GetBefore(), 10), `"}`...)
 	})
-	return append(out, '}')
+	return append(out, `,"skipped":[]}`...) // the door has moved those to "missed"
 }
 
 // openShard begins an object whose first field is a shard's name.

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"maps"
+
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// This file is feedPage as a storage.PageSink. It leaves out what is trimmed or skipped, and ends the page at its limit.
+
+// contents is how much a page held at some moment.
+type contents struct {
+	size, events int
+	missed       map[wire.ShardID]wire.Seq
+	skipped      map[wire.ShardID]wire.Seq
+}
+
+func (f *feedPage) contents() contents {
+	f.endStream()
+	return contents{len(f.page.body), f.events, maps.Clone(f.missed), maps.Clone(f.skipped)}
+}
+
+func (f *feedPage) goBackTo(c contents) {
+	f.endStream()
+	f.page.body, f.events, f.missed, f.skipped = f.page.body[:c.size], c.events, c.missed, c.skipped
+}
+
+func (f *feedPage) endStream() {
+	if p := f.page; len(p.stream) > 0 {
+		p.body, p.stream = appendBytes(p.body, feedStreams, p.stream), p.stream[:0]
+	}
+}
+
+func (f *feedPage) look(id wire.ShardID) {
+	if f.kept == 0 || id != f.shard {
+		f.endStream()
+		f.shard, f.kept = id, f.firstKept(id)
+	}
+}
+
+// Stretch implements storage.PageSink.
+func (f *feedPage) Stretch(after, through uint64, serviceMilli int64) {
+	if f.limit > 0 && f.cut == nil {
+		f.stretch, f.beforeStretch = place{After: after, Milli: max(serviceMilli, f.at.At.Milli), Through: through}, f.contents()
+	}
+}
+
+// Event implements storage.PageSink.
+func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
+	switch f.look(id); {
+	case f.cut != nil:
+	case e.Seq < f.kept:
+		f.Gone(id, e.Seq+1)
+	case f.limit > 0 && f.events == f.limit:
+		f.cutBefore(id, e)
+	case f.group != nil && f.group.Skips(id, e.Seq):
+		f.endStream() // a StreamEvents has consecutive events
+		f.skipped[id] = max(f.skipped[id], e.Seq+1)
+	default:
+		p := f.page
+		if len(p.stream) == 0 {
+			p.name = f.appendName(p.name[:0], id)
+			p.stream = appendBytes(p.stream, streamShard, p.name)
+		}
+		p.stream = appendEvent(p.stream, streamEvents, e)
+		f.events++
+	}
+}
+
+// cutBefore ends the page before an event. A bundle in the order of the log has no places inside it, so the page
+// ends before the bundle. If nothing would be left, the feed takes that bundle again in the order of its streams.
+func (f *feedPage) cutBefore(id wire.ShardID, e storage.Event) {
+	f.cut = new(f.stretch)
+	if f.cut.Through != 0 {
+		f.cut.Shard, f.cut.Seq = id, e.Seq
+	} else if f.goBackTo(f.beforeStretch); f.events == 0 {
+		f.cut.Through = e.Index
+	}
+}
+
+// Gone implements storage.PageSink. If the stream has been trimmed since the feed began, that trim took either these
+// events or later ones, and the feed has delivered neither. If it has not, they were gone before, and are not missed.
+func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
+	if f.look(id); f.cut != nil {
+		return
+	}
+	trim, list := f.lastTrimOf(id), f.missed
+	if f.group != nil && f.group.SkipsTrim(trim) {
+		list = f.skipped
+	}
+	if before > f.kept || trim > f.at.Began {
+		list[id] = max(list[id], before, f.kept)
+	}
+}
+
+// firstKept spares the state machine's lock where it can.
+func (r *Replica) firstKept(id wire.ShardID) wire.Seq {
+	if r.lastTrim.Load() == 0 {
+		return 1
+	}
+	first, _ := r.bounds(id)
+	return first
+}
+
+func (r *Replica) lastTrimOf(id wire.ShardID) uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.LastTrimOf(id)
+}
