@@ -194,3 +194,12 @@ groups:
         annotations:
           summary: "The consumer group {{ $labels.pool }} is more than five minutes behind."
           runbook: docs/runbook.md#driftproofconsumersbehind
+
+      # The service cannot tell an idle partition from a stuck one. Raise the threshold for pools whose partitions may be idle for longer.
+      - alert: DriftproofBlockStuck
+        expr: max by (job, pool, block) (driftproof_block_cursor_age_seconds and on (job, instance, pool) driftproof_pool_paused == 0 and on (job, instance) driftproof_leader == 1) > 900
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Block {{ $labels.block }} of {{ $labels.pool }} has stored no cursor for more than 15 minutes."
+          runbook: docs/runbook.md#driftproofblockstuck

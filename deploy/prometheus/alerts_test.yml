@@ -452,6 +452,25 @@ tests:
               summary: "The prefix of Prometheus's key hides pools, so the alerts on them cannot fire."
               runbook: docs/runbook.md#driftproofpoolshidden
 
+  - name: BlockStuck
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_leader{job="driftproof",instance="a"}', values: '1x60'}
+      - {series: 'driftproof_block_cursor_age_seconds{job="driftproof",instance="a",pool="scans",block="0"}', values: '1x60'}
+      - {series: 'driftproof_block_cursor_age_seconds{job="driftproof",instance="a",pool="scans",block="1"}', values: '0+60x60'}
+      - {series: 'driftproof_block_cursor_age_seconds{job="driftproof",instance="a",pool="paused",block="0"}', values: '0+60x60'}
+      - {series: 'driftproof_pool_paused{job="driftproof",instance="a",pool="scans"}', values: '0x60'}
+      - {series: 'driftproof_pool_paused{job="driftproof",instance="a",pool="paused"}', values: '1x60'}
+    alert_rule_test:
+      - {alertname: DriftproofBlockStuck, eval_time: 19m}
+      - alertname: DriftproofBlockStuck
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: driftproof, pool: scans, block: "1", severity: ticket}
+            exp_annotations:
+              summary: "Block 1 of scans has stored no cursor for more than 15 minutes."
+              runbook: docs/runbook.md#driftproofblockstuck
+
   - name: SlowDisk, on a storage node
     interval: 1m
     input_series:

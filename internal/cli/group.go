@@ -9,8 +9,12 @@ import (
 )
 
 type groupCmd struct {
-	Create groupCreateCmd `cmd:"" help:"Create a consumer group."`
-	List   groupListCmd   `cmd:"" help:"List the consumer groups, with their lag."`
+	Create   groupCreateCmd   `cmd:"" help:"Create a consumer group."`
+	List     groupListCmd     `cmd:"" help:"List the consumer groups, with their lag."`
+	Describe groupDescribeCmd `cmd:"" help:"Show each share's holder and lag."`
+	Peek     groupPeekCmd     `cmd:"" help:"Show the first event after a share's saved position."`
+	Skip     groupSkipCmd     `cmd:"" help:"Let a group go on without one event, or without trimmed events."`
+	Seek     groupSeekCmd     `cmd:"" help:"Move a group or one of its shares to the start, to a time or to the present."`
 	poolStateCmds
 }
 
@@ -20,12 +24,13 @@ func (groupCmd) Help() string {
 Examples:
 
     driftproof group create billing --prefix scans/ --shares 8
-    driftproof group list`
+    driftproof group list
+    driftproof group describe billing`
 }
 
 type groupCreateCmd struct {
 	Name    string `arg:"" help:"The group's name."`
-	Prefix  string `placeholder:"PREFIX" help:"Only the streams whose names start with this."`
+	Prefix  string `placeholder:"PREFIX" help:"Only the streams under this prefix."`
 	Shares  int    `required:"" placeholder:"N" help:"How many consumers can work at once. It cannot change."`
 	FromNow bool   `help:"Begin with the events that follow, instead of the oldest."`
 }

@@ -14,6 +14,8 @@ type poolCmd struct {
 	Grow     poolGrowCmd     `cmd:"" help:"Add shards to a pool."`
 	List     poolListCmd     `cmd:"" help:"List the pools."`
 	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is dealt."`
+	Blocks   poolBlocksCmd   `cmd:"" help:"Show each block's holder and cursor, and how long ago that was stored."`
+	Seek     poolSeekCmd     `cmd:"" help:"Set or clear the cursor of a block or a shard."`
 	poolStateCmds
 }
 

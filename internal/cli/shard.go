@@ -23,12 +23,15 @@ type shardView struct {
 	Next         driftproof.Seq   `json:"next"`
 	Cursor       string           `json:"cursor,omitempty"`
 	CursorBase64 []byte           `json:"cursor_base64,omitempty"`
+	LagMs        int64            `json:"lag_ms,omitempty"`
+	CursorAgeMs  int64            `json:"cursor_age_ms,omitempty"`
 }
 
 func viewShard(s driftproof.ShardInfo) shardView {
 	return shardView{
 		Shard: s.Shard, Pool: s.Pool, Held: s.Held, Holder: s.Worker, Token: s.Token, ExpiresInMs: s.ExpiresIn.Milliseconds(), Waiters: s.Waiters,
 		First: s.First, Tail: s.Next - 1, Next: s.Next, Cursor: string(s.Cursor), CursorBase64: binaryOnly(s.Cursor),
+		LagMs: s.Lag.Milliseconds(), CursorAgeMs: s.CursorAge.Milliseconds(),
 	}
 }
 
@@ -113,7 +116,7 @@ func (c watchCmd) Run(a *app) error {
 }
 
 type shardsCmd struct {
-	Prefix string `arg:"" optional:"" help:"Only the shards whose names start with this."`
+	Prefix string `arg:"" optional:"" help:"Only the shards under this prefix."`
 	format
 }
 

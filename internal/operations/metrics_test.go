@@ -141,6 +141,7 @@ func TestOddClocksShowAndEveryNamedMetricExists(t *testing.T) {
 	odd := map[string]float64{c.worker("fast", 1.09): 1.09, c.worker("slow", 0.91): 0.91}
 	c.worker("true", 1)
 	check(t, c.client().Admin().PutGroup(deadline(t), driftproof.Group{Name: "billing", Shares: 1}))
+	check(t, c.client().Admin().PutPool(deadline(t), driftproof.Pool{Name: "partitioned", Shards: 1, Partitions: 1}))
 	var samples map[string]float64
 	eventually(t, func() (err error) {
 		samples = c.scrape(n)
