@@ -39,6 +39,7 @@ func (c trimCmd) Run(a *app) error {
 		}
 		if s, err = client.Admin().Trim(ctx, c.Shard, before); err == nil {
 			a.out.printf("%s now keeps %s.\n", c.Shard, kept(s))
+			noteGroupsOf(ctx, client, c.Shard)
 		}
 		return err
 	})

@@ -86,10 +86,13 @@ func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
 		return
 	}
 	trim, list := f.lastTrimOf(id), f.missed
+	if before > f.kept { // they were lost, and the trim that admits it is still to come
+		trim = f.index + 1
+	}
 	if f.group != nil && f.group.SkipsTrim(trim) {
 		list = f.skipped
 	}
-	if before > f.kept || trim > f.at.Began {
+	if trim > f.at.Began {
 		list[id] = max(list[id], before, f.kept)
 	}
 }
