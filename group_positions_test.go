@@ -1,6 +1,7 @@
 package driftproof_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -189,6 +190,38 @@ func TestAnOperatorFindsAndSkipsAnEventThatFails(t *testing.T) {
 	defer mu.Unlock()
 	if want := []string{"1", "2", "3", "4", "5", "6", "below 8", "8", "9"}; !slices.Equal(got, want) {
 		t.Errorf("the consumer got %q", got)
+	}
+}
+
+func TestAPageThatTakesMostOfTheLeaseIsFollowedByASmallerOne(t *testing.T) {
+	d := newDock(t)
+	d.write(1000)
+	const lease = 3 * time.Second
+	c := d.cluster.Client(quiet, func(c *driftproof.Config) { c.Lease = lease })
+	now := func() time.Duration { return must(c.Admin().Status(d.ctx))(t).ServiceTime }
+	ctx, stop := context.WithCancel(d.ctx)
+	defer stop()
+	var first, slow, next int
+	check(t, c.Consume(ctx, "g", func(s *driftproof.Share) error {
+		for page := range s.Pages(driftproof.PageOptions{}) {
+			switch first = cmp.Or(first, len(page.Events)); {
+			case slow > 0:
+				next = len(page.Events)
+				stop()
+			case len(page.Events) >= 16:
+				slow = len(page.Events)
+				for began := now(); now() < began+lease*2/3; {
+					time.Sleep(50 * time.Millisecond)
+				}
+			}
+			if page.CaughtUp {
+				stop()
+			}
+		}
+		return nil
+	}))
+	if first != 1 || next == 0 || next > slow/2 {
+		t.Errorf("the first page has %d events, the slow one %d and the next %d", first, slow, next)
 	}
 }
 
