@@ -143,10 +143,14 @@ func (w *worker) giveUpIfCutOff(running context.Context) {
 		if len(w.sessions) == 0 {
 			return
 		}
-		switch newest := w.sessions[len(w.sessions)-1]; {
-		case open && newest.core.Err() != nil:
+		newest := w.sessions[len(w.sessions)-1].core
+		lapsed := newest.Remaining() == 0 && extensions == before
+		switch {
+		case open && newest.Err() != nil:
 			open = false // the cluster said so within this lease, and may yet answer the appends
-		case newest.core.Remaining() == 0 && extensions == before:
+		case open && lapsed && c.connection.conn != nil && c.core.Door() == holder.DoorWell:
+			open = false // a closing session does not renew, so a slow close looks like an outage, but the door has a leader
+		case lapsed:
 			for _, s := range w.sessions {
 				w.gaveUp = w.gaveUp || !s.finished()
 				s.core.Abort(errGaveUp)

@@ -42,3 +42,13 @@ It renews, so it was dealt a dead worker's shards, which then waited 130 s in pl
 
 Shards can still be dealt to it in that first half lease. Those whose grants it has not applied after a whole lease are revoked, which costs no lease that it ever held.
 Those that fitted in a datagram's answer stay, like its own, for up to 2 minutes.
+
+## Workers that "stopped without handing on"
+
+Three of 35,448 simulated runs ended with that error from a worker on blocks, after the faults were over. Their stories were not kept, and the three seeds did not fail again.
+The first guess was that settling a block's token, which always needs the history, was slow. So the three setups were run on release 3835a9c with 1.5 s of faults and leases of 1 s, printing the session when `Work` gave up.
+One of 464 runs did, on an ordinary pool: the session was closing, nothing was pending, the client was connected, and its leave and close, sent 0.6 s after the leader had been removed and the links cut, were unanswered.
+Why the door's commands were late was not found, and that seed then passed 150 times.
+
+A closing session does not renew, so a close that takes a lease always looked like a cluster that is out of reach. Renewing meanwhile would keep the shards from other workers for as long as the close takes.
+So the session still runs out, but `Work` waits a second lease for the answer while its door answers and has a leader. That the three original runs had this cause is inferred, not shown.
