@@ -78,7 +78,7 @@ func (c *Client) nextOwner(ctx context.Context, shard string, known ShardInfo) (
 	}
 }
 
-// Shards yields every shard whose name starts with prefix, in the order of their creation.
+// Shards yields every shard under a prefix, in the order of their creation.
 // An error is the last thing yielded.
 func (c *Client) Shards(ctx context.Context, prefix string) iter.Seq2[ShardInfo, error] {
 	return iterate(func(yield func(ShardInfo) bool) error {
