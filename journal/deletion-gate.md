@@ -52,6 +52,8 @@ None of these was seen in a run. Each but the last has a test and a planted bug.
 - **A wider run took the place of a lost history's run,** and deleted it, though the manual says that such runs are kept.
 - **One failed read** made a segment look empty at a start, or a bundle look needless during an erasure.
 - **A sweep counted a run's events past the end of the leader's log,** which after a vouch may be of lost entries.
+- **A sweep trimmed events that it had not seen.** It trimmed up to the first event that was within the limits. If the stream had just come from another set, that took all its events there,
+  however young. It now trims through the last event that is past them. Our first review missed this one, and called age limits safe.
 - **A sweep opened a run twice,** to count and then to find the event at the limit. If the run was rewritten in between, the second cursor missed bytes that the first had counted, and trimmed too far.
   Both now share one open file.
 
@@ -69,5 +71,10 @@ This too was found by reading, and a test builds the case. A set that already ha
 
 ## The changelog's checks
 
-Both were run on clusters that the released program had damaged. In the first try, all three servers deleted runs but copied them back in time, and `set accept-loss` rightly listed nothing.
-So the line in the log shows only that a node was hit. For retention, `describe` showed events 51 to 200, and `read | wc -c` gave 15,150 bytes under a limit of 25,000.
+Two were run on clusters that the released program had damaged. After a restart that lost events, `set accept-loss` listed the same 39 streams before and after the upgrade.
+In another try, all three servers deleted runs but copied them back in time, and it rightly listed nothing. So the line in the log shows only that a node was hit. For a size limit, `describe` showed events 51 to 200, and `read | wc -c` gave 15,150 bytes under a limit of 25,000.
+The check for an age limit is reasoned.
+
+## What is left
+
+A merge is not read back and compared with its parts. Faulty memory during one would spread to the peers that copy it, since its checksums would be sound.

@@ -35,7 +35,7 @@ func (s *set) settled() (runs catalog.Runs) {
 	return runs
 }
 
-// install makes drafts current. They are synced and checked, and lack only events whose trim is committed.
+// install makes drafts current. They are synced, and lack only events whose trim is committed.
 // The catalog deletes a run that they replace only if their digests show that it is a part of them.
 func (s *set) install(drafts ...*catalog.Draft) error {
 	defer s.runsChanged()

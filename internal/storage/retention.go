@@ -193,15 +193,18 @@ func (e *expiry) judge(h run.Header, stream run.Span, spans run.Cursor) (err err
 	return e.Trim(stream.Shard, before)
 }
 
-// firstWithin returns the stream's first event that is newer than cutoff and has excess bytes before it.
-func firstWithin(spans run.Cursor, stream run.Span, first wire.Seq, excess uint64, cutoff int64) (wire.Seq, error) {
+// firstWithin returns the number after the stream's last event that is as old as cutoff, or is among its oldest excess bytes.
+// That need not be the number of the next event here: those between are in other sets, and may be within the limits.
+func firstWithin(spans run.Cursor, stream run.Span, first wire.Seq, excess uint64, cutoff int64) (before wire.Seq, _ error) {
 	for at := stream.First; at < stream.End && spans.Next(); {
 		span := spans.Span()
 		if span.Shard != stream.Shard {
 			continue
 		}
-		if at = span.End; span.Trimmed || span.End <= first || excess > span.Bytes {
-			excess -= min(excess, span.Bytes)
+		if at = span.End; span.Trimmed {
+			continue
+		} else if span.End <= first || excess > span.Bytes {
+			before, excess = span.End, excess-min(excess, span.Bytes)
 			continue
 		}
 		events, err := spans.Events()
@@ -210,10 +213,10 @@ func firstWithin(spans run.Cursor, stream run.Span, first wire.Seq, excess uint6
 		}
 		for _, event := range events {
 			if excess == 0 && event.ServiceMilli > cutoff {
-				return event.Seq, nil
+				return before, nil
 			}
-			excess -= min(excess, uint64(len(event.Data)))
+			before, excess = event.Seq+1, excess-min(excess, uint64(len(event.Data)))
 		}
 	}
-	return stream.End, spans.Err()
+	return before, spans.Err()
 }

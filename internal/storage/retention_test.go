@@ -56,3 +56,36 @@ func TestASweepCountsNothingBeyondItsCallersLog(t *testing.T) {
 			return nil
 		}}))
 }
+
+// The events before a set's first one of a stream are in another set, and may be just as young.
+func TestASweepTrimsNoEventThatItHasNotSeen(t *testing.T) {
+	t.Parallel()
+	h := newHistory(3, 2)
+	h.windowWeight = 1 << 30
+	n := newNode(t, h, newMem(1), small)
+	add := func(id wire.ShardID, size int) {
+		h.bundle(1, func() (wire.ShardID, [][]byte) { return id, [][]byte{make([]byte, size)} })
+	}
+	add(1, 100)
+	for range 100 {
+		h.add(entry{}, 0)
+	}
+	for id := range wire.ShardID(2) {
+		h.streams[id].events = append(h.streams[id].events, make([]Event, 10)...) // elsewhere
+		add(id, 1)
+	}
+	h.cut()
+	n.seal()
+	for _, limit := range []Limit{{Age: h.now / 2}, {Bytes: 50}} {
+		trims := map[wire.ShardID]wire.Seq{}
+		must(t, n.call().Expire(t.Context(), n.latest(), Retention{First: h.first, Now: h.now, MinAge: limit.Age, BySize: limit.Bytes > 0,
+			Limit: func(wire.ShardID) Limit { return limit },
+			Trim: func(id wire.ShardID, before wire.Seq) error {
+				trims[id] = before
+				return nil
+			}}))
+		if len(trims) != 1 || trims[1] != 2 {
+			t.Errorf("only event 1 of stream 1 is past %+v, and the trims are %v", limit, trims)
+		}
+	}
+}
