@@ -157,7 +157,7 @@ func (f *Finder) faultWith(w *pb.Welcome) Reason {
 // First connects to a door picked at random from all that the cluster has, but for the leader's. It tries
 // each address once, and its error says what went wrong with each.
 func (f *Finder) First(ctx context.Context) (*Conn, error) {
-	once := search{finder: f, once: true, patience: 10 * time.Second, longestGap: firstGap}
+	once := search{finder: f, once: true, patience: 10 * time.Second, gap: firstGap, longestGap: firstGap}
 	among := func(addrs []string) (*Conn, error) {
 		defer func() { f.gate.reset(f.config.Clock.Now()) }()
 		once.addrs = func() []string { return addrs }
@@ -184,7 +184,7 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 // Another looks for a door that is better than the one at from, until it has one or ctx ends.
 // Only for Dead can it fail otherwise, when the cluster refuses the key or has been replaced.
 func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
-	s := search{finder: f, from: from, patience: 10 * time.Second, longestGap: 800 * time.Millisecond}
+	s := search{finder: f, from: from, patience: 10 * time.Second, gap: firstGap, longestGap: 800 * time.Millisecond}
 	clk, jitter := f.config.Clock, 25*time.Millisecond
 	switch why {
 	case Dead:
@@ -194,10 +194,9 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	case CutOff:
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
 		s.needLeader, s.slow, s.longestGap, jitter = true, true, outageGap, 100*time.Millisecond
-	case Unlisted:
-		s.needLeader, s.needListed, s.slow, s.longestGap = true, true, true, 5*time.Second
-	case Slow, Uneven:
-		s.needLeader, s.needListed, s.slow, s.longestGap = true, true, true, time.Minute
+	case Unlisted, Slow, Uneven:
+		// The client's door works, so each other gets time to answer, and the gate stays open for a flight.
+		s.needLeader, s.needListed, s.slow, s.gap, s.longestGap = true, true, true, 2*outageGap, time.Minute
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
 	for why == Unlisted && f.sheltered(from) {

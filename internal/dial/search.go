@@ -31,8 +31,8 @@ type search struct {
 	slow bool
 	from string // the door that the client has
 
-	needLeader, needListed bool
-	patience, longestGap   time.Duration
+	needLeader, needListed    bool
+	patience, gap, longestGap time.Duration
 }
 
 type attempt struct {
@@ -50,7 +50,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		failed  = failures{}
 		results = make(chan attempt)
 		due     = wake.NewBell()
-		gap     = firstGap
+		gap     = s.gap
 		homely  = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
 	)
 	timer := s.finder.config.Clock.AfterFunc(time.Hour, due.Ring)
