@@ -81,7 +81,7 @@ func (g *gate) lost(now clock.Instant) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.fade(now)
-	g.until, g.gap = now, max(g.gap/2, shortestShut/2)
+	g.until, g.gap = now, max(g.gap/2, shortestShut)
 }
 
 // reset forgets the handshakes of a client's start.

@@ -18,9 +18,10 @@ const (
 	// While many renewals come, they linger for this long after each answer. An entry costs the servers as
 	// much as hundreds of renewals, and one in each round trip would keep an idle cluster busy.
 	renewalLinger = 20 * time.Millisecond
-	// Enough renewals to fill an entry go at once, unless this many bytes are unanswered. With a slow
-	// leader a round trip takes a second, and one entry in each would keep too few sessions alive.
-	mostRenewing = 4 << 20
+	// Enough renewals to fill an entry go at once, unless this many bytes are unanswered. The rest wait here, where a
+	// later one takes an earlier one's place, and then all go together. With a slow leader a round trip takes a second,
+	// and any fixed number in each would keep too few sessions alive.
+	mostRenewing = 128 << 10
 	// A door whose renewals have had no answer for this long takes no datagrams. In an outage, every
 	// door would otherwise collect a copy of every session's renewal for the next leader.
 	stalledBeats = 2 * beatsPerSecond
@@ -104,7 +105,7 @@ func (l *renewalLane) stopLingering() {
 }
 
 func (l *renewalLane) send() {
-	for !l.lingering && l.flying == 0 && len(l.waiting) > 0 || len(l.waiting) >= bundleWeight && l.flying < mostRenewing {
+	for open := l.flying < mostRenewing; !l.lingering && l.flying == 0 && len(l.waiting) > 0 || len(l.waiting) >= bundleWeight && open; {
 		if l.flying == 0 {
 			l.movedAt = l.door.beats.Load()
 		}

@@ -15,10 +15,8 @@ import (
 
 const (
 	// The first copy follows after a fortieth of the lease, and the next ones a twentieth apart.
-	// After quickCopies the whole service is likely down, and they come half as often.
-	firstCopyShare, copyShare, quickCopies = 40, 20, 8
-	// However slow answers are, copies are no more than a fifth of the lease apart.
-	lateCopyShare = 5
+	// The longer they go unanswered the further apart they come, but never more than a fifth of the lease.
+	firstCopyShare, copyShare, lateCopyShare = 40, 20, 5
 	// longestBypass is how long datagrams alone keep a session, or three leases if that is more. A worker
 	// without a connection stores nothing, so in the end its shards must go to one that can.
 	longestBypass = 2 * time.Minute
@@ -81,10 +79,8 @@ func (s *Session) sendCopy() {
 		return
 	}
 	c.calls.sendDatagram(b.request, b.tries)
-	pause := s.duration / copyShare
-	if b.tries++; b.tries > quickCopies {
-		pause *= 2
-	}
+	b.tries++
+	pause := max(s.duration/copyShare, c.now.Sub(b.copied[0].sentAt)/3)
 	c.set(&b.timer, c.now.Add(c.jitter(s.beforeCopy(pause))))
 }
 

@@ -190,7 +190,7 @@ func (c *Core) Disconnected() {
 	if c.connected {
 		c.connected = false
 		c.rewindAll()
-		c.resetWatch()
+		c.leaveDoor()
 	}
 }
 

@@ -31,8 +31,13 @@ func (d *delay) answered(sentAt, now clock.Instant) {
 
 // lateTimer takes a sign that this process is short of CPU. An answer then waits here both to be asked for and to be read.
 func (d *delay) lateTimer(by time.Duration, now clock.Instant) {
-	if by = 2 * min(by, longestDelay); by > d.is {
-		d.sample(by, now)
+	d.atLeast(2*min(by, longestDelay), now)
+}
+
+// atLeast takes the time of only a part of an answer's way, which cannot show that the rest is quick.
+func (d *delay) atLeast(took time.Duration, now clock.Instant) {
+	if took > d.is {
+		d.sample(took, now)
 	}
 }
 

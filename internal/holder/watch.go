@@ -66,7 +66,7 @@ func (c *Core) probed(answer wire.Probed) {
 		}
 	}
 	if w.probing {
-		c.delay.sample(c.now.Sub(w.probedAt), c.now)
+		c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
 	}
 	if !hasLeader {
 		c.delay.outageAt = c.now
@@ -93,6 +93,15 @@ func (c *Core) watchBy(at clock.Instant) {
 	if t := &c.watch.timer; c.connected && (!t.isSet() || at < t.at) {
 		c.set(t, at)
 	}
+}
+
+// leaveDoor makes the client more patient with the next door, if this one had a leader and yet answered nothing.
+// The leader may be the one that is slow, and then a fleet would go from door to door.
+func (c *Core) leaveDoor() {
+	if c.watch.verdict == DoorCutOff && !c.watch.leaderless {
+		c.delay.atLeast(max(2*c.delay.is, stuckAfter/4), c.now)
+	}
+	c.resetWatch()
 }
 
 func (c *Core) resetWatch() {

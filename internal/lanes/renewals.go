@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -18,14 +19,11 @@ const renewalWindow = 256 << 10
 // answered, and it sent each of them before the latest entered the log.
 type renewalLane struct {
 	waiting  []renewalEntry
-	latest   map[renewer]*place // of those that wait
-	proposed []renewalEntry     // and not yet applied, in the log's order
+	latest   map[wire.Renewer]*place // of those that wait
+	proposed []renewalEntry          // and not yet applied, in the log's order
 	// These are the sizes of those that wait, as they came, and of those proposed.
 	waitingBytes, proposedBytes int
 }
-
-// renewer is all that two renewals must share to have the same answer.
-type renewer struct{ key, secret, opened, have uint64 }
 
 type renewalEntry struct {
 	data []byte
@@ -35,16 +33,16 @@ type renewalEntry struct {
 }
 
 type place struct {
-	request  *pb.Request
+	request  []byte // coded, with its tag and length
+	number   uint64
 	response *pb.Response
 }
 
 func (l *renewalLane) add(data []byte) {
 	e := renewalEntry{data: data}
-	var commands pb.Commands
-	if l.waitingBytes+l.proposedBytes >= renewalWindow && wire.ParseMessage(data[wire.EntryHeader:], &commands) == nil {
-		for _, request := range commands.GetRequests() {
-			p, isNew := l.placeFor(request)
+	if l.waitingBytes+l.proposedBytes >= renewalWindow {
+		for _, r := range wire.ScanRenewals(data[wire.EntryHeader:]) {
+			p, isNew := l.placeFor(r)
 			if e.asked = append(e.asked, p); isNew {
 				e.logged = append(e.logged, p)
 			}
@@ -53,23 +51,21 @@ func (l *renewalLane) add(data []byte) {
 	l.waiting, l.waitingBytes = append(l.waiting, e), l.waitingBytes+len(data)
 }
 
-func (l *renewalLane) placeFor(request *pb.Request) (_ *place, isNew bool) {
-	r := request.GetRenew()
-	if r.GetNumber() == 0 { // an open, a close, or a renewal that apply refuses
-		return &place{request: request}, true
+func (l *renewalLane) placeFor(r wire.CodedRenewal) (_ *place, isNew bool) {
+	if r.Number == 0 { // an open, a close, or a renewal that apply refuses
+		return &place{request: r.Coded}, true
 	}
-	who := renewer{request.GetKeyId(), r.GetSession().GetSecret(), r.GetSession().GetOpened(), r.GetHave()}
-	if p := l.latest[who]; p != nil {
-		if r.GetNumber() > p.request.GetRenew().GetNumber() {
-			p.request = request
+	if p := l.latest[r.Renewer]; p != nil {
+		if r.Number > p.number {
+			p.request, p.number = r.Coded, r.Number
 		}
 		return p, false
 	}
 	if l.latest == nil {
-		l.latest = map[renewer]*place{}
+		l.latest = map[wire.Renewer]*place{}
 	}
-	p := &place{request: request}
-	l.latest[who] = p
+	p := &place{request: r.Coded, number: r.Number}
+	l.latest[r.Renewer] = p
 	return p, true
 }
 
@@ -85,11 +81,10 @@ func (l *renewalLane) take(out [][]byte) [][]byte {
 	for _, e := range l.waiting {
 		data := e.data
 		if e.asked != nil {
-			var commands pb.Commands
+			data = slices.Clone(data[:wire.EntryHeader])
 			for _, p := range e.logged {
-				commands.Requests = append(commands.Requests, p.request)
+				data = append(data, p.request...)
 			}
-			data = wire.AppendMessage(data[:wire.EntryHeader], &commands)
 		}
 		out, l.proposedBytes = append(out, data), l.proposedBytes+len(data)
 		l.proposed = append(l.proposed, renewalEntry{data: data, asked: e.asked, logged: e.logged})
@@ -111,8 +106,11 @@ func (l *renewalLane) applied(data []byte, responses []*pb.Response) ([]*pb.Resp
 	if e.asked == nil {
 		return responses, true
 	}
+	if len(responses) != len(e.logged) { // apply could not parse the entry
+		return nil, false
+	}
 	for i, p := range e.logged {
-		p.response = responses[i]
+		p.request, p.response = nil, responses[i]
 	}
 	responses = make([]*pb.Response, len(e.asked))
 	for i, p := range e.asked {

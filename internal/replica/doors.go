@@ -177,7 +177,7 @@ func (r *Replica) serveRenewals(conn net.Conn, _ uint64) {
 }
 
 func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error {
-	for beats, stood := r.beats.Load(), 0; ; {
+	for beats, stood, answeredIn := r.beats.Load(), 0, int64(0); ; {
 		t, body, err := frames.Next()
 		if err != nil {
 			return err
@@ -193,6 +193,7 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {
 				l.trips.add(probe.LastTrip)
 			}
+			answeredIn = beats
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })
 		case wire.TypeBundle:
 			term, entry, err := wire.SplitID(body)
@@ -203,6 +204,11 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 				return err
 			}
 			r.node.Wake()
+			// The door's probes may wait behind a backlog. If it took that for silence, it would dial again and resend it all.
+			if now := r.beats.Load(); now > answeredIn+1 {
+				answeredIn = now
+				l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
+			}
 		default:
 			return fmt.Errorf("%w: a door sent a frame of type %d", wire.ErrGarbled, t)
 		}
