@@ -46,9 +46,9 @@ func TestFloor(t *testing.T) {
 		"a cluster restored long ago":   {floor: now - 13*day, want: now},
 		"a cluster restored lately":     {floor: now - 12*day, refused: true, want: now},
 		"a backup from the future":      {age: -time.Hour, refused: true, want: now},
-		"a cluster ahead of the clock":  {floor: now + hour, refused: true, want: now + hour + 1<<40},
-		"a restore ahead of the clock":  {last: now + hour, refused: true, want: now + hour + 1<<30},
-		"a restore at the same instant": {last: now, refused: true, want: now + 1<<30},
+		"a cluster ahead of the clock":  {floor: now + hour, refused: true, want: now + hour + minGap},
+		"a restore ahead of the clock":  {last: now + hour, refused: true, want: now + hour + minGap},
+		"a restore at the same instant": {last: now, refused: true, want: now + minGap},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -83,7 +83,7 @@ func TestARestoreSoonAfterAnother(t *testing.T) {
 		"at once":                         {},
 		"after a minute":                  {passed: time.Minute},
 		"of a backup from the future":     {backupAhead: time.Hour, refused: true},
-		"on another machine":              {passed: time.Minute, otherBoot: true, refused: true, jumps: true},
+		"on another machine":              {passed: time.Minute, otherBoot: true, refused: true},
 		"on another machine, in an hour":  {passed: time.Hour, otherBoot: true},
 		"with the clock set back to then": {passed: 24 * time.Hour, setBack: 24*time.Hour - time.Minute, refused: true, jumps: true},
 	} {
@@ -137,6 +137,25 @@ func TestNoOrderOfRestoresLowersTokens(t *testing.T) {
 				t.Fatalf("seed %d: floor %d follows token %d (%v)", seed, floor, highest, err)
 			}
 			floors, highest = append(floors, floor), floor+1_000_000
+		}
+	}
+}
+
+// The second restore finds the first one's note, and is given the highest token. The third is of a copy, on a new machine.
+func TestARestoreThatIsGivenTheHighestTokenStaysBelowALaterOne(t *testing.T) {
+	first := ClockToken(noon)
+	for name, c := range map[string]struct {
+		floor  wire.Token
+		last   Record
+		behind time.Duration
+	}{
+		"soon after another": {last: Record{Floor: first}},
+		"of a restored cluster, on a clock that is behind": {floor: first, behind: time.Hour},
+	} {
+		second, err := backupOf(t, "a", c.floor, noon).Renew(t.Context(), wallAt{clock.System{}, noon.Add(time.Minute - c.behind)}, c.last, first+100)
+		third, refused := backupOf(t, "a", 0, noon).Renew(t.Context(), wallAt{clock.System{}, noon.Add(2 * time.Minute)}, Record{}, 0)
+		if err := errors.Join(err, refused); err != nil || second < first+100 || third <= second {
+			t.Errorf("%s: the floors are %d, %d and %d: %v", name, first, second, third, err)
 		}
 	}
 }

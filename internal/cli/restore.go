@@ -172,14 +172,19 @@ func (c restoreCmd) renew(a *app, b *backup.Backup) error {
 		return err
 	}
 	record := backup.NewRecord(a.clock, floor)
-	if err = backup.WriteNote(beside, record); dir != "" {
-		err = errors.Join(err, family.Add(record))
+	noted, kept := backup.WriteNote(beside, record), errors.New("the user has no home")
+	if dir != "" {
+		kept = family.Add(record)
 	}
-	if err != nil {
-		notef("cannot record this restore (%v). A later one may then not notice if its machine's clock is behind", err)
+	// Only a record can tell a later restore of tokens that are ahead of its clock.
+	ahead := floor > backup.ClockToken(a.clock.Wall())
+	if ahead && noted != nil && kept != nil {
+		return fmt.Errorf("the new tokens would be ahead of this machine's clock, and the restore cannot be recorded, so a later one could go below them. "+
+			"Correct the clock, or set XDG_STATE_HOME to a folder that will last: %w", errors.Join(noted, kept))
+	} else if noted != nil && kept != nil {
+		notef("cannot record this restore (%v). A later one may then not notice if its machine's clock is behind", noted)
 	}
-	a.out.printf("Every new token is above %d.\n", floor)
-	if floor > backup.ClockToken(a.clock.Wall()) {
+	if a.out.printf("Every new token is above %d.\n", floor); ahead {
 		notef("these tokens are ahead of the clock until %s. Until then, give --above to every restore of this cluster or its ancestors",
 			time.UnixMicro(int64(floor)).UTC().Format(time.RFC3339))
 	}
