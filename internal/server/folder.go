@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/state"
 )
 
@@ -149,6 +150,7 @@ func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
 			return nil, 0, err
 		}
 	}
+	b.State.RestorePositions(func(cursor []byte) []byte { return replica.MovePosition(cursor, b.Cluster, c.Cluster) })
 	return b.State, b.Index, b.Unpack(folder)
 }
 

@@ -122,15 +122,6 @@ func (m *Machine) Positions(name string) iter.Seq[[]byte] {
 	}
 }
 
-// forgetPositions follows a restore. The new cluster refuses the old one's positions, so each group starts again.
-func (m *Machine) forgetPositions() {
-	for _, p := range m.pools {
-		for share := range p.size * uint32(one(p.group != nil)) {
-			m.cursors.set(m.editShard(p.id(share)), nil)
-		}
-	}
-}
-
 // holdsNoEvents says whether a shard is a block or a share.
 func (m *Machine) holdsNoEvents(id wire.ShardID) bool {
 	p, _ := m.poolOf(id)

@@ -171,15 +171,3 @@ func TestALateCopyOfAPauseUndoesNoResume(t *testing.T) {
 		t.Fatal("the pool is paused")
 	}
 }
-
-func TestARestoreStartsAGroupAgain(t *testing.T) {
-	r := newRig(t)
-	r.must(&pb.PoolSpec{Name: "g", Shards: 1, Group: &pb.GroupSpec{Prefix: "scans/"}})
-	sh := r.m.editShard(0)
-	sh.token = 1
-	r.m.cursors.set(sh, []byte("a position in the old cluster"))
-	m := reload(t, snapshotOf(r.m))
-	if err := m.Restored(m.TokenCeiling()); err != nil || len(m.Cursor(0)) != 0 {
-		t.Fatalf("the position is %q: %v", m.Cursor(0), err)
-	}
-}

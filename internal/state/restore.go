@@ -34,7 +34,6 @@ func (m *Machine) Restored(floor wire.Token) error {
 	}
 	m.floor, m.archive, m.out = floor, nil, &Outcome{Quiet: true}
 	m.restoreSets()
-	m.forgetPositions()
 	for _, s := range m.sessions {
 		if s != nil && !s.ended {
 			m.endSession(s)
@@ -43,6 +42,17 @@ func (m *Machine) Restored(floor wire.Token) error {
 	m.reindex()
 	m.finishEntry()
 	return nil
+}
+
+// RestorePositions replaces the cursor of each consumer group's share by what move makes of it.
+func (m *Machine) RestorePositions(move func(cursor []byte) []byte) {
+	for _, p := range m.pools {
+		for share := range p.size * uint32(one(p.group != nil)) {
+			if cursor := m.Cursor(p.id(share)); len(cursor) > 0 {
+				m.cursors.set(m.editShard(p.id(share)), move(slices.Clone(cursor)))
+			}
+		}
+	}
 }
 
 // RestoreTrim deletes a stream's events below a number.

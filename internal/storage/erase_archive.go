@@ -17,14 +17,15 @@ func (s *set) endInArchive(ctx context.Context, index uint64) error {
 	defer s.archiving.Unlock()
 	archived, _ := sortLedger(s.layout.Load().state.GetArchived())
 	clean := !slices.ContainsFunc(archived, func(a catalog.Run) bool { return !s.erasure.isClean(index, a.Info) })
+	dirty := func(name string) bool {
+		info, ours := s.parseObject(name)
+		return ours && !s.erasure.isClean(index, info)
+	}
 	var names []string
 	var err error
 	if s.node.archive != nil {
 		if err = s.checkSameArchive(ctx, archived); err == nil {
-			err = s.node.archive.AbortUploads(ctx, func(name string) bool {
-				info, ours := s.parseObject(name)
-				return ours && !s.erasure.isClean(index, info)
-			})
+			err = s.node.archive.AbortUploads(ctx, dirty)
 		}
 		if err == nil {
 			names, err = s.node.archive.List(ctx)
@@ -47,6 +48,9 @@ func (s *set) endInArchive(ctx context.Context, index uint64) error {
 		default:
 			err = fmt.Errorf("the archive holds %s, which is of a history that was given up: delete it", name)
 		}
+	}
+	if clean && err == nil && s.node.archive != nil {
+		err = s.deleteOldVersions(ctx, index, dirty)
 	}
 	if clean && err == nil {
 		s.erasure.archive.Store(index)

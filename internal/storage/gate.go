@@ -121,3 +121,11 @@ func (s *set) deleteObject(ctx context.Context, name string) error {
 	}
 	return s.node.archive.Delete(ctx, name)
 }
+
+// deleteOldVersions deletes, for an erasure, what a versioned bucket keeps of objects that were deleted or replaced.
+func (s *set) deleteOldVersions(ctx context.Context, index uint64, match func(name string) bool) error {
+	if err := s.allowErasure(index); err != nil {
+		return err
+	}
+	return s.node.archive.DeleteVersions(ctx, match)
+}

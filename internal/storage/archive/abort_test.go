@@ -4,11 +4,14 @@ package archive
 
 import (
 	"crypto/rand"
+	"errors"
 	"io"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/driftproof/driftproof/internal/clock"
 )
@@ -46,5 +49,35 @@ func TestS3ForgetsAnAbortedUpload(t *testing.T) {
 	}
 	if names, err := bucket.List(ctx); err != nil || len(names) > 0 {
 		t.Errorf("the objects are %v: %v", names, err)
+	}
+}
+
+func TestS3ForgetsOldVersions(t *testing.T) {
+	ctx := t.Context()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	bucket, err := OpenBucket(os.Getenv("DRIFTPROOF_TEST_ARCHIVE"), "versioned")
+	must(err)
+	a, b := New(bucket, clock.System{}), bucket.(*s3)
+	b.bucket = strings.ToLower(rand.Text())
+	must(b.client.MakeBucket(ctx, b.bucket, minio.MakeBucketOptions{}))
+	must(b.client.EnableVersioning(ctx, b.bucket))
+	for _, name := range []string{"erased", "current", "spared"} {
+		must(a.Put(ctx, name, section([]byte("secret"))))
+	}
+	must(errors.Join(a.Delete(ctx, "erased"), a.Delete(ctx, "spared")))
+	must(a.DeleteVersions(ctx, func(name string) bool { return name != "spared" }))
+	var left []string
+	for v := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix, WithVersions: true}) {
+		if must(v.Err); !v.IsDeleteMarker {
+			left = append(left, v.Key[len(b.prefix):])
+		}
+	}
+	if slices.Sort(left); !slices.Equal(left, []string{"current", "spared"}) {
+		t.Errorf("the bucket still has versions of %v", left)
 	}
 }
