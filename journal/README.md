@@ -53,6 +53,7 @@ whose design has been replaced since, in that change or another.
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
 | [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next two |
 | [what-a-restore-carries](what-a-restore-carries.md) | Keys, trimmed events and old folders in a restore | |
+| [holes-in-backups](holes-in-backups.md) | Trimmed spans that cross a cut, in a backup and after a vouch | |
 | [token-floor](token-floor.md) | Keeping tokens rising across restores | |
 | **Reading** | | |
 | [feed-positions](feed-positions.md) | A position that is good on every server | In part, by [truth-for-readers](truth-for-readers.md) and storage sets: the position's format |

@@ -69,7 +69,7 @@ failed for good. It now also trims a stream in which both surveys find the same 
 
 What is left:
 
-- A feed passes such a hole without a word if no whole bundle is missing with it. The events had been trimmed on purpose, by entries that were then lost.
+- A feed passes such a hole without a word if no whole bundle is missing with it. The events had been trimmed on purpose, by entries that were then lost. [This was fixed later](holes-in-backups.md).
 - A lost run of version 1 that ends within an entry or two of the log's end is still trusted, since the last cut of that version is at the first new entry.
 - Servers that shorten a run at different snapshots go on with different boundaries, as above, and no longer take a peer's runs first.
 

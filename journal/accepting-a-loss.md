@@ -32,4 +32,4 @@ The whole-node simulation ends about a sixth of its seeds with such a loss, and 
 ## What it does not do
 
 A lost run's token ranges are gone too, so a worker that still asks about an append from that time may hear that it was not stored. A run that is damaged on every node is given up whole,
-though some of its blocks are sound. A lost object in the archive is not found. The survey reads every index, and has not been timed on a large history.
+though some of its blocks are sound. A lost object in the archive was not found at first: see [archive-checks](archive-checks.md). The survey reads every index, and has not been timed on a large history.

@@ -27,3 +27,37 @@ If the reply that completes an upload is lost, the next try is told that there i
 
 Against a mock that refuses every tenth part, an object of 12 parts now takes 13 requests. The tests tagged `integration` pass against SeaweedFS,
 and driftlab's `storage-crashes` passes with the checks among servers.
+
+## A lone server's first upload
+
+The advice to use a subfolder of the mount was no fix. From inside, an empty mount point and an empty folder that is meant as the archive look the same.
+
+| Option | Why not |
+| --- | --- |
+| Have the operator create a marker | Complete, but it stops every lone server that follows the released manual |
+| Keep the local copy while the archive is on the data's device | The mount point is on the root device, and the data often is not |
+| **Make the cluster's folder at the first start, and remember that in the data folder** | Chosen. The first upload comes at least an hour later, often after a reboot |
+| **Refuse a folder that `/etc/fstab` lists and that has nothing mounted** | Chosen. It covers the first start |
+
+What is left is a share that is not in `/etc/fstab`, and is not mounted from the first start through the first upload.
+
+## A lost object
+
+A failed read of an object's block was passed over, since no peer could repair it. Only the scrub looked, every 10 minutes at best, and only at the footer. The status said healthy while reads and every backup failed.
+A node now reports the object from the failed read on. It tries the same block again each second, so the report also ends within a second of an outage, where the scrub's lasted until its next pass.
+
+`accept-loss` read only the local index. It now asks the archive, and counts an object as lost if every node is told that it does not exist, or one has read damaged bytes. An outage, or a folder that lacks the cluster's own, refuses the command:
+an unmounted share must not trim all history. We expected to need a stand-in, and a commit that removes the object's name. Neither is needed. Once its events are trimmed, the run is written again from its index like any other, and keeps its token ranges.
+One damaged block still gives up the whole run.
+
+## What an erasure could not see
+
+MinIO lists unfinished uploads only for an object's whole name. Against its release of January 2025, an upload that was cut short was listed 0 times for the prefix and once for the name. SeaweedFS lists it for both, which is why CI never noticed.
+Guessing the names fails, since the run that a dead leader was uploading may exist nowhere else. A record on the uploader's disk is lost with that disk. So each upload in parts first stores an empty object as a note, which costs two requests for each run above 16 MiB.
+Deleting a note aborts the upload, and the collector and the erasure already deleted such leftovers. The mock in the upload tests had to learn to ignore notes.
+
+An erasure in a versioned bucket only added delete markers, and said that it was done. It now deletes the old versions too, which was tested against both stores. Keys that may not list versions still work in a bucket that has none.
+
+## Objects of a lost history
+
+The collector deleted any object whose log indexes a committed run covered. After a vouch that includes objects of the lost entries, which the manual says stay. An object must now end at one of the committed run's cuts, with its digest.

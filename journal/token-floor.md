@@ -51,3 +51,20 @@ which sets clocks up to 6 hours off, answers with `--above 1`, so that its check
 
 What remains is a floor ahead of the true time, from a wrong clock or from `--above`, followed by a restore with neither record.
 Nothing that such a restore can see differs from a first restore.
+
+## The margins were themselves a way to go down
+
+The rest of that last paragraph was too kind. Right clocks and a right `--above` were enough. Restore once, and a minute later on a second machine that sees the note. It asks for `--above`, and added 2^30, which
+is 18 minutes ahead of every clock. A third restore from a copy of the file, in those 18 minutes, went lower. With one clock that was behind, the margin was 2^40, or 13 days. The command printed a warning, and that was all.
+
+| Option | Why not |
+| --- | --- |
+| Wait until the clock has passed the floor | 18 minutes or 13 days of outage |
+| Require `--above` wherever there is no record | It is the only complete answer, but every first restore has no record |
+| Write the record into the backup | Earlier copies lack it, and a backup should never change |
+| **Add no margin that the true time may not have passed** | Chosen |
+
+The floor is now the highest of the time, `--above`, and 2^21 (2 s) above the known tokens, or as far as the boot clock shows that they can have come. The price is that an `--above` that is too low, together with
+a clock that is behind, is forgiven 2 million grants of one shard instead of a billion. Three expected values in the floor's tests changed for that. A restore whose floor is ahead of its clock now fails if it can write neither record.
+
+What remains needs a wrong input: a clock or an `--above` that is ahead of the true time, and then a restore with no record. Starting the folders of an earlier restore after a later one has served also goes down, since the floor is fixed when the folders are made.

@@ -50,3 +50,8 @@ Nothing in a backup can know of that revocation.
 
 Revoked keys keep their places, so the new admin key takes the last one's place when all 65,536 are used.
 Retention rules do come back as they were, like the rest of the data: dropping them would keep events that must expire.
+
+## Consumer groups' positions
+
+A restore cleared them, because a position names its cluster, and so each group read all of its history again. Log indexes and service time go on in the restored cluster, and a position that the backup holds was saved before its index.
+So the restore only writes the new cluster's id into each. Accepting the old id instead would be wrong: a position that a consumer keeps itself may be past the backup, where the same indexes now mean other events.

@@ -1,0 +1,50 @@
+# Trimmed spans that cross a cut
+
+## Problem
+
+A merge joins a stream's trimmed spans into one, which keeps only the log index of its last event. Cutting the merged run back into its parts put that span in the part where it ended. Two callers cut runs, and both went wrong.
+
+- **A backup** whose runs were merged while it was being sent. A span that ended after the backup's index was dropped: the restored feed went from event 50 to 101, and a read never ended.
+  A span that began in a run that had already been sent was kept whole: the restored runs overlapped, and could never be merged.
+- **A run of a lost history.** Its shared part lost the span in the same way, and so did the bundles that were made again from it.
+
+Reading the code found a third case. If a node fails after sending the first parts, and the next node has not merged yet, the span is in no run at all.
+
+## Backups
+
+| Option | Why not |
+| --- | --- |
+| Never join spans across a cut | At 2 million streams there is nearly a span for each event, and it would stay after retention had freed the event. Released runs are already joined |
+| Hold trims and merges on every node during a backup | It needs a committed hold that outlives its backup's server, and stops retention for hours |
+| Send the rest of a merged run as one run | Its level would not fit its neighbours', and the restored cluster would never merge them |
+| Cut each span on the node, by the state's numbers | Right for the last part only, and it does nothing for released backups |
+| **Keep every span that may begin in a part, and cut at the restore** | Chosen |
+
+The restore goes through a set's runs from the last to the first, and leaves trimmed events to the latest run that names them. Leaving them to the earliest is as simple, but a consumer group whose position lies between the two would never be told.
+The cost is that a span can be in each of up to 30 parts, and only for a run that was merged during the backup.
+
+That alone fixes both repros. The second change is for faults that we have not thought of: opening a backup now counts each stream's events against the state, which takes one more pass over the indexes and 8 bytes for each stream.
+`backup FILE` does that too, so a cluster with a hole fails its backup today and not its restore next month. Released backups are repaired with no flag, since every known cause of a hole in them is a trim. That is why backups have version 3.
+
+## After a vouch
+
+Here nothing can be cut later, and the node cannot tell where the lost entries' events begin. A span that is too long would hide new events, which reuse those numbers.
+
+| Option | Why not |
+| --- | --- |
+| Trim the streams again, by itself | It deletes earlier events on a node's judgement, and the trim may be the very mistake that the operator went back to undo |
+| Treat the bundles as lost until the operator accepts | It would trim every other stream in those bundles |
+| Keep each stream's first trimmed span unjoined | It doubles the spans, and says only that there is a gap, not where it ends |
+| **Ask a server where the streams stand, and mark each gap** | Chosen |
+
+The node asks only if the run has a trimmed span past the shared cut, and so waits up to a second longer. It follows those streams through the verdicts after the cut. A gap before the cut becomes a trimmed span. A gap in rebuilt bundles becomes one event
+with token 0 in the last of them, which readers treat as trimmed. Marking only the part was our first plan, and would have missed every feed whose position is inside the window.
+
+The marks made the streams look whole to `accept-loss`, which an existing test caught. It now also lists a stream whose runs have freed more than the state has trimmed.
+
+## What is left
+
+- A stream whose slot moved, and which was appended to, between the shared cut and the node's question gets no mark, since another set may hold those numbers. `accept-loss` finds its hole.
+- A gap of one event in a rebuilt bundle is reported by reads and feeds, but `accept-loss` does not list it.
+- Nodes that had freed different amounts rebuild different bundles. One that mixes them may be unable to sort the window, and must copy it from the others.
+- A span that is cut at a backup's index takes that index, so a restored group that had already read those events may be told that it missed them.
