@@ -1,10 +1,18 @@
 package conformance
 
 import (
+	"crypto/rand"
+	"encoding/base64"
+	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/local"
 )
 
 func aSilentDoorIsLeft(w *world) {
@@ -15,6 +23,118 @@ func aSilentDoorIsLeft(w *world) {
 		d.append("dock", "", "a").succeeds()
 	}
 	w.equal("the stream", d.do(command{Op: "read", Shard: "dock"}).Events, "[a a a]")
+}
+
+// processes starts another cluster, whose nodes can be frozen, and slowed through their controls.
+func (w *world) processes(gateways int) (cluster *local.Cluster, controls []*fault.Control) {
+	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 1, Gateways: gateways})
+	w.must(err)
+	w.Cleanup(func() { _ = cluster.Close() })
+	for _, gateway := range cluster.Gateways {
+		path := filepath.Join(w.TempDir(), "faults")
+		control, err := fault.CreateControl(path, fault.Options{})
+		w.must(err)
+		w.Cleanup(func() { _ = control.Close() })
+		gateway.Env, controls = []string{fault.Env + "=" + path}, append(controls, control)
+	}
+	w.must(cluster.Start(w.ctx))
+	return cluster, controls
+}
+
+// discoverer starts a driver that finds the other doors by itself.
+func (w *world) discoverer(lease time.Duration, addr string) *driver {
+	return w.driver(lease, "DRIVER_DISCOVER=1", "DRIFTPROOF_EXPECT_CLUSTER=", "DRIFTPROOF_ADDR="+addr)
+}
+
+// The delay is too short for any answer to be late, so only the leader's word moves the client.
+func aSlowDoorIsLeft(w *world) {
+	cluster, controls := w.processes(2)
+	d := w.discoverer(longLease, cluster.Gateways[0].Door)
+	d.acquire("dock")
+	appendsVia := func(gateway int) bool {
+		const appends = "driftproof_door_append_wait_seconds_count"
+		before := w.metric(cluster.Gateways[gateway].Door, appends)
+		d.append("dock", "", "a").succeeds()
+		return w.metric(cluster.Gateways[gateway].Door, appends) != before
+	}
+	slow := 0
+	w.await("it uses a gateway", func() bool { slow = 1 - slow; return appendsVia(slow) })
+	controls[slow].SetNetwork(fault.Network{Delay: 25 * time.Millisecond})
+	w.await("it uses the other gateway", func() bool { return appendsVia(1 - slow) })
+}
+
+func silentGatewaysCostNoLease(w *world) {
+	const lease = longLease / 5
+	cluster, _ := w.processes(10)
+	d := w.discoverer(lease, cluster.Addrs()[0])
+	d.acquire("dock")
+	time.Sleep(lease / 2) // in which it moves to a gateway
+	for _, gateway := range cluster.Gateways {
+		w.must(gateway.Signal(syscall.SIGSTOP))
+		defer func() { _ = gateway.Signal(syscall.SIGCONT) }()
+	}
+	time.Sleep(2 * lease)
+	d.append("dock", "", "a").succeeds()
+}
+
+// noise returns text that does not compress.
+func noise(size int) string {
+	data := make([]byte, size)
+	_, _ = rand.Read(data) // it never fails
+	return base64.StdEncoding.EncodeToString(data)[:size]
+}
+
+// The largest append takes 17 s, and so does reading it.
+func aSlowLinkCarriesEverythingOnce(w *world) {
+	if strings.HasPrefix(w.Name(), "TestGo/") {
+		w.Skip("the Go client's probe waits behind the append")
+	}
+	const size = 1 << 20
+	events := []string{noise(size), noise(size), noise(size), noise(size)}
+	writer, reader := w.driver(longLease), w.driver(longLease)
+	reader.acquire("yard")
+	reader.append("yard", "", events...).succeeds()
+	writer.acquire("dock")
+	writer.rate.Store(250_000)
+	reader.rate.Store(250_000)
+	reading := reader.start(command{Op: "read", Shard: "yard"})
+	writer.append("dock", "", events...).succeeds()
+	w.equal("the append was sent once", writer.sent.Load() < 5*size, true)
+	w.equal("the stream is whole", slices.Equal(w.text("dock"), events), true)
+	w.equal("the read is whole", slices.Equal(reading.succeeds().Events, events), true)
+}
+
+func lateAnswersCreateNoWork(w *world) {
+	const size, appends = 200 << 10, 3
+	d := w.driver(longLease)
+	d.acquire("dock")
+	d.append("dock", "", "a").succeeds()
+	d.lag.Store(int64(2500 * time.Millisecond))
+	d.append("dock", "", "b").succeeds() // until this answer comes, the door might as well be dead
+	dials, sent := d.dials.Load(), d.sent.Load()
+	for range appends {
+		d.append("dock", "", noise(size)).succeeds()
+	}
+	w.equal("more dials", d.dials.Load()-dials, 0)
+	w.equal("copies sent", (d.sent.Load()-sent)/size, appends)
+}
+
+// Each door takes connections and drops them unanswered, as one does that is swamped with handshakes.
+func reconnectingIsPaced(w *world) {
+	d := w.driver(2 * longLease)
+	d.acquire("dock")
+	d.append("dock", "", "a").succeeds()
+	before := d.dials.Load()
+	d.hangUp.Store(int64(time.Second))
+	d.reset()
+	waiting := d.append("dock", "", "b")
+	time.Sleep(12 * time.Second)
+	// The gaps are at least 0.37, 0.75, 1.5, 3 and 6 s, and each of two connections may first be made again.
+	if dials := d.dials.Load() - before; dials > 8 {
+		w.Fatalf("the client dialled %d times in 12 s", dials)
+	}
+	d.hangUp.Store(0)
+	waiting.succeeds()
 }
 
 func anotherClusterIsNeverUsed(w *world) {

@@ -27,6 +27,8 @@ type command struct {
 	From     driftproof.Seq `json:"from"`
 	Prefix   string         `json:"prefix"`
 	Position []byte         `json:"position,omitempty"`
+	Own      bool           `json:"own"`
+	EventMs  int64          `json:"event_ms"`
 	StepMs   int64          `json:"step_ms"`
 	Pool     string         `json:"pool"`
 	Items    int            `json:"items"`
@@ -49,6 +51,7 @@ type reply struct {
 	Held     bool             `json:"held"`
 	Events   []string         `json:"events"`
 	Position []byte           `json:"position"`
+	Missed   []string         `json:"missed"`
 	CaughtUp bool             `json:"caught_up"`
 }
 

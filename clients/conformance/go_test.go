@@ -91,7 +91,7 @@ func (d *goDriver) run() {
 		if d.clock.rate, err = strconv.ParseFloat(cmp.Or(os.Getenv("DRIVER_CLOCK_RATE"), "1"), 64); err != nil {
 			return nil, err
 		}
-		return driftproof.Dial(clock.NewContext(context.Background(), &d.clock), driftproof.Config{Lease: lease, NoDiscovery: true})
+		return driftproof.Dial(clock.NewContext(context.Background(), &d.clock), driftproof.Config{Lease: lease, NoDiscovery: os.Getenv("DRIVER_DISCOVER") == ""})
 	})
 	for in := json.NewDecoder(os.Stdin); ; {
 		var c command
@@ -189,14 +189,24 @@ func linesOf(page driftproof.FeedPage) (lines []string) {
 var errMeant = errors.New("this handler is meant to fail")
 
 func (d *goDriver) handleShare(s *driftproof.Share, c command) error {
-	for page, err := range s.Pages(driftproof.PageOptions{Position: c.Position}) {
+	options := driftproof.PageOptions{MaxEvents: c.Items}
+	pages := s.Pages(options)
+	if c.Own {
+		pages = s.PagesFrom(c.Position, options)
+	}
+	for page, err := range pages {
 		if err != nil {
 			return err
 		}
 		if d.calls.Add(1) <= c.Fail {
 			return errMeant
 		}
-		d.say(reply{Stored: s.Name(), Token: s.Token(), Events: linesOf(page), CaughtUp: page.CaughtUp})
+		time.Sleep(time.Duration(c.EventMs*int64(len(page.Events))) * time.Millisecond)
+		r := reply{Stored: s.Name(), Token: s.Token(), Events: linesOf(page), CaughtUp: page.CaughtUp}
+		for _, m := range page.Missed {
+			r.Missed = append(r.Missed, fmt.Sprint(m.Shard, " ", m.Before))
+		}
+		d.say(r)
 	}
 	return nil
 }
@@ -228,6 +238,7 @@ func (d *goDriver) handleBlock(ctx context.Context, b *driftproof.Block, c comma
 
 func (d *goDriver) handle(ctx context.Context, l *driftproof.Lease, c command) error {
 	if d.calls.Add(1) <= c.Fail {
+		time.Sleep(time.Duration(c.LingerMs) * time.Millisecond)
 		return errMeant
 	}
 	n, _ := strconv.Atoi(string(l.Cursor()))

@@ -19,24 +19,112 @@ func (d *driver) consumed() (events []string) {
 	return events
 }
 
-func aPositionIsSavedOnlyAfterItsPage(w *world) {
+// dock makes a group with one share, and returns a function that appends to its stream.
+func (w *world) dock() (add func(events ...string)) {
 	w.must(w.client.Admin().PutGroup(w.ctx, driftproof.Group{Name: "billing", Prefix: "dock", Shares: 1}))
 	lease, err := w.client.Acquire(w.ctx, "dock")
 	w.must(err)
-	consume := func(event string, c command, want string) {
-		_, err := lease.Append(nil, []byte(event))
-		w.must(err)
-		d := w.driver(longLease)
-		c.Op, c.Pool = "consume", "billing"
-		consuming := d.start(c)
-		w.await("a page is handled", func() bool { return len(d.consumed()) > 0 })
-		d.stopWork(consuming)
-		w.equal("the events", d.consumed(), want)
+	return func(events ...string) {
+		for _, event := range events {
+			_, err := lease.Append(nil, []byte(event))
+			w.must(err)
+		}
 	}
-	consume("a", command{Fail: 2}, "[dock 1 a]")
+}
+
+// consumeThrough has a new driver consume until it has handled the last of the events, which must be all that it gets.
+func (w *world) consumeThrough(c command, want ...string) *driver {
+	w.Helper()
+	d := w.driver(longLease)
+	c.Op, c.Pool = "consume", "billing"
+	consuming := d.start(c)
+	w.await("the last event is handled", func() bool { return slices.Contains(d.consumed(), want[len(want)-1]) })
+	d.stopWork(consuming)
+	w.equal("the events", d.consumed(), want)
+	return d
+}
+
+func aPositionIsSavedOnlyAfterItsPage(w *world) {
+	add := w.dock()
+	add("a")
+	w.consumeThrough(command{Fail: 2}, "dock 1 a")
 	afterFirst := w.describe("billing/0").Cursor
-	consume("b", command{}, "[dock 2 b]")
-	consume("c", command{Position: afterFirst}, "[dock 2 b dock 3 c]")
+	add("b")
+	w.consumeThrough(command{}, "dock 2 b")
+	add("c")
+	w.consumeThrough(command{Own: true, Position: afterFirst}, "dock 2 b", "dock 3 c")
+}
+
+func anEmptyOwnPositionMeansTheBeginning(w *world) {
+	add := w.dock()
+	add("a")
+	w.consumeThrough(command{}, "dock 1 a")
+	add("b")
+	w.consumeThrough(command{Own: true}, "dock 1 a", "dock 2 b")
+}
+
+func aPageBeginsOnlyWhileItsShareIsHeld(w *world) {
+	add := w.dock()
+	d := w.driver(longLease)
+	d.start(command{Op: "consume", Pool: "billing"})
+	w.await("a position is saved", func() bool { return len(w.describe("billing/0").Cursor) > 0 })
+	time.Sleep(500 * time.Millisecond) // in which it asks for the next page
+	d.hold(replies)
+	add("a")
+	w.await("the page is kept back", func() bool { return d.withholds(replies) })
+	d.hold(everything)
+	d.stepClock(time.Hour) // for all that it knows, another consumer has the share now
+	d.hold(requests)
+	time.Sleep(time.Second)
+	w.equal("the events while it is not held", d.consumed(), "[]")
+	d.hold(nothing)
+	w.await("a page is handled", func() bool { return len(d.consumed()) > 0 })
+	w.equal("the events once it is held again", d.consumed(), "[dock 1 a]")
+}
+
+// A share's whole backlog would take about two leases to handle, so a page that had all of it would outlast the recall.
+func aSlowConsumerHandsOverWithNoRepeat(w *world) {
+	const streams, events = 16, 300
+	w.must(w.client.Admin().PutGroup(w.ctx, driftproof.Group{Name: "billing", Prefix: "dock-", Shares: 2}))
+	for i := range streams {
+		lease, err := w.client.Acquire(w.ctx, fmt.Sprint("dock-", i))
+		w.must(err)
+		_, err = lease.Append(nil, slices.Repeat([][]byte{[]byte("scan")}, events)...)
+		w.must(err)
+	}
+	ada, bo := w.driver(longLease/5), w.driver(longLease/5)
+	consume := command{Op: "consume", Pool: "billing", EventMs: 5}
+	adaConsumes := ada.start(consume)
+	w.await("the first has both shares", func() bool { return w.describe("billing/0").Held && w.describe("billing/1").Held })
+	time.Sleep(time.Second)
+	boConsumes := bo.start(consume)
+	handled := func() []string { return slices.Sorted(slices.Values(append(ada.consumed(), bo.consumed()...))) }
+	w.await("every event is handled", func() bool { return len(slices.Compact(handled())) == streams*events })
+	ada.stopWork(adaConsumes)
+	bo.stopWork(boConsumes)
+	w.equal("the second had a part", len(bo.consumed()) > 0, true)
+	w.equal("the count of events handled", len(handled()), streams*events)
+}
+
+func anOperatorFreesAGroup(w *world) {
+	add, admin := w.dock(), w.client.Admin()
+	add("a", "b", "c", "d", "e")
+	w.must(admin.SkipEvent(w.ctx, "billing", "dock", 2))
+	var missed []string
+	for _, page := range w.consumeThrough(command{Items: 1}, "dock 1 a", "dock 3 c", "dock 4 d", "dock 5 e").confirmations() {
+		w.equal("a page has at most one event", len(page.Events) <= 1, true)
+		missed = append(missed, page.Missed...)
+	}
+	w.equal("what was missed", missed, "[dock 3]")
+
+	add("f", "g")
+	_, err := admin.Trim(w.ctx, "dock", 7)
+	w.must(err)
+	w.must(admin.SkipTrimmed(w.ctx, "billing", false))
+	w.consumeThrough(command{}, "dock 7 g")
+	add("h")
+	w.must(admin.Seek(w.ctx, "billing", driftproof.SeekOptions{Start: true}))
+	w.consumeThrough(command{}, "dock 7 g", "dock 8 h")
 }
 
 func aShareIsToldThatItHasCaughtUp(w *world) {

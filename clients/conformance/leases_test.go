@@ -52,14 +52,14 @@ func readsAndTheFeedResume(w *world) {
 	}
 	w.equal("an unwritten stream", d.do(command{Op: "read", Shard: "none"}).Events, "[]")
 	w.equal("a read", d.do(command{Op: "read", Shard: "dock", From: 2}).Events, "[b]")
-	page := d.do(command{Op: "feed", Prefix: "do"})
+	page := d.do(command{Op: "feed", Prefix: "do*"})
 	w.equal("the feed", page.Events, "[dock 1 a dock 2 b]")
 	d.append("dock", "", "c").succeeds()
-	w.equal("the resumed feed", d.do(command{Op: "feed", Prefix: "do", Position: page.Position}).Events, "[dock 3 c]")
+	w.equal("the resumed feed", d.do(command{Op: "feed", Prefix: "do*", Position: page.Position}).Events, "[dock 3 c]")
 	_, err := w.client.Admin().Trim(w.ctx, "dock", 4)
 	w.must(err)
 	d.start(command{Op: "read", Shard: "dock", From: 1}).fails("trimmed")
-	d.start(command{Op: "feed", Prefix: "do", Position: page.Position}).fails("trimmed")
+	d.start(command{Op: "feed", Prefix: "do*", Position: page.Position}).fails("trimmed")
 }
 
 // appendUnheard returns once the service has stored an append, and the client cannot have heard so.

@@ -2,6 +2,8 @@ package conformance
 
 import (
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +23,12 @@ const (
 type network struct {
 	addrs []string
 	delay atomic.Int64 // of each read from a door
+	lag   atomic.Int64 // of every byte from a door, however many reads are on their way
+	rate  atomic.Int64 // in bytes a second, for each way of each connection
+	// hangUp, if not 0, is how long a new connection is ignored before it is closed.
+	hangUp atomic.Int64
+
+	dials, sent atomic.Int64 // the client's connections and bytes so far
 
 	mu       sync.Mutex
 	changed  *sync.Cond
@@ -53,7 +61,38 @@ func newNetwork(t *testing.T, doors []string) *network {
 	return n
 }
 
+// relayDatagrams lets UDP pass between the client and each door, whatever happens to its connections.
+func (n *network) relayDatagrams(t *testing.T, doors []string) {
+	for i, addr := range n.addrs {
+		relay, err := net.ListenPacket("udp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = relay.Close() })
+		door := net.UDPAddrFromAddrPort(netip.MustParseAddrPort(doors[i]))
+		go func() {
+			buffer := make([]byte, 2048)
+			for client := net.Addr(door); ; {
+				size, from, err := relay.ReadFrom(buffer)
+				if err != nil {
+					return
+				}
+				to := client
+				if from.String() != door.String() {
+					client, to = from, door
+				}
+				_, _ = relay.WriteTo(buffer[:size], to) // a datagram may be lost
+			}
+		}()
+	}
+}
+
 func (n *network) join(i int, client net.Conn, addr string) {
+	n.dials.Add(1)
+	if after := n.hangUp.Load(); after > 0 {
+		time.AfterFunc(time.Duration(after), func() { _ = client.Close() })
+		return
+	}
 	door, err := net.Dial("tcp", addr)
 	if err != nil {
 		_ = client.Close()
@@ -67,13 +106,34 @@ func (n *network) join(i int, client net.Conn, addr string) {
 }
 
 func (n *network) carry(door int, way direction, from, to net.Conn) {
-	defer to.Close()
-	defer from.Close()
+	type chunk struct {
+		data []byte
+		due  time.Time
+	}
+	wire := make(chan chunk, 16)
+	defer close(wire)
+	go func() {
+		defer to.Close()
+		defer from.Close()
+		for c := range wire {
+			time.Sleep(time.Until(c.due))
+			if _, err := to.Write(c.data); err != nil {
+				_ = from.Close()
+			}
+		}
+	}()
 	buffer := make([]byte, 64<<10)
 	for {
 		size, err := from.Read(buffer)
+		if rate := n.rate.Load(); rate > 0 {
+			time.Sleep(time.Duration(size) * time.Second / time.Duration(rate))
+		}
+		var lag time.Duration
 		if way == replies {
 			time.Sleep(time.Duration(n.delay.Load()))
+			lag = time.Duration(n.lag.Load())
+		} else {
+			n.sent.Add(int64(size))
 		}
 		n.mu.Lock()
 		n.withheld[way]++
@@ -82,7 +142,7 @@ func (n *network) carry(door int, way direction, from, to net.Conn) {
 		}
 		n.withheld[way]--
 		n.mu.Unlock()
-		if _, writeErr := to.Write(buffer[:size]); err != nil || writeErr != nil {
+		if wire <- (chunk{slices.Clone(buffer[:size]), time.Now().Add(lag)}); err != nil {
 			return
 		}
 	}

@@ -2,10 +2,10 @@ package conformance
 
 import (
 	"fmt"
-	"io"
+	"maps"
 	"math"
-	"net/http"
-	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -63,6 +63,64 @@ func aShortSuspensionDoesNotCutAStopShort(w *world) {
 	w.equal("held after the stop", w.describe("scans/0").Held, false)
 }
 
+func aStuckHandlerGivesUpItsShard(w *world) {
+	w.pool(1, 1)
+	stuck, next := w.driver(shortLease), w.driver(longLease)
+	working := stuck.start(command{Op: "work", Pool: "scans", Items: 1, LingerMs: time.Hour.Milliseconds()})
+	w.await("the item is stored", func() bool { return len(stuck.confirmations()) > 0 })
+	stuck.do(command{Op: "stop"})
+	next.start(command{Op: "work", Pool: "scans", Items: 2})
+	w.await("another worker goes on", func() bool { return len(next.confirmations()) > 0 })
+	w.equal("the stream", w.text("scans/0"), "[scan 1 scan 2]")
+	w.equal("work has returned before its handler", len(working.replied) > 0, false)
+}
+
+// This is a worker that cannot reach its source, and whose handlers time out.
+func aWorkerThatFailsSlowlyLosesItsShards(w *world) {
+	const shards = 4
+	w.pool(shards, 1)
+	w.driver(longLease).start(command{Op: "work", Pool: "scans", Fail: math.MaxInt32, LingerMs: 11_000})
+	w.await("it has the shards", func() bool { return w.describe("scans/0").Held })
+	healthy := w.driver(longLease)
+	healthy.start(command{Op: "work", Pool: "scans", Items: 1})
+	w.await("the other worker has stored to every shard", func() bool { return len(healthy.confirmations()) == shards })
+}
+
+// Datagrams may keep the session of a worker that has no connection, but it could not take a dead worker's shards.
+func aWorkerWithOnlyUDPIsDealtNothing(w *world) {
+	const shards = 6
+	w.pool(shards, 1)
+	work := command{Op: "work", Pool: "scans", Items: math.MaxInt32}
+	dead, cutOff, healthy := w.driver(shortLease), w.driver(shortLease), w.driver(shortLease)
+	cutOff.relayDatagrams(w.T, w.cluster.Servers())
+	for _, d := range []*driver{dead, cutOff, healthy} {
+		d.start(work)
+		d.awaitProgress(shards / 3)
+	}
+	w.await("the shards are spread", func() bool { return len(w.shardsOf(dead)) == shards/3 && len(w.shardsOf(cutOff)) == shards/3 })
+	orphans := w.shardsOf(dead)
+	cutOff.hold(everything)
+	dead.Kill()
+	w.await("the healthy worker has the dead one's shards", func() bool {
+		for shard := range w.shardsOf(cutOff) {
+			w.equal(shard+" went to the worker that is cut off", orphans[shard], false)
+		}
+		taken := w.shardsOf(healthy)
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(orphans)), func(shard string) bool { return !taken[shard] })
+	})
+}
+
+// shardsOf returns the shards that the service has given to a driver. A worker's name ends with its process id.
+func (w *world) shardsOf(d *driver) map[string]bool {
+	shards := map[string]bool{}
+	for info, err := range w.client.Shards(w.ctx, "scans") {
+		if w.must(err); info.Held && strings.HasSuffix(info.Worker, fmt.Sprint(":", d.PID())) {
+			shards[info.Shard] = true
+		}
+	}
+	return shards
+}
+
 func aBlockIsHandedOverWithNoRevoke(w *world) {
 	const block = 4096
 	w.pool(2*block, block)
@@ -77,12 +135,7 @@ func aBlockIsHandedOverWithNoRevoke(w *world) {
 	ada.stopWork(working)
 	w.await("the second has both", func() bool { return len(bo.confirmations()) == 2*block })
 
-	resp, err := http.Get("http://" + w.cluster.Leader() + "/metrics")
-	w.must(err)
-	defer resp.Body.Close()
-	metrics, err := io.ReadAll(resp.Body)
-	w.must(err)
-	w.equal("revokes", string(regexp.MustCompile(`(?m)^driftproof_revokes_total .*`).Find(metrics)), "driftproof_revokes_total 0")
+	w.equal("revokes", w.metric(w.cluster.Leader(), "driftproof_revokes_total"), "0")
 }
 
 // workThroughFaults has three drivers, each with one more variable, share the work through lost replies,

@@ -3,6 +3,9 @@ package conformance
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
+	"regexp"
 	"testing"
 	"time"
 
@@ -31,6 +34,9 @@ var rules = []struct {
 	{"ABlockIsHandedOverWithNoRevoke", single, aBlockIsHandedOverWithNoRevoke},
 	{"WorkStoresEachItemOnceThroughFaults", driftprooftest.Options{}, workStoresEachItemOnceThroughFaults},
 	{"AShortSuspensionDoesNotCutAStopShort", single, aShortSuspensionDoesNotCutAStopShort},
+	{"AStuckHandlerGivesUpItsShard", single, aStuckHandlerGivesUpItsShard},
+	{"AWorkerThatFailsSlowlyLosesItsShards", single, aWorkerThatFailsSlowlyLosesItsShards},
+	{"AWorkerWithOnlyUDPIsDealtNothing", single, aWorkerWithOnlyUDPIsDealtNothing},
 	{"ASlowClockStopsInTime", single, aSlowClockStopsInTime},
 	{"AFastClockKeepsItsLease", single, aFastClockKeepsItsLease},
 	{"ACursorIsSavedWithNoEvent", single, aCursorIsSavedWithNoEvent},
@@ -38,9 +44,18 @@ var rules = []struct {
 	{"BlocksStoreEachItemOnceThroughFaults", driftprooftest.Options{}, blocksStoreEachItemOnceThroughFaults},
 	{"APositionIsSavedOnlyAfterItsPage", single, aPositionIsSavedOnlyAfterItsPage},
 	{"AShareIsToldThatItHasCaughtUp", single, aShareIsToldThatItHasCaughtUp},
+	{"AnEmptyOwnPositionMeansTheBeginning", single, anEmptyOwnPositionMeansTheBeginning},
+	{"APageBeginsOnlyWhileItsShareIsHeld", single, aPageBeginsOnlyWhileItsShareIsHeld},
+	{"ASlowConsumerHandsOverWithNoRepeat", single, aSlowConsumerHandsOverWithNoRepeat},
+	{"AnOperatorFreesAGroup", single, anOperatorFreesAGroup},
 	{"AGroupMissesNothingThroughFaults", driftprooftest.Options{}, aGroupMissesNothingThroughFaults},
 	{"AStoppedSetHoldsUpNoOtherShard", single, aStoppedSetHoldsUpNoOtherShard},
 	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},
+	{"SilentGatewaysCostNoLease", single, silentGatewaysCostNoLease},
+	{"ASlowDoorIsLeft", single, aSlowDoorIsLeft},
+	{"ASlowLinkCarriesEverythingOnce", single, aSlowLinkCarriesEverythingOnce},
+	{"LateAnswersCreateNoWork", driftprooftest.Options{}, lateAnswersCreateNoWork},
+	{"ReconnectingIsPaced", driftprooftest.Options{}, reconnectingIsPaced},
 	{"AnotherClusterIsNeverUsed", driftprooftest.Options{}, anotherClusterIsNeverUsed},
 	{"KeysAreSentOverTLS", driftprooftest.Options{Servers: 1, Secure: true}, keysAreSentOverTLS},
 }
@@ -102,6 +117,20 @@ func (w *world) describe(shard string) driftproof.ShardInfo {
 	info, err := w.client.Describe(w.ctx, shard)
 	w.must(err)
 	return info
+}
+
+func (w *world) metric(door, name string) string {
+	w.Helper()
+	resp, err := http.Get("http://" + door + "/metrics")
+	w.must(err)
+	defer resp.Body.Close()
+	metrics, err := io.ReadAll(resp.Body)
+	w.must(err)
+	match := regexp.MustCompile(`(?m)^` + name + ` (.*)`).FindSubmatch(metrics)
+	if match == nil {
+		w.Fatalf("%s has no metric %s", door, name)
+	}
+	return string(match[1])
 }
 
 func (w *world) events(shard string) (events []driftproof.Event) {

@@ -44,16 +44,17 @@ class Driver:
         lease = int(os.environ["DRIVER_LEASE_MS"]) / 1000
         rate = float(os.environ.get("DRIVER_CLOCK_RATE", "1"))
         return await driftproof.Client(
-            discover=False, lease=lease, clock=lambda: rate * time.monotonic() + self.offset
+            discover="DRIVER_DISCOVER" in os.environ, lease=lease, clock=lambda: rate * time.monotonic() + self.offset
         ).connect()
 
     async def client(self) -> driftproof.Client:
         self.connecting = self.connecting or asyncio.create_task(self.connect())
         return await self.connecting
 
-    def fail_at_first(self, fail: int) -> None:
+    async def fail_at_first(self, c: dict[str, Any]) -> None:
         self.calls += 1
-        if self.calls <= fail:
+        if self.calls <= c["fail"]:
+            await asyncio.sleep(c["linger_ms"] / 1000)
             raise RuntimeError("this handler is meant to fail")
 
     async def handle_block(self, block: driftproof.Block, items: int, shift: int) -> None:
@@ -66,14 +67,19 @@ class Driver:
                 say(stored=block.name, token=block.token, next=start + await block.flush() + 1)
         await block.wait_draining()
 
-    async def handle_share(self, share: driftproof.Share, fail: int, position: bytes) -> None:
-        async for page in share.pages(position=position):
-            self.fail_at_first(fail)
-            events = [describe(e) for e in page.events]
-            say(stored=share.name, token=share.token, events=events, caught_up=page.caught_up)
+    async def handle_share(self, share: driftproof.Share, c: dict[str, Any]) -> None:
+        pages = share.pages(max_events=c["items"])
+        if c["own"]:
+            position = base64.b64decode(c["position"]) if "position" in c else None
+            pages = share.pages(position=position, max_events=c["items"])
+        async for page in pages:
+            await self.fail_at_first(c)
+            await asyncio.sleep(len(page.events) * c["event_ms"] / 1000)
+            events, missed = [describe(e) for e in page.events], [f"{m.shard} {m.before}" for m in page.missed]
+            say(stored=share.name, token=share.token, events=events, missed=missed, caught_up=page.caught_up)
 
     async def handle(self, lease: driftproof.Lease, c: dict[str, Any]) -> None:
-        self.fail_at_first(c["fail"])
+        await self.fail_at_first(c)
         items = c["items"]
         n = int(lease.cursor or b"0")
         while n < items and not lease.draining:
@@ -133,8 +139,8 @@ class Driver:
 
                 await (await self.client()).work_blocks(c["pool"], handle_block, stop=self.stop)
             case "consume":
-                client, position = await self.client(), base64.b64decode(c.get("position", ""))
-                await client.consume(c["pool"], lambda s: self.handle_share(s, c["fail"], position), stop=self.stop)
+                client = await self.client()
+                await client.consume(c["pool"], lambda s: self.handle_share(s, c), stop=self.stop)
             case "stop":
                 self.stop.set()
         return {}

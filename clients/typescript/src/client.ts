@@ -45,7 +45,7 @@ export class Client implements AsyncDisposable {
     try {
       await findCluster(doors, settings);
     } catch (error) {
-      doors.close();
+      doors.watch.close();
       throw error;
     }
     return new Client(settings, doors);
@@ -53,7 +53,7 @@ export class Client implements AsyncDisposable {
 
   /** The id of the cluster. The client never talks to another. */
   get cluster(): string {
-    return this.#doors.cluster;
+    return this.#doors.directory.cluster;
   }
 
   /**
@@ -155,7 +155,7 @@ export class Client implements AsyncDisposable {
     try {
       await shutDown(this.#sessions, this.#settings.leaseMs, Promise.allSettled(workers.map(({ done }) => done)));
     } finally {
-      this.#doors.close();
+      this.#doors.watch.close();
     }
   }
 }

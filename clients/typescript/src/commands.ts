@@ -1,5 +1,5 @@
 import { SHARDS_PER_CALL } from "./checks.js";
-import type { Request } from "./doors.js";
+import type { Request } from "./door.js";
 import type { DriftproofError } from "./errors.js";
 import type { Session, SessionUpdate } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Grant } from "./grant.js";

@@ -4,6 +4,8 @@ import {
   type ClientSessionRequestOptions,
   connect,
   constants,
+  type IncomingHttpHeaders,
+  type IncomingHttpStatusHeader,
   type OutgoingHttpHeaders,
   type SecureClientSessionOptions,
 } from "node:http2";
@@ -16,7 +18,9 @@ export type Service = Client<typeof Driftproof>;
 
 // HTTP/2's default of 64 KiB would make a page of events cost 16 round trips.
 const RECEIVE_WINDOW = 8 << 20;
-const LONGEST_SILENCE_MS = 10_000;
+// A connection that brings no byte for this long is pinged, and after as long again it is closed. A slow one is kept.
+const QUIET_MS = 5000;
+const HANDSHAKE_LIMIT_MS = 20_000;
 const IDLE_MS = 60_000;
 
 /**
@@ -30,7 +34,6 @@ export class Connection {
   /** Those that a door is closing stay until their calls end. */
   readonly #links = new Set<Link>();
   #current: Link | undefined;
-  #silentSince: number | undefined;
 
   constructor(addr: string, settings: Settings) {
     this.authority = new URL(`${settings.tls ? "https" : "http"}://${addr}`).origin;
@@ -52,25 +55,29 @@ export class Connection {
     headers: OutgoingHttpHeaders,
     options: ClientSessionRequestOptions,
   ): Promise<ClientHttp2Stream> {
-    const now = performance.now();
-    if (now - (this.#silentSince ?? now) > LONGEST_SILENCE_MS) this.close();
-    this.#silentSince ??= now;
     if (!this.#current?.usable) {
       const link = new Link(this.authority, this.#options, () => this.#links.delete(link));
       this.#links.add(link);
       this.#current = link;
     }
-    const stream = await this.#current.request({ ...headers, ":method": method, ":path": path }, options);
-    return stream.once("response", () => this.notifyResponseByteRead());
+    return this.#current.request({ ...headers, ":method": method, ":path": path }, options);
   }
 
-  notifyResponseByteRead(): void {
-    this.#silentSince = undefined;
+  /** Connect asks for this. A link counts its own bytes. */
+  notifyResponseByteRead(): void {}
+
+  /** Makes a plain GET, and returns the response's headers. */
+  async get(path: string): Promise<IncomingHttpHeaders & IncomingHttpStatusHeader> {
+    const stream = await this.request("GET", path, {}, {});
+    return new Promise((resolve, reject) => {
+      stream.once("response", resolve).once("error", reject).resume();
+      stream.once("close", () => reject(new Error("the connection was closed")));
+    });
   }
 
   close(): void {
     for (const link of this.#links) link.destroy();
-    this.#current = this.#silentSince = undefined;
+    this.#current = undefined;
   }
 }
 
@@ -83,13 +90,18 @@ class Link {
   readonly #connected: Promise<void>;
   #streams = 0;
   #idle: NodeJS.Timeout | undefined;
+  /** The end of the handshake's time, and then the look for silence. */
+  #watchdog = setTimeout(() => this.destroy(), HANDSHAKE_LIMIT_MS).unref();
 
   constructor(authority: string, options: SecureClientSessionOptions, onClose: () => void) {
     const session = connect(authority, options);
     this.#session = session;
     this.#connected = new Promise((resolve, reject) => {
       session.once("connect", () => {
-        if (!session.destroyed) session.setLocalWindowSize(RECEIVE_WINDOW);
+        if (!session.destroyed) {
+          session.setLocalWindowSize(RECEIVE_WINDOW);
+          this.#watchForSilence();
+        }
         resolve();
       });
       session.on("error", reject); // once it is connected, each call learns of an error from its stream
@@ -100,8 +112,24 @@ class Link {
     });
     session.once("close", () => {
       clearTimeout(this.#idle);
+      clearTimeout(this.#watchdog);
       onClose();
     });
+  }
+
+  #watchForSilence(): void {
+    const session = this.#session;
+    let bytes = 0;
+    let pinged = false;
+    clearTimeout(this.#watchdog);
+    this.#watchdog = setInterval(() => {
+      if (session.destroyed) return;
+      const quiet = this.#streams > 0 && session.socket.bytesRead === bytes;
+      bytes = session.socket.bytesRead;
+      if (quiet && pinged) this.destroy();
+      else if (quiet) session.ping(() => {});
+      pinged = quiet;
+    }, QUIET_MS).unref();
   }
 
   get usable(): boolean {

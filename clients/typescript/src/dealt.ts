@@ -1,4 +1,4 @@
-import type { Data } from "./checks.js";
+import { checkInteger, type Data } from "./checks.js";
 import type { Doors } from "./doors.js";
 import type { Grant } from "./grant.js";
 import { type FeedPage, feed } from "./reads.js";
@@ -98,8 +98,13 @@ export class Block extends Dealt {
 }
 
 export interface PageOptions {
-  /** Replaces the saved position, for a consumer that stores each page's in one transaction with the page's effects. */
-  position?: Uint8Array | undefined;
+  /**
+   * Replaces the saved position, for a consumer that stores each page's in one transaction with the page's effects.
+   * If the property is there, and is empty, null or undefined, the share starts at its beginning.
+   */
+  position?: Uint8Array | null | undefined;
+  /** The most events in a page. By default the service sizes pages to the consumer's pace. */
+  maxEvents?: number | undefined;
   /** Is as for a feed. */
   skipTrimmed?: boolean | undefined;
 }
@@ -123,17 +128,19 @@ export class Share extends Dealt {
   /**
    * Yields the share's events, page by page, until it is draining. When the loop's body has finished with a page,
    * the page's position is saved under the token. If the body breaks, returns or throws, it is not.
-   * A page is empty only if it brings the news that the share has caught up.
+   * A page begins only while the share is held. It is empty only if it brings the news that the share has caught up.
    */
-  async *pages({ position, skipTrimmed }: PageOptions = {}): AsyncGenerator<FeedPage, void> {
-    const start = position?.length ? position : this.#saved;
-    const options = { position: start, skipTrimmed, follow: true, signal: this.signal };
-    const pages = feed(this.#doors, options, { group: this.#group, part: this.index });
+  async *pages(options: PageOptions = {}): AsyncGenerator<FeedPage, void> {
+    const position = "position" in options ? (options.position ?? undefined) : this.#saved;
+    const limit = checkInteger("maxEvents", options.maxEvents ?? 0, 0, 2 ** 32 - 1);
+    const feedOptions = { position, skipTrimmed: options.skipTrimmed, follow: true, signal: this.signal };
+    const pages = feed(this.#doors, feedOptions, { group: this.#group, part: this.index, limit });
     let caughtUp = false; // as the caller was last told
     while (!this.draining) {
       const next = await pages.next().catch((error: unknown) => {
         if (!this.draining) throw error;
       });
+      await this.#grant.untilHeld(); // another consumer may have the share by now
       if (this.draining || !next || next.done) return;
       const cursor = Buffer.from(next.value.position); // the caller owns the page's copy
       const page: FeedPage = next.value;

@@ -1,26 +1,32 @@
-import { type Doors, type Request, serversOf } from "./doors.js";
+import { serversOf } from "./directory.js";
+import { Door, type Request } from "./door.js";
+import type { Doors } from "./doors.js";
 import { DriftproofError, messageOf } from "./errors.js";
 import type { ClusterStatus } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Settings } from "./settings.js";
 import { jitter, onAbort, pause, sharedController } from "./waiting.js";
 
-const IDENTIFY_MS = 5000;
+const IDENTIFY_LIMIT_MS = 10_000;
+const LONGEST_IDENTIFY_PAUSE_MS = 2000;
 const DISCOVER_EVERY_MS = 30_000;
 
-const status: Request<ClusterStatus> = (service, options) => service.status({}, options);
+const status: Request<ClusterStatus> = (service, options) => service.status({ doorsOnly: true }, options);
 
 /** Pins the cluster, checks the key and learns the doors. */
 export async function findCluster(doors: Doors, settings: Settings): Promise<void> {
   const timeout = sharedController();
   const { signal } = timeout;
   const timer = setTimeout(() => {
-    const message = `no door answered within ${settings.connectTimeoutMs} ms: ${doors.obstacle}`;
+    const message = `no door answered within ${settings.connectTimeoutMs} ms: ${doors.watch.obstacle}`;
     timeout.abort(new DriftproofError("unavailable", message));
   }, settings.connectTimeoutMs);
   try {
-    while (!doors.cluster) await identify(doors, settings, signal);
-    const reply = await doors.call(status, { signal });
-    if (settings.discover) doors.learn(reply);
+    for (let pauseMs = 200; !doors.directory.cluster; pauseMs = Math.min(2 * pauseMs, LONGEST_IDENTIFY_PAUSE_MS)) {
+      await identify(doors, settings, signal);
+      if (!doors.directory.cluster) await pause(jitter(pauseMs), signal);
+    }
+    doors.directory.learn(await doors.call(status, { signal }));
+    await doors.watch.preferGateway();
   } finally {
     clearTimeout(timer);
   }
@@ -30,7 +36,9 @@ export async function findCluster(doors: Doors, settings: Settings): Promise<voi
 export function keepDiscovering(doors: Doors, signal: AbortSignal): void {
   const refresh = async () => {
     try {
-      doors.learn(await doors.ask(doors.current, status, IDENTIFY_MS, { signal }));
+      const door = await doors.watch.door(signal);
+      doors.directory.learn(await door.ask(status, { signal, outlastMs: IDENTIFY_LIMIT_MS }));
+      await doors.watch.preferGateway();
     } catch {
       // The program's own calls report what is wrong.
     }
@@ -40,39 +48,42 @@ export function keepDiscovering(doors: Doors, signal: AbortSignal): void {
 }
 
 /** Finds the cluster that the addresses mean, if enough of them answer. Another may have taken one of them. */
-async function identify(doors: Doors, { addrs, tls }: Settings, signal: AbortSignal): Promise<void> {
+async function identify({ directory, watch }: Doors, { addrs, tls }: Settings, signal: AbortSignal): Promise<void> {
   const owned = new Map<string, Set<string>>();
   const polls = sharedController();
   let refusal: DriftproofError | undefined;
   let serverHeard = false;
 
-  const poll = async (door: string) => {
+  const poll = async (addr: string) => {
+    const door = new Door(addr, directory);
     try {
-      const reply = await doors.ask(door, status, IDENTIFY_MS, { signal: polls.signal });
-      const known = [door, ...serversOf(reply), ...reply.gateways, ...(owned.get(reply.cluster) ?? [])];
-      const own = new Set(addrs.filter((addr) => known.includes(addr)));
+      const reply = await door.ask(status, { signal: polls.signal, outlastMs: IDENTIFY_LIMIT_MS });
+      const known = [addr, ...serversOf(reply), ...reply.gateways, ...(owned.get(reply.cluster) ?? [])];
+      const own = new Set(addrs.filter((seed) => known.includes(seed)));
       owned.set(reply.cluster, own);
-      serverHeard ||= serversOf(reply).includes(door);
-      if (!doors.cluster && 2 * own.size > addrs.length) {
-        doors.cluster = reply.cluster;
-        doors.current = door;
+      serverHeard ||= serversOf(reply).includes(addr);
+      if (!directory.cluster && 2 * own.size > addrs.length) {
+        directory.cluster = reply.cluster;
+        watch.adopt(door);
         polls.abort();
+        return;
       }
     } catch (error) {
       if (error instanceof DriftproofError) refusal ??= error;
-      else if (!polls.signal.aborted) doors.obstacle = `${door}: ${messageOf(error)}`;
+      else if (!polls.signal.aborted) watch.obstacle = `${addr}: ${messageOf(error)}`;
     }
+    door.leave();
   };
   const stop = onAbort(signal, () => polls.abort());
   await Promise.all(addrs.map(poll));
   stop();
   signal.throwIfAborted();
-  if (doors.cluster) return;
+  if (directory.cluster) return;
 
   for (const [cluster, own] of owned) {
     // A server that knows few of the addresses is probably a stranger, unless TLS vouches for it.
     if (owned.size === 1 && !refusal && (2 * own.size === addrs.length || tls || !serverHeard)) {
-      doors.cluster = cluster;
+      directory.cluster = cluster;
       return;
     }
   }
@@ -82,5 +93,4 @@ async function identify(doors: Doors, { addrs, tls }: Settings, signal: AbortSig
     throw new DriftproofError("wrong_cluster", message);
   }
   if (refusal) throw refusal;
-  await pause(200, signal);
 }

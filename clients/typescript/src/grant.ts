@@ -85,6 +85,12 @@ export class Grant implements Lease {
     while (!this.draining) await this.#changed.wait();
   }
 
+  /** Waits until the lease is held, or else draining. */
+  async untilHeld(): Promise<void> {
+    while (!this.held && !this.draining)
+      await Promise.race([this.#holder.pipeline.writable.wait(), this.#changed.wait()]);
+  }
+
   async send(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
     const seq = this.add(events, options?.cursor);
     const room = this.room();

@@ -1,10 +1,14 @@
 import { setImmediate } from "node:timers/promises";
-import { type Doors, FIRST_PATIENCE_MS, LONGEST_PATIENCE_MS, LONGEST_PAUSE_MS } from "./doors.js";
+import type { CallOptions } from "@connectrpc/connect";
+import type { Service } from "./connection.js";
+import type { Door } from "./door.js";
+import { type Doors, FIRST_PAUSE_MS, LONGEST_PAUSE_MS } from "./doors.js";
 import { type DriftproofError, fromService, isTemporary, NoAnswerError } from "./errors.js";
 import { type AppendManyResponse, Code, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Append, Batch, Outbox } from "./outbox.js";
 import type { Term } from "./term.js";
 import { Condition, jitter, onAbort, pause } from "./waiting.js";
+import type { Watch } from "./watch.js";
 import { Window } from "./window.js";
 
 // A request takes batches until it has this much. One more of the largest size keeps it within the door's 7 MiB.
@@ -13,7 +17,6 @@ const REQUEST_BATCHES = 2048;
 const REQUESTS_IN_FLIGHT = 4;
 // The door would end the stream after a minute.
 const IDLE_MS = 30_000;
-const FIRST_PAUSE_MS = 8;
 const STOPPED_SET_PAUSE_MS = 500;
 
 /** The batches of one request. */
@@ -24,7 +27,7 @@ export class Pipeline {
   readonly writable = new Condition();
   readonly window = new Window();
   readonly #sendable = new Condition();
-  readonly #doors: Doors;
+  readonly #watch: Watch;
   readonly #term: Term;
   readonly #failed: (outbox: Outbox, error: DriftproofError) => void;
   /** The outboxes that have appends pending. */
@@ -36,10 +39,11 @@ export class Pipeline {
   /** A batch was pushed back, so what follows it would be out of order. */
   #stalled = false;
   #pauseMs = FIRST_PAUSE_MS;
-  #patienceMs = FIRST_PATIENCE_MS;
+  /** When the wait for the latest reply began. */
+  #waitingSince = 0;
 
   constructor(doors: Doors, term: Term, failed: (outbox: Outbox, error: DriftproofError) => void) {
-    this.#doors = doors;
+    this.#watch = doors.watch;
     this.#term = term;
     this.#failed = failed;
   }
@@ -74,13 +78,16 @@ export class Pipeline {
   async run(session: Session, signal: AbortSignal): Promise<void> {
     onAbort(signal, () => this.resume());
     while (await this.#gather(signal, [])) {
-      const door = this.#doors.current;
+      const door = await this.#watch.door(signal);
+      if (this.#ready.size === 0 || this.#term.remaining() === 0) continue; // that may have taken long
       try {
-        await this.#stream(door, session, signal);
-        if (this.#stalled && this.#pauseMs === LONGEST_PAUSE_MS) this.#doors.leave(door, "it pushes appends back");
+        await door.ask((service, options) => this.#stream(door, session, service, options), {
+          signal,
+          traffic: "appends",
+        });
       } catch (error) {
         if (!(error instanceof NoAnswerError)) throw error;
-        this.#doors.leave(door, error.message);
+        this.#watch.failed(door, "appends", this.#waitingSince);
       }
       this.#stalled = false;
       for (const outbox of this.#active) {
@@ -104,23 +111,25 @@ export class Pipeline {
     return !signal.aborted;
   }
 
-  /** Returns when nothing is in flight, and the stream is either idle or stalled. */
-  async #stream(door: string, session: Session, ended: AbortSignal): Promise<void> {
-    const service = this.#doors.service(door, "appends");
+  /** Returns once the stream has been idle for long. If it is stalled, it throws once nothing is in flight. */
+  async #stream(door: Door, session: Session, service: Service, options: CallOptions): Promise<void> {
     const flights: Flight[] = [];
     const stop = new AbortController();
     const { signal } = stop;
-    let timer: NodeJS.Timeout | undefined;
-    const restartTimer = () => {
-      clearTimeout(timer);
-      timer = setTimeout(() => stop.abort(), flights.length > 0 ? this.#patienceMs : IDLE_MS);
+    let idle: NodeJS.Timeout | undefined;
+    let ended: ((answered: boolean) => void) | undefined;
+    const beginWait = () => {
+      clearTimeout(idle);
+      if (flights.length === 0) idle = setTimeout(() => stop.abort(), IDLE_MS);
+      ended = flights.length > 0 ? this.#watch.expect(door) : undefined;
+      if (!this.#stalled) this.#waitingSince = performance.now();
     };
     const take = () => {
       const flight = this.#take();
-      if (flights.push(flight) === 1) restartTimer();
+      if (flights.push(flight) === 1) beginWait();
       return { session, batches: flight.map(({ outbox, batch }) => outbox.coded(batch)) };
     };
-    // The first request is taken now, so that the timer also covers making the connection.
+    // The first request is taken now, so that the wait also covers making the connection.
     const first = take();
     const gather = () => this.#gather(signal, flights);
     const requests = async function* () {
@@ -128,26 +137,30 @@ export class Pipeline {
       while ((await gather()) && !signal.aborted) yield take();
     };
 
-    const stopListening = onAbort(ended, () => stop.abort());
+    onAbort(options.signal, () => stop.abort());
     try {
-      for await (const reply of service.appendStream(requests(), { signal, headers: this.#doors.headers() })) {
+      for await (const reply of service.appendStream(requests(), { headers: options.headers ?? {}, signal })) {
+        door.answers++;
         this.#answer(flights.shift() ?? [], reply);
-        if (this.#stalled && flights.length === 0) return;
-        restartTimer();
+        ended?.(true);
+        beginWait();
+        if (!this.#stalled) {
+          this.#pauseMs = FIRST_PAUSE_MS;
+          this.#watch.succeeded(door, "appends");
+        } else if (flights.length === 0) {
+          throw new NoAnswerError("it pushes appends back");
+        }
         this.resume();
       }
+      throw new NoAnswerError("it ended the stream");
     } catch (failure) {
-      if (!signal.aborted) throw this.#doors.verdict(door, failure);
-      if (ended.aborted || flights.length === 0) return;
-      this.#patienceMs = Math.min(2 * this.#patienceMs, LONGEST_PATIENCE_MS);
-      throw new NoAnswerError("appends had no answer in time");
+      if (!signal.aborted || flights.length > 0) throw failure;
     } finally {
-      clearTimeout(timer);
-      stopListening();
+      clearTimeout(idle);
+      ended?.(false);
       stop.abort();
       this.#sendable.notify();
     }
-    throw new NoAnswerError("it ended the stream");
   }
 
   #take(): Flight {
@@ -186,9 +199,6 @@ export class Pipeline {
         this.#stalled = true;
       }
     }
-    if (this.#stalled) return;
-    this.#pauseMs = FIRST_PAUSE_MS;
-    this.#patienceMs = FIRST_PATIENCE_MS;
   }
 
   #park(outbox: Outbox): void {

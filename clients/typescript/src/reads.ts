@@ -36,7 +36,10 @@ export interface ReadOptions extends Abortable {
 }
 
 export interface FeedOptions extends Abortable {
-  /** Take only the streams whose names start with this. */
+  /**
+   * Take only the streams under this prefix. "scans" covers "scans" and "scans/7", but not "scans-hr". One that does
+   * not end in a letter or digit, such as "dock-", covers every name that starts with it, and so does "scans*".
+   */
   prefix?: string | undefined;
   /** Resume after an earlier page of a feed with the same prefix and share. */
   position?: Uint8Array | undefined;
@@ -44,6 +47,8 @@ export interface FeedOptions extends Abortable {
   fromNow?: boolean | undefined;
   /** Take part `index`, from 0, of the streams, which are split into `of` parts. */
   share?: { index: number; of: number } | undefined;
+  /** Shares whose positions have format version 1 need this, and then all of the feed's shares must have it. */
+  blockSplit?: boolean | undefined;
   /** Wait for new events once the feed has caught up. */
   follow?: boolean | undefined;
   /** List events that were deleted before the feed reached them in `missed`, instead of throwing TrimmedError. */
@@ -120,10 +125,11 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
 export async function* feed(
   doors: Doors,
   options: FeedOptions,
-  ofGroup?: { group: string; part: number },
+  ofGroup?: { group: string; part: number; limit: number },
 ): AsyncGenerator<FeedPage, void> {
   const { signal, prefix = "", share = { index: 0, of: 1 }, follow } = options;
   const skipTrimmed = Boolean(options.skipTrimmed);
+  const blockSplit = Boolean(options.blockSplit);
   if (prefix !== "") checkName(prefix);
   const parts = checkInteger("the number of shares", share.of, 1, 2 ** 32 - 1);
   const part = checkInteger("the index of a share", share.index, 0, parts - 1);
@@ -132,7 +138,7 @@ export async function* feed(
 
   for (let waitMs = 0; ; ) {
     const fromNow = Boolean(options.fromNow) && position.length === 0;
-    const request = { ...(ofGroup ?? { prefix, fromNow, part, parts }), position, skipTrimmed, waitMs };
+    const request = { ...(ofGroup ?? { prefix, fromNow, part, parts, blockSplit }), position, skipTrimmed, waitMs };
     const page = await doors.call((service, call) => service.feed(request, call), { signal, waitMs, traffic: "reads" });
     position = Buffer.from(page.position);
     yield {

@@ -1,16 +1,15 @@
 import { randomBytes } from "node:crypto";
 import { setImmediate } from "node:timers/promises";
 import { requestFor } from "./commands.js";
-import { type Doors, POLL_MS, type Request } from "./doors.js";
+import type { Door, Request } from "./door.js";
+import { type Doors, FIRST_PAUSE_MS, LONGEST_PAUSE_MS, POLL_MS } from "./doors.js";
 import { closed, DriftproofError, messageOf, NoAnswerError, SessionEndedError } from "./errors.js";
 import type { Session as Id, SessionUpdate } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Grant } from "./grant.js";
 import { Holdings } from "./holdings.js";
 import type { Settings } from "./settings.js";
 import { type Sending, Term } from "./term.js";
-import { onAbort, pause, sharedController, within } from "./waiting.js";
-
-const RENEWALS_IN_FLIGHT = 8;
+import { jitter, onAbort, pause, sharedController } from "./waiting.js";
 
 /** A session, which leases hang on. It follows the rules for a client in docs/http-api.md. */
 export class Session {
@@ -88,39 +87,53 @@ export class Session {
     this.#start(this.holdings.pipeline.run(session, this.#stop.signal));
   }
 
-  /** Each try has a new number, so that its confirmation counts from its own sending. */
+  /**
+   * Renews every third of the lease, however late the answers are. Only a failure or a move brings one forward.
+   * Each try has a new number, so that its confirmation counts from its own sending.
+   */
   async #keepRenewing(session: Id, openedAt: number): Promise<void> {
-    const { leaseMs } = this.#settings;
-    const retryMs = Math.min(leaseMs / 6, 1000);
-    for (let number = 1n; !this.error; number++) {
-      const door = this.#doors.current;
-      const began = performance.now();
-      const attempt = this.#start(this.#renew(session, door, number, openedAt, RENEWALS_IN_FLIGHT * retryMs));
-      if (!(await within(retryMs, attempt))) {
-        this.#doors.leave(door, "a renewal is overdue");
-      } else if (this.#heard < number || this.term.remaining() === 0) {
-        await pause(retryMs / 8, this.#stop.signal);
-      } else if (!this.error) {
+    const periodMs = this.#settings.leaseMs / 3;
+    for (let number = 1n, pauseMs = FIRST_PAUSE_MS; !this.error; number++) {
+      const door = await this.#doors.watch.door(this.#stop.signal);
+      const due = performance.now() + periodMs;
+      const attempt = new AbortController();
+      this.#start(this.#renew(session, door, number, openedAt)).then(() => attempt.abort());
+      await pause(periodMs, attempt.signal, door.left);
+      if (!attempt.signal.aborted) continue;
+      if (this.#heard >= number && this.term.remaining() > 0) {
+        pauseMs = FIRST_PAUSE_MS;
         this.#renewNow = new AbortController();
-        const dueInMs = Math.min(began + leaseMs / 3 - performance.now(), this.term.remaining() / 2);
-        await pause(dueInMs, this.#renewNow.signal);
+        const dueInMs = Math.min(due - performance.now(), this.term.remaining() / 2);
+        await pause(dueInMs, this.#renewNow.signal, this.#stop.signal);
+      } else {
+        await pause(jitter(pauseMs), this.#stop.signal);
+        pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS, periodMs / 2);
       }
     }
   }
 
-  async #renew(session: Id, door: string, number: bigint, openedAt: number, timeoutMs: number): Promise<void> {
+  /** A renewal outlasts a move to another door, since a service that is slow would never answer it otherwise. */
+  async #renew(session: Id, door: Door, number: bigint, openedAt: number): Promise<void> {
+    const { leaseMs } = this.#settings;
+    const { watch } = this.#doors;
     const sent = this.term.sending();
     const clockMs = BigInt(Math.max(Math.round(sent.at - openedAt), 0));
     const request = { session, number, heard: this.#heard, have: this.#have, clockMs };
+    const complain = () => {
+      if (this.#heard < number) watch.stuck(door, "renewals");
+    };
+    const timer = setTimeout(complain, leaseMs / 4 + watch.patienceMs);
     try {
-      const update = await this.#doors.ask(door, (service, options) => service.renew(request, options), timeoutMs, {
+      const update = await this.#doors.ask(door, (service, options) => service.renew(request, options), {
         signal: this.#stop.signal,
+        outlastMs: leaseMs,
       });
       if (number > this.#heard) this.#heard = number;
-      await this.#confirm(session, sent, update, performance.now() + timeoutMs);
+      await this.#confirm(session, sent, update, performance.now() + leaseMs);
     } catch (error) {
       if (!(error instanceof NoAnswerError)) throw error;
-      this.#doors.leave(door, error.message);
+    } finally {
+      clearTimeout(timer);
     }
   }
 
@@ -183,7 +196,6 @@ export class Session {
     if (this.error) return;
     this.error = error;
     this.#stop.abort(error);
-    this.#renewNow.abort();
     this.holdings.end(error, error.code === "closed" || error instanceof SessionEndedError);
   }
 }

@@ -41,17 +41,17 @@ export function unlessAborted<T>(promise: Promise<T>, signal: AbortSignal | unde
   });
 }
 
-/** Resolves after the time, or as soon as the signal is aborted. */
-export function pause(ms: number, signal?: AbortSignal): Promise<void> {
-  if (signal?.aborted) return Promise.resolve();
+/** Resolves after the time, or as soon as one of the signals is aborted. */
+export function pause(ms: number, ...signals: (AbortSignal | undefined)[]): Promise<void> {
+  if (signals.some((signal) => signal?.aborted)) return Promise.resolve();
   return new Promise((resolve) => {
     const end = () => {
       clearTimeout(timer);
-      stop();
+      for (const stopListening of listeners) stopListening();
       resolve();
     };
     const timer = setTimeout(end, Math.max(ms, 0));
-    const stop = onAbort(signal, end);
+    const listeners = signals.map((signal) => onAbort(signal, end));
   });
 }
 

@@ -5,7 +5,7 @@ import type { Grant } from "./grant.js";
 import type { Lease } from "./lease.js";
 import { Session, shutDown } from "./session.js";
 import type { Settings } from "./settings.js";
-import { jitter, pause } from "./waiting.js";
+import { jitter, pause, within } from "./waiting.js";
 
 /** Works on one shard. It should return soon after its lease is draining. */
 export type Handler = (lease: Lease) => Promise<unknown>;
@@ -74,8 +74,24 @@ export class Worker {
     // It leaves before any release, so that no shard that is handed on comes back.
     session.holdings.commands.open("leave", pool).takes = takes;
     for (const grant of session.holdings.grants()) grant.drain();
-    await shutDown(sessions, this.#settings.leaseMs, Promise.all(this.#running));
+    await shutDown(sessions, this.#settings.leaseMs, this.#awaitHandlers(session));
     if (session.error && session.error.code !== "closed" && session.error.code !== "lost") throw session.error;
+  }
+
+  /** A handler that is stuck gives up its shard after a lease time, as it would after a recall. */
+  async #awaitHandlers(session: Session): Promise<void> {
+    const { leaseMs, logger } = this.#settings;
+    const returned = Promise.all(this.#running);
+    await within(leaseMs, returned);
+    for (const grant of session.holdings.grants().filter(({ live }) => live)) {
+      const { shard, token } = grant;
+      logger.warn("driftproof: a handler has not returned within a lease time, so its shard is released", {
+        shard,
+        token,
+      });
+      grant.startRelease();
+    }
+    await returned;
   }
 
   #start(grant: Grant): void {

@@ -14,6 +14,8 @@ interface Command {
   from?: number;
   prefix?: string;
   position?: string;
+  own: boolean;
+  event_ms: number;
   step_ms: number;
   pool: string;
   items: number;
@@ -34,9 +36,9 @@ function say(fields: object): void {
 }
 
 function connect(): Promise<Client> {
-  const { DRIVER_LEASE_MS, DRIVER_CLOCK_RATE = "1" } = process.env;
+  const { DRIVER_LEASE_MS, DRIVER_CLOCK_RATE = "1", DRIVER_DISCOVER } = process.env;
   const clock = () => Number(DRIVER_CLOCK_RATE) * performance.now() + offset;
-  connecting ??= Client.connect({ discover: false, leaseMs: Number(DRIVER_LEASE_MS), clock });
+  connecting ??= Client.connect({ discover: Boolean(DRIVER_DISCOVER), leaseMs: Number(DRIVER_LEASE_MS), clock });
   return connecting;
 }
 
@@ -47,7 +49,10 @@ function leaseOf({ shard }: Command): Lease {
 }
 
 async function handle(lease: Lease, { items, fail = 0, linger_ms }: Command): Promise<void> {
-  if (++calls <= fail) throw new Error("this handler is meant to fail");
+  if (++calls <= fail) {
+    await setTimeout(linger_ms);
+    throw new Error("this handler is meant to fail");
+  }
   for (let n = Number(lease.cursor.toString()) + 1; n <= items && !lease.draining; n++) {
     await lease.send(`scan ${n}`, { cursor: String(n) });
     if (n % 10 === 0 || n === items) say({ stored: lease.shard, token: lease.token, next: await lease.flush() });
@@ -70,11 +75,14 @@ async function handleBlock(block: Block, { items, shift }: Command): Promise<voi
   await block.untilDraining();
 }
 
-async function handleShare(share: Share, { fail = 0, position = "" }: Command): Promise<void> {
-  for await (const page of share.pages({ position: Buffer.from(position, "base64") })) {
+async function handleShare(share: Share, { fail = 0, own, position, items, event_ms }: Command): Promise<void> {
+  const from = own && { position: position === undefined ? undefined : Buffer.from(position, "base64") };
+  for await (const page of share.pages({ maxEvents: items, ...from })) {
     if (++calls <= fail) throw new Error("this handler is meant to fail");
+    if (event_ms > 0) await setTimeout(page.events.length * event_ms);
     const events = page.events.map((e) => `${e.shard} ${e.seq} ${e.data}`);
-    say({ stored: share.name, token: share.token, events, caught_up: page.caughtUp });
+    const missed = page.missed.map((m) => `${m.shard} ${m.before}`);
+    say({ stored: share.name, token: share.token, events, missed, caught_up: page.caughtUp });
   }
 }
 

@@ -62,7 +62,7 @@ class Client:
         self._settings = SessionSettings(lease, worker or f"{socket.gethostname()}:{os.getpid()}", clock)
         check_name(self._settings.worker)
         access = Access.resolve(os.environ if use_env else {}, addrs, key, ca_file, tls, allow_cleartext_key, cluster)
-        self._all_doors, self._connect_timeout = Doors(access, discover), connect_timeout
+        self._all_doors, self._connect_timeout = Doors(access, discover, lease), connect_timeout
         self._connected, self._closing = False, asyncio.Event()
         self._sessions: list[Session] = []  # for named leases, the newest last
         self._workers: set[asyncio.Task[None]] = set()
@@ -201,12 +201,17 @@ class Client:
         shares: int = 1,
         follow: bool = False,
         skip_trimmed: bool = False,
+        block_split: bool = False,
     ) -> AsyncIterator[FeedPage]:
-        """Yield the events of all streams whose names start with `prefix`, page by page.
+        """Yield the events of all streams under `prefix`, page by page.
 
         It resumes after `position`, or else starts at the oldest event, or with `from_now` at the newest. It takes
         part `share`, from 0, of `shares` parts of the streams. Events that were deleted before the feed reached
         them raise TrimmedError, or with `skip_trimmed` are listed in `FeedPage.missed`.
+
+        The prefix "scans" covers "scans" and "scans/7", but not "scans-hr". One that does not end in a letter or
+        digit, such as "dock-", covers every name that starts with it, and so does "scans*". Shares whose positions
+        have format version 1 need `block_split`, and then all of the feed's shares must have it.
         """
         if prefix:
             check_name(prefix)
@@ -219,6 +224,7 @@ class Client:
             part=share,
             parts=shares,
             skip_trimmed=skip_trimmed,
+            block_split=block_split,
         )
         return _reads.feed(self._doors, request, follow)
 

@@ -2,9 +2,11 @@
 
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager
+from types import EllipsisType
 
 from . import _reads
 from ._doors import Doors
+from ._errors import InvalidError
 from ._lease import Lease
 from ._reads import FeedPage
 from .v1 import driftproof_pb2 as pb
@@ -96,22 +98,33 @@ class Share(_Dealt):
         super().__init__(lease)
         self._doors, self._group, self._saved = doors, group, lease.cursor
 
-    async def pages(self, *, position: bytes | None = None, skip_trimmed: bool = False) -> AsyncIterator[FeedPage]:
-        """Yield the share's events, page by page, until it is draining.
+    async def pages(
+        self, *, position: bytes | EllipsisType | None = ..., skip_trimmed: bool = False, max_events: int = 0
+    ) -> AsyncIterator[FeedPage]:
+        """Yield the share's events, page by page, until it is draining. A page begins only while the share is held.
 
         When the loop's body has finished with a page, the page's position is saved under the token. If the body
-        breaks or raises, it is not. A `position` replaces the saved one, for a consumer that stores each page's
-        position in one transaction with the page's effects. `skip_trimmed` is as for a feed.
-        A page is empty only if it brings the news that the share has caught up.
+        breaks or raises, it is not. A page is empty only if it brings the news that the share has caught up.
+
+        Args:
+            position: Replaces the saved one, for a consumer that stores each page's position in one transaction
+                with the page's effects. If it is None or empty, the share starts at its beginning.
+            skip_trimmed: As for a feed.
+            max_events: The most events in a page. By default the service sizes pages to the consumer's pace.
         """
+        if not 0 <= max_events < 1 << 32:
+            raise InvalidError(f"a page cannot have at most {max_events} events")
+        start = self._saved if position is ... else position
         request = pb.FeedRequest(
-            group=self._group, part=self.index, position=position or self._saved, skip_trimmed=skip_trimmed
+            group=self._group, part=self.index, position=start, skip_trimmed=skip_trimmed, limit=max_events
         )
         feed = _reads.feed(self._doors, request, follow=True)
         caught_up = False  # as the caller was last told
         while not self.draining:
             async with self.until_draining():
                 page = await anext(feed)
+                while not self.held:  # another consumer may have the share by now
+                    await self._lease._session.pipeline.writable.wait()
             if self._lease.draining:
                 return
             if page.events or page.missed or (page.caught_up and not caught_up):

@@ -5,10 +5,11 @@ import random
 from collections import deque
 from collections.abc import Callable
 
-from ._doors import FIRST_PATIENCE, LONGEST_PATIENCE, AppendStream, Doors, NoAnswerError
+from ._door import AppendStream, Door, NoAnswerError
+from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
 from ._errors import DriftproofError, exception_for
 from ._outbox import Batch, Outbox
-from ._tasks import Signal, Slice, wait_up_to
+from ._tasks import Signal, Slice, now, wait_up_to
 from ._term import Term
 from ._window import Window
 from .v1 import driftproof_pb2 as pb
@@ -17,7 +18,6 @@ from .v1 import driftproof_pb2 as pb
 _REQUEST_BYTES, _REQUEST_BATCHES = 512 << 10, 2048
 _REQUESTS_IN_FLIGHT = 4
 _IDLE = 30.0  # the door would end the stream after a minute
-_FIRST_PAUSE, _LONGEST_PAUSE = 0.008, 0.5
 _STOPPED_SET_PAUSE = 0.5
 
 Request = list[tuple[Outbox, Batch]]
@@ -26,14 +26,15 @@ Request = list[tuple[Outbox, Batch]]
 class Pipeline:
     def __init__(self, doors: Doors, term: Term, failed: Callable[[Outbox, DriftproofError], None]) -> None:
         self.writable, self.window, self.slice = Signal(), Window(), Slice()
-        self._doors, self._term, self._failed = doors, term, failed
+        self._watch, self._term, self._failed = doors.watch, term, failed
         self._active: set[Outbox] = set()  # those with appends pending
         self._ready: dict[Outbox, None] = {}  # those with batches to send, in turn
         self._flights: deque[Request] = deque()
         self._sendable, self._sent = Signal(), Signal()
         self._stalled = False  # a batch was pushed back, so what follows it would be out of order
         self._resting: set[Outbox] = set()  # those that a stopped set has refused, until their pause ends
-        self._pause, self._patience = _FIRST_PAUSE, FIRST_PATIENCE
+        self._pause = FIRST_PAUSE
+        self._waiting_since = 0.0  # for the latest reply
 
     def has_room(self, outbox: Outbox) -> bool:
         return self._term.remaining() > 0 and self.window.has_room(outbox)
@@ -66,19 +67,11 @@ class Pipeline:
         while True:
             while not self._ready:
                 await self._sendable.wait()
-            door = self._doors.current
-            stream = self._doors.append_stream(door)
-            writer = asyncio.create_task(self._write(stream, session))
+            door = await self._watch.door()
             try:
-                await self._read(stream)
-                if self._stalled and self._pause == _LONGEST_PAUSE:
-                    self._doors.leave(door, "it keeps pushing appends back")
-            except NoAnswerError as error:
-                self._doors.leave(door, error)
-                self._patience = min(2 * self._patience, LONGEST_PATIENCE)
-            finally:
-                writer.cancel()
-                stream.close()
+                await self._stream(door, session)
+            except NoAnswerError:
+                self._watch.failed(door, "appends", self._waiting_since)
             self._flights.clear()
             self._stalled = False
             for outbox in self._active:
@@ -86,7 +79,18 @@ class Pipeline:
                 if outbox not in self._resting:
                     self._ready[outbox] = None
             await asyncio.sleep(random.uniform(self._pause / 2, self._pause))
-            self._pause = min(2 * self._pause, _LONGEST_PAUSE)
+            self._pause = min(2 * self._pause, LONGEST_PAUSE)
+
+    async def _stream(self, door: Door, session: pb.Session) -> None:
+        self._waiting_since = now()
+        with door.append_stream() as stream:
+            writer = asyncio.create_task(self._write(stream, session))
+            try:
+                await self._read(door, stream)
+            finally:
+                writer.cancel()
+        if self._stalled:
+            raise NoAnswerError("the door pushes appends back")
 
     async def _write(self, stream: AppendStream, session: pb.Session) -> None:
         while not self._stalled:
@@ -113,14 +117,17 @@ class Pipeline:
                 self._ready[outbox] = None
         return flight
 
-    async def _read(self, stream: AppendStream) -> None:
+    async def _read(self, door: Door, stream: AppendStream) -> None:
         """Return when nothing is in flight, and the stream is either idle or stalled."""
         while True:
             if not self._flights and not self._stalled:
                 await wait_up_to(_IDLE, self._sent)
             if not self._flights:
                 return
-            reply = await stream.receive(self._patience)
+            if not self._stalled:
+                self._waiting_since = now()
+            with self._watch.expecting(door):
+                reply = await stream.receive()
             flight = self._flights.popleft()
             if reply.stored + len(reply.failures) != len(flight):
                 raise NoAnswerError("a reply does not match its request")
@@ -129,7 +136,8 @@ class Pipeline:
                 if outbox in self._active:
                     self._answer(outbox, batch, failures.get(index))
             if not self._stalled:
-                self._pause, self._patience = _FIRST_PAUSE, FIRST_PATIENCE
+                self._pause = FIRST_PAUSE
+                self._watch.succeeded(door, "appends")
             self.resume()
 
     def _answer(self, outbox: Outbox, batch: Batch, failure: pb.BatchFailure | None) -> None:

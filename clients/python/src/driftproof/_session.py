@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import random
 import secrets
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
@@ -11,7 +12,8 @@ from typing import Any, Literal
 
 from google.protobuf.message import Message
 
-from ._doors import POLL_MS, Door, Doors, NoAnswerError
+from ._door import Door, NoAnswerError
+from ._doors import FIRST_PAUSE, LONGEST_PAUSE, POLL_MS, Doors
 from ._errors import (
     BusyError,
     ClosedError,
@@ -30,7 +32,6 @@ from ._tasks import Tasks, log, wait_up_to
 from ._term import Term
 from .v1 import driftproof_pb2 as pb
 
-_RENEWALS_IN_FLIGHT = 8
 _REVOKED = "the service has ended the lease's token"
 
 Kind = Literal["acquire", "try", "release", "join", "leave"]
@@ -116,33 +117,49 @@ class Session:
             self._start(part)
 
     async def _keep_renewing(self) -> None:
-        """Each try has a new number, so that its confirmation counts from its own sending."""
-        lease, loop = self._settings.lease, asyncio.get_running_loop()
-        retry = min(lease / 6, 1.0)
-        for number in itertools.count(1):
-            door, began = self._doors.current, loop.time()
-            attempt = self._start(self._renew(door, number, _RENEWALS_IN_FLIGHT * retry))
-            await asyncio.wait([attempt], timeout=retry)
-            if not attempt.done():
-                self._doors.leave(door, "a renewal is overdue")
-            elif self._heard < number or not (remaining := self.term.remaining()):
-                await asyncio.sleep(retry / 8)
-            else:
-                await wait_up_to(min(began + lease / 3 - loop.time(), remaining / 2), self.term.lapsed)
+        """Renew every third of the lease, however late the answers are. Only a failure or a move brings one forward.
 
-    async def _renew(self, door: Door, number: int, patience: float) -> None:
+        Each try has a new number, so that its confirmation counts from its own sending.
+        """
+        period, loop, pause = self._settings.lease / 3, asyncio.get_running_loop(), FIRST_PAUSE
+        for number in itertools.count(1):
+            door = await self._doors.watch.door()
+            due = loop.time() + period
+            attempt, moved = self._start(self._renew(door, number)), asyncio.create_task(door.left.wait())
+            try:
+                await asyncio.wait([attempt, moved], timeout=period, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                moved.cancel()
+            if not attempt.done():
+                continue
+            if self._heard >= number and (remaining := self.term.remaining()):
+                pause = FIRST_PAUSE
+                await wait_up_to(min(due - loop.time(), remaining / 2), self.term.lapsed)
+            else:
+                await asyncio.sleep(random.uniform(pause / 2, pause))
+                pause = min(2 * pause, LONGEST_PAUSE, period / 2)
+
+    async def _renew(self, door: Door, number: int) -> None:
+        """A renewal outlasts a move to another door, since a service that is slow would never answer it otherwise."""
+        lease, watch = self._settings.lease, self._doors.watch
         request = pb.RenewRequest(session=self._id, number=number, heard=self._heard, have=self._have)
-        sent = self.term.sending()
+
+        def complain() -> None:
+            if self._heard < number:
+                watch.stuck(door, "Renew")
+
+        sent, timer = self.term.sending(), asyncio.get_running_loop().call_later(lease / 4 + watch.patience, complain)
         try:
-            update = await self._doors.ask(door, "Renew", request, pb.SessionUpdate, patience)
-        except NoAnswerError as error:
-            self._doors.leave(door, error)
+            update = pb.SessionUpdate.FromString(await self._doors.ask(door, "Renew", request, outlast=lease))
+        except NoAnswerError:
             return
+        finally:
+            timer.cancel()
         self._heard = max(self._heard, number)
         with contextlib.suppress(TimeoutError):  # a later renewal takes over
-            async with asyncio.timeout(patience):
+            async with asyncio.timeout(lease):
                 await self._catch_up(update)  # one of the changes may revoke a lease
-            self.term.confirm(sent, min(update.hold_ms / 1000, self._settings.lease))
+            self.term.confirm(sent, min(update.hold_ms / 1000, lease))
             self.pipeline.resume()
 
     async def _watch(self) -> None:

@@ -11,6 +11,10 @@ log = logging.getLogger("driftproof")
 _SLICE = 0.002
 
 
+def now() -> float:
+    return asyncio.get_running_loop().time()
+
+
 class Tasks:
     """Keeps background tasks alive, so that they can be awaited or cancelled together."""
 

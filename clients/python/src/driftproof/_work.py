@@ -1,6 +1,7 @@
 """Runs a handler for each shard that a pool deals."""
 
 import asyncio
+import contextlib
 import random
 import signal
 from collections.abc import Awaitable, Callable
@@ -56,7 +57,7 @@ class Worker:
                 session.leave(self._pool)  # before any release, so that no shard that is handed on comes back
                 for lease in list(session.leases.values()):
                     lease._drain()
-                await self._handlers.wait()
+                await self._await_handlers(session)
                 for each in self._sessions:
                     await each.close()
             if session.error and not isinstance(session.error, ClosedError | SessionEndedError):
@@ -65,6 +66,17 @@ class Worker:
             self._handlers.cancel()
             for each in self._sessions:
                 each.abort(LostError("the worker was cancelled"))
+
+    async def _await_handlers(self, session: Session) -> None:
+        """A handler that is stuck gives up its shard after a lease time, as it would after a recall."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._settings.lease):
+                await self._handlers.wait()
+        for lease in list(session.leases.values()):
+            if not lease._refusal:
+                log.warning("the handler of %r has not returned within a lease time, so it is released", lease.shard)
+                lease._start_release()
+        await self._handlers.wait()
 
     def _start(self, lease: Lease) -> None:
         if self.stop.is_set():

@@ -1,0 +1,59 @@
+"""What a client knows of its cluster: the id, the doors' addresses, and how to be let in."""
+
+import contextlib
+import random
+from collections.abc import Iterable
+
+from ._errors import InvalidError
+from ._settings import Access
+from .v1 import driftproof_pb2 as pb
+
+_GATEWAYS_IN_A_ROUND = 3
+
+
+def _shuffled(addrs: Iterable[str]) -> list[str]:
+    listed = list(addrs)
+    return random.sample(listed, len(listed))
+
+
+class Directory:
+    def __init__(self, access: Access, discover: bool) -> None:
+        self.access, self.discover, self.cluster = access, discover, access.cluster
+        self.gateways: set[str] = set()
+        self.strangers: set[str] = set()  # the addresses at which another cluster last answered
+        self._servers: set[str] = set()
+        self._ca = access.read_ca()
+
+    @property
+    def metadata(self) -> tuple[tuple[str, str], ...]:
+        key = (("authorization", f"Bearer {self.access.key}"),) if self.access.key else ()
+        return (*key, ("driftproof-cluster", self.cluster)) if self.cluster else key
+
+    @property
+    def addrs(self) -> set[str]:
+        return {*self.gateways, *self._servers, *self.access.addrs}
+
+    def read_ca(self) -> bytes | None:
+        with contextlib.suppress(InvalidError):  # the file may be half written
+            self._ca = self.access.read_ca()
+        return self._ca
+
+    def learn(self, status: pb.ClusterStatus) -> None:
+        def usable(addrs: Iterable[str]) -> set[str]:
+            return {a for a in addrs if a in self.access.addrs or (self.discover and not self.access.objection(a))}
+
+        self.gateways, self._servers = usable(status.gateways), usable(m.member.door_addr for m in status.members)
+
+    def round(self, leaving: str) -> list[str]:
+        """List the addresses to try after a door has failed.
+
+        Gateways fail in groups, and their list is from before the failure. So after one of them come the servers,
+        most of which are up whenever the cluster works.
+        """
+        gateways = _shuffled(self.gateways - {leaving})[:_GATEWAYS_IN_A_ROUND]
+        rest = self.addrs - self.gateways - self._servers
+        return gateways[:1] + _shuffled(self._servers - {leaving}) + gateways[1:] + _shuffled(rest - {leaving})
+
+    def another(self, than: str) -> str | None:
+        """Pick a door to move to by choice. Gateways come first, since they are there to spare the servers."""
+        return next(iter(self.round(than)), None)

@@ -1,0 +1,177 @@
+"""Calls one door over gRPC."""
+
+import asyncio
+import contextlib
+import enum
+from collections.abc import Iterator
+from typing import Any
+
+import grpc
+from google.protobuf.any_pb2 import Any as Packed
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.unknown_fields import UnknownFieldSet
+
+from ._directory import Directory
+from ._errors import DriftproofError, InvalidError, WrongClusterError, exception_for
+from ._tasks import Tasks
+from .v1 import driftproof_pb2 as pb
+
+SERVICE = "/driftproof.v1.Driftproof/"
+_HEALTH_CHECK, _SERVING = "/grpc.health.v1.Health/Check", b"\x08\x01"
+_OPTIONS = [
+    ("grpc.use_local_subchannel_pool", 1),  # or the two channels of a door would share one connection
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.initial_reconnect_backoff_ms", 20_000),  # the client dials again by itself, through its gate
+    # Calls have no timeout, so these end a connection that carries no byte for 10 s. A slow one is kept.
+    ("grpc.keepalive_time_ms", 5000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.max_receive_message_length", 64 << 20),
+]
+
+
+class NoAnswerError(Exception):
+    """One copy of a request got no verdict. It may have taken effect, and is safe to send again."""
+
+
+class Health(enum.Enum):
+    WELL = enum.auto()
+    LEADERLESS = enum.auto()
+    DEAD = enum.auto()
+
+
+def _refusal(error: Any) -> DriftproofError | None:
+    """Say why the service refused a call, or None if it is worth sending again."""
+    trailers = dict(tuple(error.trailing_metadata() or ()))
+    # With no code the service has not spoken, and a door that dies can cause any status.
+    if (code := trailers.get("driftproof-code")) in (None, "UNAVAILABLE"):
+        return InvalidError(error.details()) if error.code() == grpc.StatusCode.INVALID_ARGUMENT else None
+    # The details are field 3 of a google.rpc.Status, which is not worth a dependency.
+    fields: Any = UnknownFieldSet(Empty.FromString(trailers.get("grpc-status-details-bin", b"")))
+    for field in fields:
+        if field.field_number == 3:
+            return exception_for(pb.Error.FromString(Packed.FromString(field.data).value))
+    return DriftproofError(f"{code}: {error.details()}")
+
+
+class Door:
+    """A door has two connections, so that renewals never wait behind events. Each is made at its first call."""
+
+    def __init__(self, addr: str, directory: Directory, closing: Tasks) -> None:
+        self.addr, self.obstacle = addr, "it has not answered"
+        self.answers = 0
+        self.leave_within = 0.0  # seconds, if its latest answer asked its clients to go elsewhere
+        self.left = asyncio.Event()
+        self._directory, self._closing = directory, closing
+        self._calls: dict[Any, bool] = {}  # those under way, and whether each may finish after the door is left
+        target, tls, ca = f"dns:///{addr}", directory.access.tls, directory.read_ca()
+        self._control, self._bulk = (
+            grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(ca), _OPTIONS)
+            if tls
+            else grpc.aio.insecure_channel(target, _OPTIONS)
+            for _ in range(2)
+        )
+
+    async def ask(self, method: str, request: bytes, *, bulk: bool = False, outlast: float | None = None) -> bytes:
+        """Send one copy of a request. It ends when the door is left, or with `outlast` after so many seconds."""
+        self._check_open()
+        channel = self._bulk if bulk else self._control
+        call = channel.unary_unary(method)(request, timeout=outlast, metadata=self._directory.metadata)
+        self._calls[call] = outlast is not None
+        try:
+            with self.translating():
+                reply: bytes = await call
+                headers = dict(tuple(await call.initial_metadata()))
+        finally:
+            self._forget(call)
+        self.answers += 1
+        self.leave_within = int(headers.get("driftproof-leave-ms", 0)) / 1000
+        self._directory.strangers.discard(self.addr)
+        return reply
+
+    async def probe(self) -> Health:
+        """The door answers this by itself, so it tells a door that has failed from a service that is slow."""
+        try:
+            return Health.WELL if await self.ask(_HEALTH_CHECK, b"") == _SERVING else Health.LEADERLESS
+        except NoAnswerError:
+            return Health.DEAD
+        except DriftproofError:
+            return Health.WELL  # no door is better, and the program's own calls report the refusal
+
+    @contextlib.contextmanager
+    def append_stream(self) -> Iterator["AppendStream"]:
+        self._check_open()
+        call = self._bulk.stream_stream(SERVICE + "AppendStream")(metadata=self._directory.metadata)
+        self._calls[call] = False
+        try:
+            yield AppendStream(self, call)
+        finally:
+            self._forget(call)
+
+    def _check_open(self) -> None:
+        if self.left.is_set():
+            raise NoAnswerError("the client has left the door")
+
+    @contextlib.contextmanager
+    def translating(self) -> Iterator[None]:
+        """Turn gRPC's errors into a refusal, or into NoAnswerError."""
+        task = asyncio.current_task()
+        assert task
+        cancellations = task.cancelling()
+        try:
+            yield
+        except grpc.aio.AioRpcError as error:
+            verdict = self._verdict(error)
+            self.obstacle = str(verdict)
+            raise verdict from None
+        except asyncio.CancelledError:
+            if task.cancelling() == cancellations:  # it was the call that was cancelled, and not the caller
+                self._check_open()
+            raise
+
+    def _verdict(self, error: Any) -> Exception:
+        refusal, directory = _refusal(error), self._directory
+        headers = dict((*(error.initial_metadata() or ()), *(error.trailing_metadata() or ())))
+        if isinstance(refusal, WrongClusterError) and headers.get("driftproof-cluster") != directory.cluster:
+            directory.strangers.add(self.addr)
+            if not directory.addrs <= directory.strangers:
+                return NoAnswerError(str(refusal))
+        elif refusal is None:
+            directory.strangers.discard(self.addr)
+        return refusal or NoAnswerError(error.details())
+
+    def _forget(self, call: Any) -> None:
+        call.cancel()
+        del self._calls[call]
+        self._close_if_done()
+
+    def leave(self) -> None:
+        if not self.left.is_set():
+            self.left.set()
+            for call, outlasts in self._calls.items():
+                if not outlasts:
+                    call.cancel()
+            self._close_if_done()
+
+    def _close_if_done(self) -> None:
+        if self.left.is_set() and not self._calls:
+            self._closing.start(self._control.close())
+            self._closing.start(self._bulk.close())
+
+
+class AppendStream:
+    def __init__(self, door: Door, call: Any) -> None:
+        self._door, self._call = door, call
+
+    async def send(self, request: pb.AppendManyRequest) -> None:
+        with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):  # receive says why
+            await self._call.write(request.SerializeToString())
+
+    async def receive(self) -> pb.AppendManyResponse:
+        with self._door.translating():
+            data = await self._call.read()
+        if not isinstance(data, bytes):
+            raise NoAnswerError("the door ended the stream")
+        self._door.answers += 1
+        return pb.AppendManyResponse.FromString(data)

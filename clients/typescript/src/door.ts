@@ -1,0 +1,132 @@
+import { type CallOptions, Code, ConnectError } from "@connectrpc/connect";
+import { Connection, type Service } from "./connection.js";
+import { CLUSTER_HEADER, type Directory } from "./directory.js";
+import { type DriftproofError, fromService, invalid, isTemporary, messageOf, NoAnswerError } from "./errors.js";
+import { ErrorSchema } from "./gen/driftproof/v1/driftproof_pb.js";
+import { onAbort, sharedController, unlessAborted } from "./waiting.js";
+
+const LEAVE_HEADER = "driftproof-leave-ms";
+
+/** Each kind of traffic has a connection of its own, so that renewals never wait behind events. */
+type Traffic = "sessions" | "appends" | "reads";
+
+export type Health = "well" | "leaderless" | "dead";
+
+export type Request<T> = (service: Service, options: CallOptions) => Promise<T>;
+
+export interface RequestOptions {
+  signal?: AbortSignal | undefined;
+  traffic?: Traffic;
+  /** How long the service is asked to wait before it answers. */
+  waitMs?: number;
+  /** Lets the request go on for this long in all. Without it, the request ends when the door is left. */
+  outlastMs?: number;
+}
+
+/** Calls one door over gRPC. */
+export class Door {
+  readonly addr: string;
+  obstacle = "it has not answered";
+  answers = 0;
+  /** Is not 0 if its latest answer asked its clients to go elsewhere. */
+  leaveWithinMs = 0;
+  readonly #directory: Directory;
+  readonly #connections = new Map<Traffic, Connection>();
+  readonly #left = sharedController();
+  #outlasting = 0;
+
+  constructor(addr: string, directory: Directory) {
+    this.addr = addr;
+    this.#directory = directory;
+  }
+
+  /** Is aborted when the client leaves the door. */
+  get left(): AbortSignal {
+    return this.#left.signal;
+  }
+
+  #connection(traffic: Traffic): Connection {
+    this.left.throwIfAborted();
+    const connection = this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings);
+    this.#connections.set(traffic, connection);
+    return connection;
+  }
+
+  /** Runs one call, and turns its failure into the service's refusal, or into NoAnswerError. */
+  async ask<T>(request: Request<T>, { signal, traffic = "sessions", outlastMs }: RequestOptions): Promise<T> {
+    signal?.throwIfAborted();
+    const { service } = this.#connection(traffic);
+    const call = new AbortController();
+    const listeners = [signal, outlastMs ? undefined : this.left].map((end) => onAbort(end, () => call.abort()));
+    if (outlastMs) this.#outlasting++;
+    let reply: T;
+    try {
+      reply = await request(service, {
+        ...(outlastMs && { timeoutMs: Math.ceil(outlastMs) }),
+        headers: this.#directory.headers(),
+        signal: call.signal,
+        onHeader: (headers) => this.#heard(headers.get(LEAVE_HEADER)),
+      });
+    } catch (failure) {
+      signal?.throwIfAborted();
+      throw this.#verdict(failure);
+    } finally {
+      for (const stopListening of listeners) stopListening();
+      call.abort(); // ends a stream that is still open
+      if (outlastMs) this.#outlasting--;
+      this.#closeIfDone();
+    }
+    signal?.throwIfAborted();
+    return reply;
+  }
+
+  #heard(leaveWithinMs: unknown): void {
+    this.answers++;
+    this.leaveWithinMs = Number(leaveWithinMs) || 0;
+    this.#directory.strangers.delete(this.addr);
+  }
+
+  /** The door answers this by itself, so it tells a door that has failed from a service that is slow. */
+  async probe(): Promise<Health> {
+    try {
+      const headers = await unlessAborted(this.#connection("sessions").get("/readyz"), this.left);
+      const { cluster } = this.#directory;
+      if (headers[CLUSTER_HEADER] !== cluster) {
+        this.obstacle = `it is not a door of the cluster ${cluster}`;
+        // If no door is better, the program's own calls report the refusal.
+        return headers[CLUSTER_HEADER] && this.#directory.addStranger(this.addr) ? "well" : "dead";
+      }
+      this.#heard(headers[LEAVE_HEADER]);
+      return headers[":status"] === 200 ? "well" : "leaderless";
+    } catch (error) {
+      this.obstacle = messageOf(error);
+      return "dead";
+    }
+  }
+
+  #verdict(failure: unknown): DriftproofError | NoAnswerError {
+    const error = ConnectError.from(failure);
+    const [reason] = error.findDetails(ErrorSchema);
+    const cluster = error.metadata.get(CLUSTER_HEADER);
+    this.obstacle = error.rawMessage;
+    if (!reason || isTemporary(reason.code)) {
+      this.#directory.strangers.delete(this.addr);
+      // A connection that breaks can cause any status, so one counts only if the door sent it.
+      const malformed = cluster !== null && error.code === Code.InvalidArgument;
+      return malformed ? invalid(error.rawMessage) : new NoAnswerError(error.rawMessage);
+    }
+    const refusal = fromService(reason);
+    const stranger = refusal.code === "wrong_cluster" && cluster !== this.#directory.cluster;
+    return stranger && !this.#directory.addStranger(this.addr) ? new NoAnswerError(refusal.message) : refusal;
+  }
+
+  leave(): void {
+    this.#left.abort(new NoAnswerError("the client has left the door"));
+    this.#closeIfDone();
+  }
+
+  #closeIfDone(): void {
+    if (!this.left.aborted || this.#outlasting > 0) return;
+    for (const connection of this.#connections.values()) connection.close();
+  }
+}
