@@ -209,7 +209,10 @@ func TestSlotsMoveWithTheSets(t *testing.T) {
 	f.must(&pb.SetRequest{Action: pb.SetRequest_ACTION_DRAIN, Set: 1})
 	f.wantStatus("in a drained set", wire.Busy, 1, 0, nodes(11, 12), moved[0])
 	f.must(&pb.SetRequest{Action: pb.SetRequest_ACTION_REMOVE, Set: 1})
-	f.report(nodes(1, 2, 3), nodes(1, 2))
+	if f.report(nodes(1, 2, 3), nodes(1, 2)); !f.m.Sets()[1].Removing {
+		t.Error("the removal has ended, and a server has not copied the set")
+	}
+	f.report(nodes(1, 2, 3), nodes(1, 2, 3))
 	if s := f.m.SetState(1); !sets.SameNodes(s.Members, nodes(1, 2, 3)) || len(s.Next) > 0 || !slices.Equal(f.m.Holders(moved[0]), []wire.SetID{0, 1}) {
 		t.Errorf("after the removal: %v, and the shard is in %v", s, f.m.Holders(moved[0]))
 	}
