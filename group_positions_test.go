@@ -203,7 +203,10 @@ func TestAPageThatTakesMostOfTheLeaseIsFollowedByASmallerOne(t *testing.T) {
 	defer stop()
 	var first, slow, next int
 	check(t, c.Consume(ctx, "g", func(s *driftproof.Share) error {
-		for page := range s.Pages(driftproof.PageOptions{}) {
+		for page, err := range s.Pages(driftproof.PageOptions{}) {
+			if err != nil {
+				return err
+			}
 			switch first = cmp.Or(first, len(page.Events)); {
 			case slow > 0:
 				next = len(page.Events)
@@ -234,9 +237,9 @@ func TestNoPageBeginsAfterTheShareHasMoved(t *testing.T) {
 	ended := make(chan struct{}, 1)
 	inBackground(d.ctx, t, func(ctx context.Context) error {
 		return cutOff.Consume(ctx, "g", func(s *driftproof.Share) error {
-			for page := range s.Pages(driftproof.PageOptions{}) {
+			for page, err := range s.Pages(driftproof.PageOptions{}) {
 				idle.Store(true)
-				if len(page.Events) > 0 {
+				if err == nil && len(page.Events) > 0 {
 					stale.Store(true)
 				}
 			}
