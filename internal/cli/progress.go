@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -18,7 +19,9 @@ type groupName struct {
 // describe returns the group, or says that the name is a pool's.
 func (g groupName) describe(ctx context.Context, client *driftproof.Client) (driftproof.PoolInfo, error) {
 	info, err := client.Admin().Pool(ctx, g.Group)
-	if err == nil && info.Group == nil {
+	if errors.Is(err, driftproof.ErrNotFound) {
+		err = fmt.Errorf("there is no consumer group %q: `driftproof group list` shows them", g.Group)
+	} else if err == nil && info.Group == nil {
 		err = fmt.Errorf("%q is a pool, and not a consumer group: see `driftproof pool`", g.Group)
 	}
 	return info, err

@@ -120,6 +120,8 @@ func (c poolSeekCmd) Run(a *app) error {
 	cursor, err := base64.StdEncoding.AppendDecode([]byte(c.Cursor), []byte(c.CursorBase64))
 	if err != nil {
 		return &exitError{exitUsage, fmt.Errorf("--cursor-base64 is not base64: %w", err)}
+	} else if len(cursor) == 0 && !c.Start {
+		return &exitError{exitUsage, errors.New("the cursor is empty: to clear it, use --start")}
 	}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		old, err := client.Describe(ctx, c.Name)
