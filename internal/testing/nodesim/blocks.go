@@ -1,6 +1,7 @@
 package nodesim
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,11 +36,44 @@ type step struct {
 	outcome record.Outcome
 }
 
-func (w *world) positionOf(cursor []byte) (p position) {
-	if cursor != nil {
+func (w *world) positionOf(block int, cursor []byte) (p position) {
+	if bytes.HasPrefix(cursor, []byte("{")) {
 		w.must(json.Unmarshal(cursor, &p), "reading a block's cursor")
+	} else if block == 0 {
+		return w.adopted
 	}
 	return p
+}
+
+func blocksOf(partitions int) driftproof.Pool {
+	return driftproof.Pool{Name: blockPool, Shards: partitions * blockLen, Partitions: partitions, RebalanceDelay: 300 * time.Millisecond}
+}
+
+// makeBlocks makes the whole pool, or else its first block out of streams that have had holders of their own.
+func (w *world) makeBlocks(d dice, c *driftproof.Client) {
+	ctx, want := context.Background(), blocksOf(partitions)
+	if w.setup.Adopts {
+		want = blocksOf(1)
+		want.Adopt = true
+		for range 1 + d.IntN(4) {
+			i, began := d.IntN(blockLen), w.ledger.now()
+			l, err := c.Acquire(ctx, blockShards[i])
+			w.must(err, "acquiring a stream to be adopted")
+			w.ledger.granted(l, began)
+			b := w.ledger.offer(d, l.Shard(), l.Token(), l.Next())
+			_, err = l.Append(b.cursor(), b.events...)
+			w.ledger.answered(b, err)
+			w.must(errors.Join(err, l.Release(ctx)), "appending to a stream to be adopted")
+			w.adopted.Stored[i], w.adopted.Cursors[i] = b.end()-1, string(b.cursor())
+		}
+	}
+	w.must(c.Admin().PutPool(ctx, want), "making the blocks")
+}
+
+func (w *world) growBlocks() {
+	o := w.newOperator("keeper of blocks")
+	o.p.rest(w.stormy, o.upTo(w.setup.Length))
+	o.insist("grow the pool of blocks", func(ctx context.Context) error { return o.c.Admin().PutPool(ctx, blocksOf(partitions)) })
 }
 
 func (w *world) noteStep(block int, s *step) {
@@ -61,7 +95,7 @@ func (k *worker) workOnBlocks(p *process, c *driftproof.Client) {
 }
 
 func (w *world) blockGranted(b *driftproof.Block, began record.Time) position {
-	at := w.positionOf(b.Cursor())
+	at := w.positionOf(b.Index(), b.Cursor())
 	w.noteStep(b.Index(), &step{position: at, token: b.Token(), grant: true, outcome: record.Unknown})
 	w.ledger.noteGrant(b.Name(), b.Token(), 1, nil, began)
 	for i := range blockLen {
@@ -119,7 +153,7 @@ func (w *world) appendToBlock(d dice, b *driftproof.Block, at *position) error {
 		w.sleep(d.upTo(time.Microsecond, 3*time.Millisecond))
 	}
 	stored, err := b.Flush(context.Background())
-	first := w.positionOf(b.Cursor()).Step
+	first := w.positionOf(b.Index(), b.Cursor()).Step
 	for _, s := range sent {
 		if s.Step <= first+stored {
 			answer(s, nil)
@@ -133,7 +167,7 @@ func (w *world) appendToBlock(d dice, b *driftproof.Block, at *position) error {
 // describeBlock checks that a stream ends just where its block's cursor says.
 func (o operator) describeBlock() {
 	shard := o.IntN(len(blockShards))
-	if info := o.describe(blockShards[shard]); info.Next != o.w.positionOf(info.Cursor).Stored[shard%blockLen]+1 {
+	if info := o.describe(blockShards[shard]); info.Next != o.w.positionOf(shard/blockLen, info.Cursor).Stored[shard%blockLen]+1 {
 		o.w.failf("a batch was stored apart from its cursor: %s ends before number %d, and the cursor is %s", info.Shard, info.Next, info.Cursor)
 	}
 }

@@ -65,6 +65,8 @@ type node struct {
 	mayExit  bool
 	vouching bool
 	gone     bool
+	// keptDown holds back its next start, and hurried brings it forward.
+	keptDown, hurried bool
 }
 
 // found makes a cluster and starts it. It begins with a backup, unless that is nil.
@@ -207,10 +209,14 @@ func (n *node) launch() {
 	}()
 	go func() {
 		<-ended
-		w.observer.rest(w.stormy, n.dice.outage())
-		w.sleep(10 * time.Millisecond)
-		var gone bool
-		if w.locked(func() { gone = n.gone }); !gone {
+		var hurried, gone bool
+		if w.locked(func() { hurried, n.hurried = n.hurried, false }); !hurried {
+			w.observer.rest(w.stormy, n.dice.outage())
+		}
+		for down := true; down; w.locked(func() { down, gone = n.keptDown, n.gone }) {
+			w.sleep(10 * time.Millisecond)
+		}
+		if !gone {
 			w.notef("%v starts", n)
 			n.launch()
 		}
@@ -315,6 +321,11 @@ func (c *cluster) connect(ctx context.Context, p *process, config driftproof.Con
 		}
 	}
 	return nil
+}
+
+// connectTo returns a client that uses only one door, and that no fault hits.
+func (c *cluster) connectTo(door *node) *driftproof.Client {
+	return c.connect(context.Background(), c.w.observer, driftproof.Config{Addrs: []string{door.addr(doorPort)}, NoDiscovery: true})
 }
 
 // newClient returns a client on a host of its own, which faults can hit.

@@ -1,6 +1,8 @@
 package nodesim
 
 import (
+	"cmp"
+	"path"
 	"syscall"
 	"time"
 
@@ -12,6 +14,9 @@ type drive struct {
 	*disk.Mem
 	// Until these times its syncs hang, its reads are slow, it is nearly full, and it fails every call.
 	hungUntil, slowUntil, tightUntil, brokenUntil time.Duration
+	// hung has every call wait. It is set after hangAfter more changes, which count from the next new run if hangsAtRun is set.
+	hung, hangsAtRun bool
+	hangAfter        int
 }
 
 func newDrive(d dice) *drive { return &drive{Mem: disk.NewMem(d.Rand)} }
@@ -42,10 +47,16 @@ func (m mount) enter(a access) error {
 		delay = max(m.p.dice.upTo(w.setup.Sync), d.hungUntil-w.now())
 	} else if a == reading && w.now() < d.slowUntil {
 		delay = m.p.dice.upTo(5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)
+	} else if a == reading && w.setup.Read > 0 && m.p.dice.chance(0.3) {
+		delay = m.p.dice.upTo(w.setup.Read)
 	}
-	if delay > 0 {
+	if a != reading && d.hangAfter > 0 && !d.hangsAtRun {
+		d.hangAfter--
+		d.hung = d.hangAfter == 0
+	}
+	for ; delay > 0 || d.hung && !m.p.dead; delay = 0 {
 		w.mu.Unlock()
-		w.sleep(delay)
+		w.sleep(cmp.Or(delay, time.Second))
 		w.mu.Lock()
 	}
 	if m.p.awake(); a != reading && m.beforeChange != nil {
@@ -84,6 +95,9 @@ func (m mount) Remove(name string) error {
 }
 
 func (m mount) Rename(from, to string) error {
+	if path.Ext(to) == ".run" {
+		m.p.w.locked(func() { m.drive.hangsAtRun = false })
+	}
 	return m.do(changing, func() error { return m.drive.Rename(from, to) })
 }
 

@@ -98,13 +98,14 @@ func (g *group) handle(who string, share *driftproof.Share, page driftproof.Feed
 	}
 }
 
-// finish waits until the members have handled the last event of every stream, unless it may have been deleted.
-func (g *group) finish() {
+// catchUp waits until the members have handled all that is confirmed by now, unless it may have been deleted.
+func (g *group) catchUp() {
+	due := g.w.ledger.bounds()
 	handled := func() bool {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		for shard, b := range g.w.ledger.bounds() {
-			if s := g.streams[shard]; max(b.deletable(), 1) < b.end && (s == nil || s.next < b.end) {
+			if s := g.streams[shard]; max(b.deletable(), 1) < due[shard].end && (s == nil || s.next < due[shard].end) {
 				return false
 			}
 		}

@@ -35,8 +35,16 @@ func (o operator) request(ctx context.Context, n *node, method, path string, bod
 		return nil, nil, err
 	}
 	defer resp.Body.Close()
-	body, err = io.ReadAll(resp.Body)
-	return resp, body, err
+	var answer bytes.Buffer
+	for {
+		if _, err := io.CopyN(&answer, resp.Body, int64(max(8<<10, answer.Len()/4))); errors.Is(err, io.EOF) {
+			return resp, answer.Bytes(), nil
+		} else if err != nil {
+			return nil, nil, err
+		} else if o.readGap > 0 {
+			o.p.rest(ctx, o.upTo(o.readGap))
+		}
+	}
 }
 
 func (o operator) anyDoor() (n *node) {

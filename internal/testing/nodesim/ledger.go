@@ -26,10 +26,13 @@ type (
 
 const pool, poolShards = "pool", 4
 
+// probeShard is free for the run's own checks, since no worker asks for it.
+const probeShard = "named/p"
+
 var (
 	namedShards = []string{"named/a", "named/b", "named/c"}
 	// leasedShards each have a lease of their own.
-	leasedShards = append([]string{"pool/0", "pool/1", "pool/2", "pool/3"}, namedShards...)
+	leasedShards = append([]string{"pool/0", "pool/1", "pool/2", "pool/3", probeShard}, namedShards...)
 	allShards    = slices.Concat(leasedShards, blockShards)
 )
 
@@ -53,13 +56,16 @@ type stream struct {
 	steps  []*step // of a block
 	// revoking is the highest token that an operator has asked to revoke.
 	revoking token
+	// offers has an element for each number from 1, and maxBytes is the limit of a rule that may be in force.
+	offers   []offer
+	maxBytes int
 }
 
 // bounds is what a client may count on about a stream at some moment.
 type bounds struct {
 	// end is one past the last event that was confirmed or read.
 	end seq
-	// Events below gone must have been deleted. Those below asked may have been, or any if ruled is set.
+	// Events below gone must have been deleted. Those below asked may have been, or any if ruled says that an age limit may be in force.
 	gone, asked seq
 	ruled       bool
 }
@@ -178,6 +184,7 @@ func (l *ledger) offer(d dice, shard string, t token, first seq) *batch {
 				l.large += size
 			}
 			b.events, s.sent[place{t, first + i}] = append(b.events, payload(d, fmt.Sprint(shard, " ", t, " ", first+i, " "), size)), b
+			s.noteOffer(first+i, offer{l.w.now(), len(b.events[i])})
 		}
 		b.call = l.add(record.Probe{Shard: shard, Call: record.CallAppend, Began: l.now(), Outcome: record.Unknown, Token: uint64(t),
 			Seq: uint64(first), More: uint64(len(b.events) - 1), Data: fmt.Sprint("cursor ", len(l.calls))})

@@ -12,29 +12,28 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
-// loseEvents takes some events from every disk of a set, which is beyond the fault model. Reads may fail, and must never be wrong.
+// loseEvents takes some events from every disk of a set, or from the archive, which is beyond the fault model. Reads may fail, and must never be wrong.
 // Once the operator has accepted the loss, the cluster must be whole, and a feed must be told of every gap.
 func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 	ctx := context.Background()
 	w.within("appends that no feed has taken", func() { w.appendToAll(d, c) })
 	w.locked(func() {
-		nodes := storm{w, d}.someSet()
-		lost := pick(d, w.chooseLoss(d, nodes[0], catalog.Dir), w.chooseLoss(d, nodes[0], bundlelog.Dir), func(string) bool { return true })
-		for _, n := range nodes {
-			n.kill(false)
-			for _, name := range n.data.Files() {
-				if dir := path.Base(path.Dir(name)); (dir == catalog.Dir || dir == bundlelog.Dir) && lost(name) {
-					w.notef("%v loses %s: %v", n, name, n.data.Remove(name))
-				}
-			}
+		if objects := w.archive.Files(); len(objects) > 0 && d.chance(0.7) {
+			name := pick(d, objects...)
+			w.notef("the archive loses %s: %v", name, w.archive.Remove(name))
+		} else {
+			w.loseFiles(d)
 		}
 	})
-	w.sleep(5 * time.Second)
+	w.sleep(d.upTo(10 * time.Second))
+	unread := false
 	for _, shard := range allShards {
 		short, cancel := clock.WithTimeout(ctx, w.observer, time.Second)
 		w.read(short, "a reader after the loss", c, shard, driftproof.ReadOptions{}, nil)
+		unread = unread || short.Err() != nil
 		cancel()
 	}
+	afterReads, _ := w.cluster.askStatus(ctx, c)
 	w.within("the loss to be accepted", func() {
 		o := operator{w: w, p: w.observer, c: c, dice: d}
 		var loss driftproof.Loss
@@ -43,7 +42,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 			return err
 		}, driftproof.ErrRefused)
 		status, err := c.Admin().Status(ctx)
-		if w.must(err, "asking for the status"); loss.Streams > 0 && status.Health == driftproof.Healthy {
+		if w.must(err, "asking for the status"); loss.Streams > 0 && (status.Health == driftproof.Healthy || unread && afterReads.Health == driftproof.Healthy) {
 			w.failf("the status is healthy, and these events are lost: %v", loss.Lost)
 		}
 		w.notef("lost: %v; the status says %v", loss.Lost, status.Reasons)
@@ -62,6 +61,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 			w.read(ctx, "a reader after the loss", c, shard, driftproof.ReadOptions{}, nil)
 		}
 	})
+	w.within("a backup after the loss", func() { w.insistOnBackup(d, w.cluster.serversNow()) })
 	w.within("the feed to pass the loss", func() { feed.finish(c) })
 	w.within("the nodes to agree after the loss", func() {
 		for err := w.cluster.verify(ctx, c); err != nil; err = w.cluster.verify(ctx, c) {
@@ -69,6 +69,20 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 			w.sleep(time.Second)
 		}
 	})
+}
+
+// loseFiles needs world.mu.
+func (w *world) loseFiles(d dice) {
+	nodes := storm{w, d}.someSet()
+	lost := pick(d, w.chooseLoss(d, nodes[0], catalog.Dir), w.chooseLoss(d, nodes[0], bundlelog.Dir), func(string) bool { return true })
+	for _, n := range nodes {
+		n.kill(false)
+		for _, name := range n.data.Files() {
+			if dir := path.Base(path.Dir(name)); (dir == catalog.Dir || dir == bundlelog.Dir) && lost(name) {
+				w.notef("%v loses %s: %v", n, name, n.data.Remove(name))
+			}
+		}
+	}
 }
 
 // chooseLoss picks a node's bundle logs, or the runs that overlap one of its runs.

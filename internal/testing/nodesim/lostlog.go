@@ -1,15 +1,11 @@
 package nodesim
 
 import (
-	"context"
 	"errors"
 	"io"
 	"path"
-	"slices"
 	"strings"
-	"time"
 
-	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/wal"
 )
@@ -28,7 +24,7 @@ func (w *world) copyLogs() {
 			old.disks[n] = n.data.Clone()
 			old.disks[n].Crash()
 		}
-		if w.cluster.harmed == nil {
+		if len(w.cluster.harmed) == 0 {
 			w.notef("the servers' logs are copied")
 			w.oldLogs = old
 		}
@@ -47,33 +43,11 @@ func (w *world) loseLogs(d dice) {
 			}
 		}
 	})
-	ctx := context.Background()
 	w.within("the cluster to serve what its old log has", func() {
 		w.checkRestored(saved{was: w.oldLogs.was}, 0)
 	})
 	// The new history must pass the old one's end, where its runs could be mistaken for this one's.
-	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
-	lease, err := c.Acquire(ctx, namedShards[0])
-	w.must(err, "acquiring a shard")
-	first, data := lease.Next(), payload(d, "later", 600)
-	w.within("appends after the loss", func() {
-		for range 100 {
-			_, err := lease.Append([]byte("later"), data)
-			w.must(err, "appending after the loss")
-		}
-	})
-	w.within("the cluster to be whole after the loss", func() {
-		w.checkFeedIsWhole(c)
-		for e, err := range c.Read(ctx, lease.Shard(), driftproof.ReadOptions{From: first}) {
-			if w.must(err, "reading after the loss"); !slices.Equal(e.Data, data) {
-				w.failf("number %d of %s reads back as %.40q", e.Seq, e.Shard, e.Data)
-			}
-		}
-		for status, err := c.Admin().Status(ctx); err != nil || status.Health != driftproof.Healthy; status, err = c.Admin().Status(ctx) {
-			w.locked(func() { w.cluster.status = status })
-			w.sleep(300 * time.Millisecond)
-		}
-	})
+	w.checkGoesOn(d)
 }
 
 func putBackLog(now, old *disk.Mem) (err error) {

@@ -19,6 +19,9 @@ type host struct {
 	wallError time.Duration
 	// lag is the chance that something which it sends is held up for seconds.
 	lag float64
+	// delay is added to all that it sends, and noTCP leaves its dials unanswered.
+	delay time.Duration
+	noTCP bool
 }
 
 func (h *host) String() string { return h.name }
@@ -55,7 +58,7 @@ func (w *world) newHost(name string) *host {
 func (n *network) blocked(from, to *host) bool { return n.cuts[[2]*host{from, to}] > 0 }
 
 func (w *world) latency(from *host) time.Duration {
-	d := w.setup.Latency/2 + from.dice.upTo(w.setup.Latency)
+	d := from.delay + w.setup.Latency/2 + from.dice.upTo(w.setup.Latency)
 	if from.dice.chance(w.net.loss) {
 		d += retransmitAfter
 	}
@@ -93,7 +96,7 @@ func (p *process) DialContext(ctx context.Context, _, addr string) (net.Conn, er
 		far := w.net.route(p.host, to.Addr())
 		switch {
 		case ctx.Err() != nil || p.dead:
-		case far == nil || w.net.blocked(p.host, far) || w.net.blocked(far, p.host):
+		case far == nil || p.host.noTCP || w.net.blocked(p.host, far) || w.net.blocked(far, p.host):
 			w.after(time.Second, try)
 		case w.net.listeners[far.addr(to.Port())] == nil:
 			answer <- nil

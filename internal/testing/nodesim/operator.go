@@ -17,15 +17,22 @@ type operator struct {
 	p *process
 	c *driftproof.Client
 	dice
+	// readGap is the longest pause between its reads of an HTTP answer.
+	readGap time.Duration
+}
+
+func (w *world) newOperator(name string) operator {
+	o := operator{w: w, dice: newDice(w.seed, name+" acts")}
+	o.p, o.c = w.newClient(name)
+	if slices.Contains(w.setup.Faults, "lag") {
+		w.locked(func() { o.p.host.lag = 0.1 })
+	}
+	return o
 }
 
 func (w *world) operate(name string, acts ...func(operator)) {
 	w.spawn(name+" to finish", func() {
-		o := operator{w: w, dice: newDice(w.seed, name+" acts")}
-		o.p, o.c = w.newClient(name)
-		if slices.Contains(w.setup.Faults, "lag") {
-			w.locked(func() { o.p.host.lag = 0.1 })
-		}
+		o := w.newOperator(name)
 		for o.p.rest(w.stormy, o.upTo(2*time.Second)) {
 			pick(o.dice, acts...)(o)
 		}
@@ -97,47 +104,6 @@ func (o operator) changePool() {
 	got, err := o.c.Admin().Pool(context.Background(), pool)
 	if o.w.must(err, "describing the pool"); got.RebalanceDelay != want.RebalanceDelay {
 		o.w.failf("the pool is %+v, after %+v was confirmed", got.Pool, want)
-	}
-}
-
-func (o operator) trim() {
-	info := o.describe(pick(o.dice, allShards...))
-	before := info.First + seq(o.Uint64N(uint64(info.Next-info.First)+1))
-	o.w.ledger.with(info.Shard, func(s *stream) { s.asked = max(s.asked, before) })
-	if o.try(fmt.Sprintf("trim %s below %d", info.Shard, before), func(ctx context.Context) error {
-		_, err := o.c.Admin().Trim(ctx, info.Shard, before)
-		return err
-	}, driftproof.ErrNotFound) {
-		o.w.ledger.with(info.Shard, func(s *stream) { s.gone = max(s.gone, before) })
-	}
-}
-
-// retain sets a rule and removes it. From then on, nothing more may be deleted.
-func (o operator) retain() {
-	shard := pick(o.dice, allShards...)
-	none, shards := driftproof.Retention{Name: shard}, []string{shard}
-	if o.chance(0.3) {
-		none, shards = driftproof.Retention{Name: "named/", IsPrefix: true}, namedShards
-	}
-	rule := none
-	if o.chance(0.5) {
-		rule.MaxAge = time.Second
-	} else {
-		rule.MaxBytes = pick[uint64](o.dice, 100, 3000)
-	}
-	for _, shard := range shards {
-		o.w.ledger.with(shard, func(s *stream) { s.ruled = true })
-	}
-	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, rule) })
-	o.p.rest(o.w.stormy, o.upTo(50*time.Millisecond, 3*time.Second))
-	o.insist("remove the rule", func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, none) })
-	for _, shard := range shards {
-		first := o.describe(shard).First
-		o.w.ledger.with(shard, func(s *stream) { s.ruled, s.asked, s.gone = false, max(s.asked, first), max(s.gone, first) })
-	}
-	rules, err := o.c.Admin().Retention(context.Background())
-	if o.w.must(err, "listing the rules"); len(rules) > 0 {
-		o.w.failf("the rules are %+v, after the last one was removed", rules)
 	}
 }
 
@@ -234,48 +200,4 @@ func (o operator) aftershock() {
 			faults[pick(o.dice, "kill", "power cut", "blackout", "set outage")](s)
 		}
 	})
-}
-
-func (o operator) awaitStatus(reached func(driftproof.Status) bool) {
-	for done := false; !done; o.w.sleep(100 * time.Millisecond) {
-		o.w.locked(func() { done = reached(o.w.cluster.status) })
-	}
-}
-
-func isDown(n *node) bool { return n.stop == nil && !n.gone }
-
-// monitor keeps the cluster's status fresh, and notices when a harmed disk is whole again.
-func (c *cluster) monitor(ctx context.Context) {
-	w := c.w
-	client := c.connect(ctx, w.observer, driftproof.Config{})
-	for w.observer.rest(ctx, 300*time.Millisecond) {
-		var harms int
-		var harmed bool
-		w.locked(func() {
-			harms, harmed = c.harms, c.harmed != nil && c.rotting == 0 && !slices.ContainsFunc(c.harmed, isDown)
-		})
-		short, cancel := clock.WithTimeout(ctx, w.observer, 3*time.Second)
-		status, err := client.Admin().Status(short)
-		if w.expect(short, err, "asking for the status") {
-			w.locked(func() { c.status = status })
-		}
-		if harmed && status.Health == driftproof.Healthy && c.verify(short, client) == nil {
-			w.locked(func() {
-				if c.harms == harms {
-					w.notef("%v is whole again", c.harmed)
-					c.harmed = nil
-				}
-			})
-		}
-		cancel()
-	}
-}
-
-// verify returns nil if every server has been compared with the others, and they agree.
-func (c *cluster) verify(ctx context.Context, client *driftproof.Client) error {
-	v, err := client.Admin().Verify(ctx)
-	if err == nil && (len(v.Problems) > 0 || len(v.Servers) != len(c.serversNow())) {
-		err = fmt.Errorf("servers %v were compared: %v", v.Servers, v.Problems)
-	}
-	return err
 }

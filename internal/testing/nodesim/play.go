@@ -26,7 +26,7 @@ func (w *world) play() {
 	w.within("the first pool", func() {
 		c = w.cluster.connect(ctx, w.observer, driftproof.Config{})
 		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: pool, Shards: poolShards, RebalanceDelay: 300 * time.Millisecond}), "making the pool")
-		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: blockPool, Shards: len(blockShards), Partitions: partitions, RebalanceDelay: 300 * time.Millisecond}), "making the blocks")
+		w.makeBlocks(d, c)
 		w.must(c.Admin().PutGroup(ctx, driftproof.Group{Name: groupName, Shares: groupShares, RebalanceDelay: 300 * time.Millisecond}), "making the group")
 		founder := operator{w: w, p: w.observer, c: c, dice: d}
 		for _, size := range s.Sets {
@@ -37,7 +37,7 @@ func (w *world) play() {
 	for i := range s.Workers {
 		w.newWorker(i + 1)
 	}
-	consumers := w.startGroup()
+	w.group = w.startGroup()
 	followed := pick(d, allShards...)
 	go w.follow(followed)
 	go w.browse()
@@ -57,6 +57,11 @@ func (w *world) play() {
 	w.spawn("the cluster to be healthy", w.awaitHealth)
 	w.settle()
 	w.checkStaysWhole()
+	if s.Hardship != "" {
+		w.within("the cluster to be healthy before a hardship", w.awaitHealth)
+		hardships[s.Hardship](w, newDice(w.seed, "hardship"))
+		w.within("the cluster to be healthy after a hardship", w.awaitHealth)
+	}
 	w.notef("the load ends")
 	for _, k := range w.workers {
 		k.stopped = w.await(k.name + " to stop")
@@ -64,6 +69,9 @@ func (w *world) play() {
 	endLoad()
 	w.settle()
 
+	if s.Restarts {
+		w.restartAll(d)
+	}
 	if s.Deletes {
 		w.within("an erasure", func() { w.eraseAndSearch(d, c) })
 		w.within("the cluster to be healthy after the erasure", w.awaitHealth)
@@ -72,7 +80,7 @@ func (w *world) play() {
 	w.within("a last append to each block", func() { w.appendToBlocks(d, c) })
 	w.ledger.judge()
 	w.spawn("the consumer to finish", func() { feed.finish(feedClient) })
-	w.spawn("the group to finish", consumers.finish)
+	w.spawn("the group to finish", w.group.catchUp)
 	w.spawn("the follower to finish", func() {
 		for end := w.ledger.bounds()[followed].end; ; w.sleep(50 * time.Millisecond) {
 			if next, _ := w.followed.Load(followed); next == end {
@@ -90,6 +98,7 @@ func (w *world) play() {
 		})
 	}
 	w.settle()
+	w.within("a backup with no fault", func() { w.insistOnBackup(d, w.cluster.serversNow()) })
 	w.within("the servers to agree", func() {
 		for err := w.cluster.verify(ctx, c); err != nil; err = w.cluster.verify(ctx, c) {
 			if w.notef("verify: %v", err); !w.cluster.everHarmed() {
@@ -125,8 +134,15 @@ func (w *world) startOperators() {
 		w.operate("script", operator.appendOverHTTP)
 	}
 	if s.Deletes {
-		w.operate("trimmer", operator.trim, operator.retain)
+		w.operate("trimmer", operator.trim, operator.trim, operator.trim, operator.trimMost)
+		w.operate("keeper of rules", operator.retain)
 		w.operate("eraser", operator.erase)
+	}
+	if s.Adopts {
+		w.spawn("the pool of blocks to grow", w.growBlocks)
+	}
+	if s.Empties {
+		w.operate("keeper of disks", operator.emptyInTurn)
 	}
 	if s.Keys {
 		w.operate("keeper of keys", operator.revokeKey)
@@ -155,10 +171,23 @@ func (w *world) calm() {
 	w.notef("the faults have ended")
 }
 
+// restartAll has every node that holds events replay what its disk has, at the same time as all the others.
+func (w *world) restartAll(d dice) {
+	w.sleep(d.upTo(3 * time.Second))
+	w.locked(func() {
+		s, power, slow := storm{w, d}, d.chance(0.5), d.upTo(time.Millisecond, 3*time.Second)
+		for _, n := range s.victims() {
+			n.data.slowUntil = w.now() + slow
+			n.kill(power)
+		}
+	})
+	w.within("the cluster to be healthy after a restart of all", w.awaitHealth)
+}
+
 func (w *world) awaitHealth() {
 	w.locked(func() { w.cluster.status.Health = "" })
 	operator{w: w}.awaitStatus(func(s driftproof.Status) bool {
-		return s.Health == driftproof.Healthy && len(s.Members) == len(w.cluster.servers()) && w.cluster.harmed == nil
+		return s.Health == driftproof.Healthy && len(s.Members) == len(w.cluster.servers()) && len(w.cluster.harmed) == 0
 	})
 }
 
@@ -194,7 +223,7 @@ func (w *world) appendToAll(d dice, c *driftproof.Client) {
 	s, err := c.NewSession(ctx, driftproof.SessionConfig{Lease: time.Minute, Hooks: driftproof.Hooks{Granted: func(l *driftproof.Lease) { granted <- l }}})
 	w.must(err, "opening the last session")
 	w.must(s.Join(ctx, pool), "joining the pool")
-	w.must(s.Queue(namedShards...), "queueing")
+	w.must(s.Queue(leasedShards[poolShards:]...), "queueing")
 	for range leasedShards {
 		take(<-granted)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"time"
 
@@ -20,15 +21,32 @@ type saved struct {
 	was  map[string]bounds
 }
 
+// backUp often takes the bytes slowly, so that merges and trims overtake the backup.
 func (o operator) backUp() {
-	n, was := pick(o.dice, o.w.cluster.serversNow()...), o.w.ledger.bounds()
-	ctx, cancel := clock.WithTimeout(context.Background(), o.p, 5*time.Second)
-	defer cancel()
+	o.readGap = pick(o.dice, 0, 100*time.Millisecond, 500*time.Millisecond)
 	o.tempt()
+	o.backUpFrom(pick(o.dice, o.w.cluster.serversNow()...), 5*time.Second+20*o.readGap)
+}
+
+func (o operator) backUpFrom(n *node, timeout time.Duration) bool {
+	was := o.w.ledger.bounds()
+	ctx, cancel := clock.WithTimeout(context.Background(), o.p, timeout)
+	defer cancel()
 	resp, data, err := o.request(ctx, n, http.MethodPost, backup.Path, nil)
-	if err == nil && resp.StatusCode == http.StatusOK && resp.Trailer.Get(backup.ErrorTrailer) == "" {
-		o.w.notef("%v: took backup %d from %v", o.p.host, len(o.w.backups), n)
+	if err == nil && resp.StatusCode != http.StatusOK {
+		err = errors.New(string(data))
+	} else if err == nil && resp.Trailer.Get(backup.ErrorTrailer) != "" {
+		err = errors.New(resp.Trailer.Get(backup.ErrorTrailer))
+	}
+	if o.w.notef("%v: take backup %d from %v: %v", o.p.host, len(o.w.backups), n, err); err == nil {
 		o.w.backups = append(o.w.backups, saved{data, was})
+	}
+	return err == nil
+}
+
+func (w *world) insistOnBackup(d dice, from []*node) {
+	for o := (operator{w: w, p: w.observer, dice: d}); !o.backUpFrom(pick(d, from...), patience/2); {
+		w.sleep(time.Second)
 	}
 }
 
@@ -57,26 +75,63 @@ func (w *world) restore(d dice) {
 		b.State.RevokeKeysExcept(nil)
 		w.cluster = w.found(fmt.Sprintf("restored%c", 'A'+round), pick(d, 1, 3), 0, b)
 		w.within("the restored cluster to serve", func() { highest = w.checkRestored(from, highest) })
+		highest = max(highest, w.checkGoesOn(d))
 	}
 }
 
-// checkFeedIsWhole requires that the feed of a cluster at rest has every event of every stream, in order.
+// checkFeedIsWhole requires that the feed of a cluster at rest has every event that each stream keeps, in order.
 func (w *world) checkFeedIsWhole(c *driftproof.Client) {
-	ctx, last := context.Background(), map[string]seq{}
+	ctx, next, end := context.Background(), map[string]seq{}, map[string]seq{}
+	for _, shard := range allShards {
+		info, err := c.Describe(ctx, shard)
+		w.must(err, "describing a shard")
+		next[shard], end[shard] = info.First, info.Next
+	}
 	for page, err := range c.Feed(ctx, driftproof.FeedOptions{}) {
 		w.must(err, "taking the whole feed")
 		for _, e := range page.Events {
-			if last[e.Shard]++; e.Seq != last[e.Shard] {
-				w.failf("promise 2: the whole feed has number %d of %s where %d was due", e.Seq, e.Shard, last[e.Shard])
+			if e.Seq != next[e.Shard] {
+				w.failf("promise 2: the whole feed has number %d of %s where %d was due", e.Seq, e.Shard, next[e.Shard])
+			}
+			next[e.Shard]++
+		}
+	}
+	if !maps.Equal(next, end) {
+		w.failf("the whole feed ends before %v, and the streams before %v", next, end)
+	}
+}
+
+// checkGoesOn appends enough to a cluster with an old history that its old runs are merged with new ones. It returns the token that it used.
+func (w *world) checkGoesOn(d dice) token {
+	ctx, data := context.Background(), payload(d, "later", 600)
+	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
+	defer c.Close()
+	var lease *driftproof.Lease
+	var first seq
+	w.within("appends that follow the old history", func() {
+		var err error
+		lease, err = c.Acquire(ctx, namedShards[0])
+		w.must(err, "acquiring a shard")
+		first = lease.Next()
+		for range 100 {
+			_, err := lease.Append([]byte("later"), data)
+			w.must(err, "appending after the old history")
+		}
+	})
+	w.sleep(3 * time.Second)
+	w.within("the cluster to be whole with its old history", func() {
+		w.checkFeedIsWhole(c)
+		for e, err := range c.Read(ctx, lease.Shard(), driftproof.ReadOptions{From: first}) {
+			if w.must(err, "reading after the old history"); !bytes.Equal(e.Data, data) {
+				w.failf("number %d of %s reads back as %.40q", e.Seq, e.Shard, e.Data)
 			}
 		}
-	}
-	for _, shard := range allShards {
-		info, err := c.Describe(ctx, shard)
-		if w.must(err, "describing a shard"); info.Next != last[shard]+1 {
-			w.failf("the whole feed has %d events of %s, which has %d", last[shard], shard, info.Next-1)
+		for status := (driftproof.Status{}); status.Health != driftproof.Healthy; w.sleep(300 * time.Millisecond) {
+			status, _ = w.cluster.askStatus(ctx, c)
+			w.locked(func() { w.cluster.status = status })
 		}
-	}
+	})
+	return lease.Token()
 }
 
 // checkRestored returns the highest token that it was granted.
@@ -84,7 +139,9 @@ func (w *world) checkRestored(from saved, old token) (highest token) {
 	ctx, l := context.Background(), w.ledger
 	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
 	defer c.Close()
-	w.must(c.Admin().PutRetention(ctx, driftproof.Retention{Name: "named/", IsPrefix: true}), "removing a rule")
+	for _, prefix := range rulePrefixes {
+		w.must(c.Admin().PutRetention(ctx, driftproof.Retention{Name: prefix, IsPrefix: true}), "removing a rule")
+	}
 	for _, shard := range allShards {
 		const who = "a reader of the restored cluster"
 		w.must(c.Admin().PutRetention(ctx, driftproof.Retention{Name: shard}), "removing a rule")
@@ -107,9 +164,7 @@ func (w *world) checkRestored(from saved, old token) (highest token) {
 			w.failf("the restored %s ends at %d, and a read ended at %d or inside a batch", shard, info.Next-1, next-1)
 		}
 	}
-	if !w.setup.Deletes {
-		w.checkFeedIsWhole(c)
-	}
+	w.checkFeedIsWhole(c)
 	for _, shard := range namedShards {
 		lease, err := c.Acquire(ctx, shard)
 		if w.must(err, "acquiring a restored shard"); lease.Token() <= old {

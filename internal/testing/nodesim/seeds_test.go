@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ var (
 	repeat    = flag.Uint64("repeat", 1, "how often to run each seed")
 	failures  = flag.Int64("failures", 3, "stop after this many seeds have failed")
 	stories   = flag.String("stories", "", "the folder for the stories of failed seeds (default: a new temporary one)")
+	with      = flag.String("with", "", "run only the seeds whose setup, as the story's first line gives it, matches this regular expression")
 	story     = flag.Bool("story", false, "print the story of each seed, even if it passes")
 )
 
@@ -44,7 +46,7 @@ func TestSeeds(t *testing.T) {
 	}
 	var started, passed, failed atomic.Int64
 	var players sync.WaitGroup
-	began := time.Now()
+	began, wanted := time.Now(), regexp.MustCompile(*with)
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for failed.Load() < *failures && (*length == 0 || time.Since(began) < *length) {
@@ -53,6 +55,9 @@ func TestSeeds(t *testing.T) {
 					return
 				}
 				seed := *firstSeed + run / *repeat
+				if !wanted.MatchString(fmt.Sprintf("%+v", newSetup(newDice(seed, "setup")))) {
+					continue
+				}
 				output, err := seedProcess(seed).CombinedOutput()
 				if *story {
 					t.Logf("%s", output)

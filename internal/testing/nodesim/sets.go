@@ -100,10 +100,7 @@ func (o operator) replaceNode(s *set) {
 		return err
 	}, driftproof.ErrRefused)
 	o.awaitSet(s, func(now driftproof.StorageSet) bool {
-		lists := func(n *node) bool {
-			return slices.ContainsFunc(now.Nodes, func(m driftproof.StorageNodeStatus) bool { return m.ID == n.id })
-		}
-		return lists(n) && !lists(old)
+		return setLists(now, n) && !setLists(now, old)
 	})
 	old.retire()
 	o.aftershock()

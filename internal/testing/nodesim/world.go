@@ -54,7 +54,17 @@ type setup struct {
 	// LosesEvents ends it with the loss of some events from every disk.
 	LosesEvents                     bool
 	TLS, HTTP, Vouches, ChangesSets bool
+	// Read is the longest that a read of a disk takes. Without it, no merge or sweep would overlap anything.
+	Read time.Duration
+	// Adopts has the pool of blocks adopt streams that exist, and grow later. Empties has an operator empty one disk after another.
+	Adopts, Empties bool
+	// Hardship follows the faults, if it is not empty. Restarts has all nodes restart once the load has ended.
+	Hardship string
+	Restarts bool
 }
+
+// forever is a time that no run reaches.
+const forever = 1000 * time.Hour
 
 // floodBytes is more than a door holds for a set that does not answer.
 const floodBytes = 64 << 20
@@ -92,6 +102,13 @@ func newSetup(d dice) setup {
 	}
 	s.TLS, s.HTTP, s.Vouches = s.Keys && d.chance(0.3), d.chance(0.5), d.chance(0.3)
 	s.LosesEvents = !s.LosesLog && !s.Restoring && !s.Sheltered && d.chance(0.3)
+	s.Read, s.Adopts, s.Empties, s.Restarts = pick(d, 0, 0, ms, 10*ms), d.chance(0.3), d.chance(0.15), d.chance(0.3)
+	if d.chance(0.25) {
+		s.FanIn = 16
+	}
+	if name := pick(d, slices.Sorted(maps.Keys(hardships))...); d.chance(0.4) && s.LargeBytes != floodBytes {
+		s.Hardship = name
+	}
 	return s
 }
 
@@ -109,6 +126,9 @@ type world struct {
 	stranger *cluster // another cluster, which wrong addresses may lead to
 	clients  []*host
 	workers  []*worker
+	group    *group
+	// adopted is where the streams of the first block stood when the pool adopted them.
+	adopted position
 	// stormy ends when the faults do, and loaded when the load does.
 	stormy, loaded context.Context
 	calmAt         time.Duration // when the last fault will have been undone

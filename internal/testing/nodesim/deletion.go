@@ -1,0 +1,103 @@
+package nodesim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+func (o operator) trim() {
+	info := o.describe(pick(o.dice, allShards...))
+	o.trimBelow(info.Shard, info.First+seq(o.Uint64N(uint64(info.Next-info.First)+1)))
+}
+
+// trimMost empties most streams, one after another. That has the nodes rewrite their runs, each as of the trims that it has heard of.
+func (o operator) trimMost() {
+	for _, i := range o.Perm(len(allShards))[o.IntN(4):] {
+		o.trimBelow(allShards[i], o.describe(allShards[i]).Next)
+		if !o.p.rest(o.w.stormy, o.upTo(10*time.Millisecond, 500*time.Millisecond)) {
+			return
+		}
+	}
+}
+
+func (o operator) trimBelow(shard string, before seq) {
+	o.w.ledger.with(shard, func(s *stream) { s.asked = max(s.asked, before) })
+	if o.try(fmt.Sprintf("trim %s below %d", shard, before), func(ctx context.Context) error {
+		_, err := o.c.Admin().Trim(ctx, shard, before)
+		return err
+	}, driftproof.ErrNotFound) {
+		o.w.ledger.with(shard, func(s *stream) { s.gone = max(s.gone, before) })
+	}
+}
+
+// rulePrefixes are all that retention rules are set for.
+var rulePrefixes = []string{"named/", pool + "/", blockPool + "/"}
+
+// retain sets a rule and removes it. It may delete only what is past its limit, and afterward nothing more.
+func (o operator) retain() {
+	shard, l := pick(o.dice, allShards...), o.w.ledger
+	none, shards := driftproof.Retention{Name: shard}, []string{shard}
+	if o.chance(0.5) {
+		none = driftproof.Retention{Name: pick(o.dice, rulePrefixes...), IsPrefix: true}
+		shards = slices.DeleteFunc(slices.Clone(allShards), func(name string) bool { return !strings.HasPrefix(name, none.Name) })
+	}
+	rule := none
+	if o.chance(0.3) {
+		rule.MaxAge = pick(o.dice, time.Second, 3*time.Second)
+	} else {
+		rule.MaxBytes = pick[uint64](o.dice, 100, 3000, 6000, 12000)
+	}
+	for _, shard := range shards {
+		l.with(shard, func(s *stream) {
+			s.ruled, s.maxBytes = rule.MaxAge > 0, int(rule.MaxBytes)
+			s.applyMaxBytes()
+		})
+	}
+	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, rule) })
+	o.p.rest(o.w.stormy, o.upTo(50*time.Millisecond, 3*time.Second, 15*time.Second))
+	o.insist("remove the rule", func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, none) })
+	removed := o.w.now()
+	for _, shard := range shards {
+		first := o.describe(shard).First
+		l.with(shard, func(s *stream) {
+			if first > s.asked && s.ruled && !o.w.setup.WildClocks {
+				if age := removed - s.offers[first-2].at; age < rule.MaxAge*10/11 {
+					o.w.failf("%+v deleted number %d of %s, which was at most %v old", rule, first-1, shard, age)
+				}
+			}
+			s.ruled, s.maxBytes, s.asked, s.gone = false, 0, max(s.asked, first), max(s.gone, first)
+		})
+	}
+	rules, err := o.c.Admin().Retention(context.Background())
+	if o.w.must(err, "listing the rules"); len(rules) > 0 {
+		o.w.failf("the rules are %+v, after the last one was removed", rules)
+	}
+}
+
+// An offer sums up the events that were sent with one number: when the first was sent, and the size of the largest.
+type offer struct {
+	at    time.Duration
+	bytes int
+}
+
+func (s *stream) noteOffer(n seq, o offer) {
+	for seq(len(s.offers)) < n {
+		s.offers = append(s.offers, offer{at: o.at})
+	}
+	s.offers[n-1].bytes = max(s.offers[n-1].bytes, o.bytes)
+	s.applyMaxBytes()
+}
+
+// applyMaxBytes counts as asked for what would not fit under the rule, if all that was sent were stored.
+func (s *stream) applyMaxBytes() {
+	for n, total := seq(len(s.offers)), 0; s.maxBytes > 0 && n >= s.asked; n-- {
+		if total += s.offers[n-1].bytes; total > s.maxBytes {
+			s.asked = n + 1
+		}
+	}
+}

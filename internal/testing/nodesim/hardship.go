@@ -1,0 +1,152 @@
+package nodesim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+// A hardship is one fault that is not undone until the cluster has shown that it works in spite of it. The storm's faults
+// end within seconds, so they cannot tell a cluster that works around a fault from one that waits for its end.
+//
+// Each begins on a healthy cluster under load, and does nothing if that cluster cannot be expected to bear it.
+var hardships = map[string]func(*world, dice){
+	"hung disk": (*world).bearHungDisk,
+	"slow door": (*world).bearSlowDoor,
+	"dead node": (*world).bearDeadNode,
+	"full set":  (*world).bearFullSet,
+	"no TCP":    (*world).bearNoTCP,
+}
+
+// spareNode returns a node whose set has a majority without it, or nil.
+func (w *world) spareNode(d dice) (n *node) {
+	w.locked(func() {
+		if nodes := (storm{w, d}).someSet(); len(nodes) >= 3 {
+			n = storm{w, d}.favourLeader(nodes)
+		}
+	})
+	return n
+}
+
+// bearHungDisk has every call to one disk hang, from some moment in the middle of its work.
+func (w *world) bearHungDisk(d dice) {
+	n := w.spareNode(d)
+	if n == nil {
+		return
+	}
+	w.notef("the disk of %v is about to hang", n)
+	w.locked(func() { n.data.hangAfter, n.data.hangsAtRun = 1+d.IntN(12), d.chance(0.7) })
+	w.sleep(2 * time.Second)
+	w.workWithout(d, n)
+	w.locked(func() { n.data.hangAfter, n.data.hung = 0, false })
+}
+
+func (w *world) bearDeadNode(d dice) {
+	n := w.spareNode(d)
+	if n == nil {
+		return
+	}
+	w.locked(func() {
+		n.keptDown = true
+		n.kill(d.chance(0.5))
+	})
+	w.workWithout(d, n)
+	w.locked(func() { n.keptDown = false })
+}
+
+// workWithout requires appends, reads and a backup, which needs its window sealed, of the other nodes.
+func (w *world) workWithout(d dice, n *node) {
+	others := slices.DeleteFunc(w.cluster.serversNow(), func(o *node) bool { return o == n })
+	door := pick(d, others...)
+	c := w.cluster.connectTo(door)
+	defer c.Close()
+	w.within("appends without "+n.name, func() { w.probe(d, c) })
+	w.within("a backup without "+n.name, func() { w.insistOnBackup(d, others) })
+	w.within("a read without "+n.name, func() {
+		w.read(context.Background(), "a reader without "+n.name, c, pick(d, allShards...), driftproof.ReadOptions{}, nil)
+	})
+}
+
+// bearSlowDoor delays all that one door sends, while the others keep the sets busy.
+func (w *world) bearSlowDoor(d dice) {
+	n, delay := operator{w: w, dice: d}.anyDoor(), pick(d, 100*time.Millisecond, 250*time.Millisecond)
+	w.notef("all that %v sends is %v late", n, delay)
+	c := w.cluster.connectTo(n)
+	defer c.Close()
+	w.locked(func() { n.delay = delay })
+	w.within("appends through the slow door of "+n.name, func() { w.probe(d, c) })
+	w.locked(func() { n.delay = 0 })
+}
+
+// bearFullSet requires that the group goes on reading, and so saving its positions, while a set of storage nodes takes no appends.
+func (w *world) bearFullSet(d dice) {
+	if len(w.cluster.sets) == 0 {
+		return
+	}
+	s := pick(d, w.cluster.sets...)
+	fill := func(until time.Duration) {
+		for _, n := range w.cluster.nodesOf(s) {
+			w.locked(func() { n.data.tightUntil = until })
+		}
+	}
+	w.notef("the disks of set %d are nearly full", s.id)
+	fill(forever)
+	for range 3 {
+		w.sleep(time.Second)
+		w.within("the group to go on beside a full set", w.group.catchUp)
+	}
+	fill(0)
+}
+
+// bearNoTCP requires that datagrams alone keep a lease, even if doors restart meanwhile.
+func (w *world) bearNoTCP(d dice) {
+	const lease = 10 * time.Second
+	ctx := context.Background()
+	p, c := w.newClient("a worker with no TCP")
+	defer c.Close()
+	var l *driftproof.Lease
+	w.within("a lease to keep by datagrams", func() { l = w.acquireProbe(c, lease) })
+	w.sleep(lease / 2)
+	w.locked(func() {
+		s := storm{w, d}
+		p.host.noTCP = true
+		s.reset(p.host, 1)
+		for _, n := range w.cluster.nodesThat((*node).isDoor) {
+			if !w.setup.Sheltered && d.chance(0.9) {
+				w.after(d.upTo(time.Second), func() { n.kill(d.chance(0.3)) })
+			}
+		}
+	})
+	w.sleep(lease * 3 / 2)
+	w.within("datagrams alone to keep a lease", func() {
+		for !l.Held() {
+			w.sleep(100 * time.Millisecond)
+		}
+	})
+	w.locked(func() { p.host.noTCP = false })
+	w.within("an append once TCP is back", func() {
+		w.must(w.appendSome(d, l), "appending once TCP is back")
+		w.must(l.Release(ctx), "releasing once TCP is back")
+	})
+}
+
+// acquireProbe takes the shard that no worker asks for.
+func (w *world) acquireProbe(c *driftproof.Client, lease time.Duration) *driftproof.Lease {
+	ctx, began := context.Background(), w.ledger.now()
+	s, err := c.NewSession(ctx, driftproof.SessionConfig{Lease: lease})
+	w.must(err, "opening a session")
+	l, err := s.Acquire(ctx, probeShard)
+	w.must(err, "acquiring a free shard")
+	w.ledger.granted(l, began)()
+	return l
+}
+
+func (w *world) probe(d dice, c *driftproof.Client) {
+	l := w.acquireProbe(c, time.Minute)
+	for range 4 {
+		w.must(w.appendSome(d, l), "appending to "+probeShard)
+	}
+	w.must(l.Release(context.Background()), "releasing "+probeShard)
+}

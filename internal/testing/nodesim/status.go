@@ -1,0 +1,132 @@
+package nodesim
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+)
+
+// askStatus gives up after a while. A healthy answer must rest on what each node said after the question.
+func (c *cluster) askStatus(ctx context.Context, client *driftproof.Client) (driftproof.Status, bool) {
+	w, down := c.w, map[*node]*process{}
+	w.locked(func() {
+		for _, n := range c.nodesThat(func(n *node) bool { return n.process != nil && n.process.dead }) {
+			down[n] = n.process
+		}
+	})
+	ctx, cancel := clock.WithTimeout(ctx, w.observer, 3*time.Second)
+	defer cancel()
+	status, err := client.Admin().Status(ctx)
+	w.locked(func() {
+		for n, p := range down {
+			if status.Health == driftproof.Healthy && n.process == p && lists(status, n) {
+				w.failf("the status is healthy, and %v has been down since before it was asked for", n)
+			}
+		}
+	})
+	return status, w.expect(ctx, err, "asking for the status")
+}
+
+// lists reports whether a node is a member of a set that is in use.
+func lists(status driftproof.Status, n *node) bool {
+	return slices.ContainsFunc(status.Sets, func(s driftproof.StorageSet) bool { return s.State != driftproof.SetRemoved && setLists(s, n) })
+}
+
+func setLists(s driftproof.StorageSet, n *node) bool {
+	return slices.ContainsFunc(s.Nodes, func(m driftproof.StorageNodeStatus) bool { return m.ID == n.id })
+}
+
+// emptyInTurn gives each node of a set an empty disk, as the runbook says to: the next one as soon as the status is healthy.
+func (o operator) emptyInTurn() {
+	w, c := o.w, o.w.cluster
+	var nodes []*node
+	w.locked(func() {
+		if s := (storm{w, o.dice}); len(s.victims()) > 0 {
+			nodes = s.someSet()
+		}
+	})
+	for _, n := range nodes {
+		var emptied, hadRuns bool
+		var harms int
+		w.locked(func() {
+			if emptied = !n.gone && (storm{w, o.dice}).mayHarm(n); emptied {
+				w.notef("%v: empty the disk of %v", o.p.host, n)
+				n.kill(false)
+				hadRuns, harms, n.data, n.hurried = n.hasRuns(), c.harms, newDrive(n.dice), o.chance(0.7)
+			}
+		})
+		if !emptied {
+			return
+		}
+		for status := (driftproof.Status{}); status.Health != driftproof.Healthy || !lists(status, n); status, _ = c.askStatus(w.stormy, o.c) {
+			if !o.p.rest(w.stormy, o.upTo(20*time.Millisecond, 200*time.Millisecond)) {
+				return
+			}
+		}
+		w.locked(func() {
+			if c.harms != harms || c.rotting > 0 || n.gone {
+				return
+			} else if hadRuns && !n.hasRuns() && !w.setup.Reshapes {
+				w.failf("the status is healthy, and %v has copied no run to its empty disk", n)
+			}
+			c.harmed = slices.DeleteFunc(c.harmed, func(other *node) bool { return other == n })
+		})
+	}
+}
+
+func (n *node) hasRuns() bool {
+	return slices.ContainsFunc(n.data.Files(), func(name string) bool {
+		_, ok := catalog.ParseFile(path.Base(name))
+		return ok && path.Base(path.Dir(name)) == catalog.Dir
+	})
+}
+
+func (o operator) awaitStatus(reached func(driftproof.Status) bool) {
+	for done := false; !done; o.w.sleep(100 * time.Millisecond) {
+		o.w.locked(func() { done = reached(o.w.cluster.status) })
+	}
+}
+
+func isDown(n *node) bool { return n.stop == nil && !n.gone }
+
+// monitor keeps the cluster's status fresh, and notices when a harmed disk is whole again.
+func (c *cluster) monitor(ctx context.Context) {
+	w := c.w
+	client := c.connect(ctx, w.observer, driftproof.Config{})
+	for w.observer.rest(ctx, 300*time.Millisecond) {
+		var harms int
+		var harmed bool
+		w.locked(func() {
+			harms, harmed = c.harms, len(c.harmed) > 0 && c.rotting == 0 && !slices.ContainsFunc(c.harmed, isDown)
+		})
+		status, ok := c.askStatus(ctx, client)
+		if ok {
+			w.locked(func() { c.status = status })
+		}
+		short, cancel := clock.WithTimeout(ctx, w.observer, 3*time.Second)
+		if harmed && status.Health == driftproof.Healthy && c.verify(short, client) == nil {
+			w.locked(func() {
+				if c.harms == harms {
+					w.notef("%v is whole again", c.harmed)
+					c.harmed = nil
+				}
+			})
+		}
+		cancel()
+	}
+}
+
+// verify returns nil if every server has been compared with the others, and they agree.
+func (c *cluster) verify(ctx context.Context, client *driftproof.Client) error {
+	v, err := client.Admin().Verify(ctx)
+	if err == nil && (len(v.Problems) > 0 || len(v.Servers) != len(c.serversNow())) {
+		err = fmt.Errorf("servers %v were compared: %v", v.Servers, v.Problems)
+	}
+	return err
+}
