@@ -1,8 +1,13 @@
 package consensus
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/disk"
 )
 
 func TestLaggingFollowerCatchesUpFromDisk(t *testing.T) {
@@ -312,4 +317,93 @@ func TestAServerIsBehindUntilItHasAppliedTheLeadersCommits(t *testing.T) {
 	if got := s.core.Status().Applied; got < missed {
 		t.Errorf("it has applied %d entries of %d", got, missed)
 	}
+}
+
+// The leader's only copy of an entry is damaged, and servers that could have committed it with the
+// leader are wiped. With one fewer, nobody can have been told of the entry, and nothing may wait.
+func TestADamagedEntryThatWipedServersMayHaveHad(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for _, remedy := range []string{"none needed", "the right disk", "a vouch"} {
+			t.Run(fmt.Sprint(size, " servers, ", remedy), func(t *testing.T) {
+				w := newWorld(t, size, 12)
+				leader, wiped, last := w.leader(), w.followers()[:size/2], w.quiesce()
+				w.logAlone(leader)
+				for _, s := range w.all() {
+					s.losePower()
+				}
+				leader.damageEntry(last + 1)
+				if remedy == "none needed" {
+					wiped = wiped[1:]
+				}
+				var right *disk.Mem
+				for _, s := range slices.Backward(wiped) {
+					right = s.fs
+					s.wipe()
+				}
+				for _, s := range w.all() {
+					s.start()
+				}
+				if remedy != "none needed" {
+					w.expectNoLeader(5 * time.Second)
+				}
+				switch remedy {
+				case "the right disk":
+					wiped[0].losePower()
+					wiped[0].fs = right
+					wiped[0].start()
+				case "a vouch":
+					_, advice, _ := strings.Cut(leader.core.Status().Problem, "vouch for ")
+					for _, s := range wiped {
+						if !strings.Contains(advice, fmt.Sprint("server ", s.id, " ")) || strings.Count(advice, "server ") != len(wiped) {
+							t.Fatalf("the leader does not name just the wiped servers: %s", leader.core.Status().Problem)
+						}
+						w.must(s.core.Vouch())
+					}
+				}
+				w.settle()
+			})
+		}
+	}
+}
+
+// The leader's only copy of an entry is damaged while it runs.
+func TestADamagedEntryOfARunningLeaderThatNobodyElseHas(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for _, reboot := range []bool{false, true} {
+			w := newWorld(t, size, 13)
+			leader, followers := w.leader(), w.followers()
+			w.entryBytes, leader.cut = 2<<10, true // so that the entry is read back from the disk
+			w.run(40 * ms)
+			leader.damageEntry(leader.core.writer.synced - 20)
+			leader.cut = false
+			w.until("the damage is found", func() bool { return len(leader.disk.Damage()) > 0 })
+			for _, s := range followers {
+				if reboot {
+					s.losePower()
+					s.start()
+				}
+			}
+			w.settle()
+		}
+	}
+}
+
+func TestAServerWithoutItsSnapshotStillKnowsTheMembers(t *testing.T) {
+	w := newWorld(t, 3, 14)
+	w.snapshotEvery = 200
+	s, added := w.followers()[0], w.newServer()
+	w.must(w.add(member(added.id)))
+	added.start()
+	w.settle()
+	w.run(2 * time.Second) // the change leaves the log
+	s.kill()
+	for _, name := range s.fs.Files() {
+		if strings.HasSuffix(name, ".snap") {
+			w.must(s.fs.Remove(name))
+		}
+	}
+	if s.start(); s.core.sure() || find(votersOf(s.core.members.Members), added.id) == nil {
+		t.Fatalf("it starts with %+v", s.core.Status())
+	}
+	w.settle()
 }

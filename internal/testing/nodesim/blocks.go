@@ -1,7 +1,6 @@
 package nodesim
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,7 +36,7 @@ type step struct {
 }
 
 func (w *world) positionOf(block int, cursor []byte) (p position) {
-	if bytes.HasPrefix(cursor, []byte("{")) {
+	if len(cursor) > 0 {
 		w.must(json.Unmarshal(cursor, &p), "reading a block's cursor")
 	} else if block == 0 {
 		return w.adopted
@@ -61,10 +60,11 @@ func (w *world) makeBlocks(d dice, c *driftproof.Client) {
 			w.must(err, "acquiring a stream to be adopted")
 			w.ledger.granted(l, began)
 			b := w.ledger.offer(d, l.Shard(), l.Token(), l.Next())
-			_, err = l.Append(b.cursor(), b.events...)
+			b.call.Data = "" // a stream's cursor could not become its block's
+			_, err = l.Append(nil, b.events...)
 			w.ledger.answered(b, err)
 			w.must(errors.Join(err, l.Release(ctx)), "appending to a stream to be adopted")
-			w.adopted.Stored[i], w.adopted.Cursors[i] = b.end()-1, string(b.cursor())
+			w.adopted.Stored[i] = b.end() - 1
 		}
 	}
 	w.must(c.Admin().PutPool(ctx, want), "making the blocks")

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -62,25 +60,28 @@ func (w *world) eraseAndSearch(d dice, c *driftproof.Client) {
 	}
 }
 
-// label is how each event begins.
-var label = regexp.MustCompile(`(named/[a-z]|pool/\d|blocks/\d) \d+ (\d+) `)
-
 // checkErased takes a file whose first so many bytes are a run's blocks, which follow decompressed. A block joins pieces of
 // labels, which can spell another. So there an event counts only with its noise.
 func (l *ledger) checkErased(where string, file []byte, compressed int, trimmed map[string]bounds) {
-	for _, at := range label.FindAllSubmatchIndex(file, -1) {
-		shard := string(file[at[2]:at[3]])
-		n, _ := strconv.ParseUint(string(file[at[4]:at[5]]), 10, 64)
-		if seq(n) >= trimmed[shard].gone {
-			continue
-		}
-		l.with(shard, func(s *stream) {
-			if b := s.stored[seq(n)]; b != nil {
-				event := b.events[seq(n)-b.first]
-				if (at[0] >= compressed || len(event) > at[1]-at[0]) && bytes.HasPrefix(file[at[0]:], event[:min(len(event), 32)]) {
-					l.w.failf("erasure: %s still has event %d of %s, of %d bytes, at offset %d: %q", where, n, shard, len(event), at[0], file[max(at[0]-24, 0):min(at[1]+24, len(file))])
-				}
+	for _, shard := range allShards {
+		for at := -1; ; {
+			skip := bytes.Index(file[at+1:], []byte(shard+" "))
+			if at += skip + 1; skip < 0 {
+				break
 			}
-		})
+			var t token
+			var n seq
+			if _, err := fmt.Sscanf(string(file[at+len(shard):min(at+len(shard)+32, len(file))]), " %d %d ", &t, &n); err != nil || n >= trimmed[shard].gone {
+				continue
+			}
+			l.with(shard, func(s *stream) {
+				if b := s.stored[n]; b != nil {
+					event := b.events[n-b.first]
+					if (at >= compressed || len(event) > len(label(shard, t, n))) && bytes.HasPrefix(file[at:], event[:min(len(event), 32)]) {
+						l.w.failf("erasure: %s still has event %d of %s, of %d bytes, at offset %d: %q", where, n, shard, len(event), at, file[max(at-24, 0):min(at+48, len(file))])
+					}
+				}
+			})
+		}
 	}
 }

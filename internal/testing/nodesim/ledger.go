@@ -183,7 +183,7 @@ func (l *ledger) offer(d dice, shard string, t token, first seq) *batch {
 				size = d.IntN(pick(d, 30<<10, 400<<10))
 				l.large += size
 			}
-			b.events, s.sent[place{t, first + i}] = append(b.events, payload(d, fmt.Sprint(shard, " ", t, " ", first+i, " "), size)), b
+			b.events, s.sent[place{t, first + i}] = append(b.events, payload(d, label(shard, t, first+i), size)), b
 			s.noteOffer(first+i, offer{l.w.now(), len(b.events[i])})
 		}
 		b.call = l.add(record.Probe{Shard: shard, Call: record.CallAppend, Began: l.now(), Outcome: record.Unknown, Token: uint64(t),
@@ -191,6 +191,9 @@ func (l *ledger) offer(d dice, shard string, t token, first seq) *batch {
 	})
 	return b
 }
+
+// label is how each event begins.
+func label(shard string, t token, n seq) string { return fmt.Sprint(shard, " ", t, " ", n, " ") }
 
 // payload is a label and then noise, half of which compresses.
 func payload(d dice, label string, size int) []byte {

@@ -92,7 +92,7 @@ func (s *scheduler) run() {
 	debug.SetGCPercent(-1)
 	busy := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/not-in-go:goroutines"}}
 	used := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-	const spare = 24 << 20
+	const spare = 64 << 20
 	collectAt := uint64(spare)
 	returning := false // a goroutine that comes back from a system call is in neither count for a moment
 	for round := 0; !s.stopped.Load(); round++ {

@@ -30,8 +30,8 @@ var (
 const seedVar = "DRIFTPROOF_NODESIM_SEED"
 
 func TestSeeds(t *testing.T) {
-	if text := os.Getenv(seedVar); text != "" {
-		playSeed(t, text)
+	if seed, isChild := childSeed(t); isChild {
+		report(t, Run(seed, t.TempDir(), os.Stdout)) // the story goes out as it happens, so that a panic leaves it whole
 		return
 	}
 	count := *seedCount
@@ -58,7 +58,7 @@ func TestSeeds(t *testing.T) {
 				if !wanted.MatchString(fmt.Sprintf("%+v", newSetup(newDice(seed, "setup")))) {
 					continue
 				}
-				output, err := seedProcess(seed).CombinedOutput()
+				output, err := child(t.Name(), seed).CombinedOutput()
 				if *story {
 					t.Logf("%s", output)
 				}
@@ -76,9 +76,10 @@ func TestSeeds(t *testing.T) {
 	t.Logf("%d runs passed and %d failed in %v", passed.Load(), failed.Load(), time.Since(began).Round(time.Second))
 }
 
-func seedProcess(seed uint64) *exec.Cmd {
+// child returns the process in which a test plays one seed.
+func child(test string, seed uint64) *exec.Cmd {
 	// The timeout is for a goroutine that spins, which stops virtual time.
-	cmd := exec.Command(os.Args[0], "-test.run=^TestSeeds$", "-test.timeout=5m")
+	cmd := exec.Command(os.Args[0], "-test.run=^"+test+"$", "-test.timeout=5m")
 	if dir := flag.Lookup("test.gocoverdir").Value.String(); dir != "" {
 		cmd.Args = append(cmd.Args, "-test.gocoverdir="+dir)
 	}
@@ -86,14 +87,17 @@ func seedProcess(seed uint64) *exec.Cmd {
 	return cmd
 }
 
-func playSeed(t *testing.T, text string) {
-	var seed uint64
-	if _, err := fmt.Sscan(text, &seed); err != nil {
+func childSeed(t *testing.T) (seed uint64, isChild bool) {
+	text, isChild := os.LookupEnv(seedVar)
+	if _, err := fmt.Sscan(text, &seed); isChild && err != nil {
 		t.Fatal(err)
 	}
-	// The story goes out as it happens, so that a panic leaves it whole.
-	if err := Run(seed, t.TempDir(), os.Stdout); err != nil {
-		fmt.Println("VIOLATION", err)
+	return seed, isChild
+}
+
+func report(t *testing.T, failure error) {
+	if failure != nil {
+		fmt.Println("VIOLATION", failure)
 		t.Fail()
 	}
 }

@@ -151,7 +151,11 @@ type world struct {
 //
 // It takes over the Go runtime and leaves goroutines behind, so give each seed a process of its own.
 func Run(seed uint64, dir string, story io.Writer) error {
-	w := &world{seed: seed, dir: dir, setup: newSetup(newDice(seed, "setup")), jolts: make(chan struct{}, 1),
+	return simulate(seed, newSetup(newDice(seed, "setup")), dir, story, (*world).play)
+}
+
+func simulate(seed uint64, s setup, dir string, story io.Writer, play func(*world)) error {
+	w := &world{seed: seed, dir: dir, setup: s, jolts: make(chan struct{}, 1),
 		net: network{listeners: map[string]*listener{}, cuts: map[[2]*host]int{}, detours: map[detour]*host{}}}
 	w.story.out, w.story.awaited = story, map[string]bool{}
 	w.ledger = newLedger(w)
@@ -160,7 +164,7 @@ func Run(seed uint64, dir string, story io.Writer) error {
 	w.notef("seed %d: %+v", seed, w.setup)
 	w.locked(w.keepTime)
 	go func() {
-		w.play()
+		play(w)
 		w.stopped.Store(true)
 	}()
 	w.run()
