@@ -2,7 +2,8 @@ package run
 
 import (
 	"cmp"
-	"fmt"
+	"strconv"
+	"strings"
 )
 
 // Extent is the stretch of log that a run covers: the indexes above After, through Through.
@@ -39,21 +40,42 @@ type Info struct {
 	Sum    uint32
 }
 
-const nameFormat = "%012d-%012d-L%d-%de-%db-%08x"
+// nameFields are the numbers in a name, in the order of Info.numbers. A run of version 1 lacks the last two.
+// Peers list their runs by name after every change, so names are written and read without package fmt.
+var nameFields = [...]struct {
+	before, after string
+	base, width   int
+}{{"", "", 10, 12}, {"-", "", 10, 12}, {"-L", "", 10, 0}, {"-", "e", 10, 0}, {"-", "b", 10, 0}, {"-", "", 16, 8}, {"-", "", 16, 16}, {"-", "", 16, 16}}
+
+func (i Info) numbers() [len(nameFields)]uint64 {
+	return [...]uint64{i.After, i.Through, uint64(i.Level), i.Events, uint64(i.Bytes), uint64(i.Sum), i.AfterDigest, i.Digest}
+}
 
 // Name returns the run's name, without a file extension.
 func (i Info) Name() string {
-	name := fmt.Sprintf(nameFormat, i.After, i.Through, i.Level, i.Events, i.Bytes, i.Sum)
-	if i.chained() {
-		name += fmt.Sprintf("-%016x-%016x", i.AfterDigest, i.Digest)
+	name, numbers, fields := make([]byte, 0, 128), i.numbers(), nameFields[:]
+	if !i.chained() {
+		fields = fields[:len(fields)-2]
 	}
-	return name
+	for n, f := range fields {
+		digits := strconv.AppendUint(make([]byte, 0, 20), numbers[n], f.base)
+		name = append(append(name, f.before...), "0000000000000000"[:max(f.width-len(digits), 0)]...)
+		name = append(append(name, digits...), f.after...)
+	}
+	return string(name)
 }
 
 // ParseName undoes Name.
 func ParseName(name string) (i Info, ok bool) {
+	var numbers [len(nameFields)]uint64
+	rest := name
+	for n := 0; n < len(numbers) && rest != ""; n++ {
+		f, field := nameFields[n], ""
+		field, rest, _ = strings.Cut(rest, "-")
+		numbers[n], _ = strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(field, "L"), f.after), f.base, 64)
+	}
+	i = Info{Extent{numbers[0], numbers[1], uint8(numbers[2]), numbers[6], numbers[7]}, numbers[3], int64(numbers[4]), uint32(numbers[5])}
 	// Writing the name again shows whether all of it was read.
-	_, _ = fmt.Sscanf(name, "%d-%d-L%d-%de-%db-%x-%x-%x", &i.After, &i.Through, &i.Level, &i.Events, &i.Bytes, &i.Sum, &i.AfterDigest, &i.Digest)
 	return i, i.After < i.Through && i.Bytes > 0 && i.Name() == name
 }
 
