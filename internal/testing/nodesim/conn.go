@@ -2,6 +2,7 @@ package nodesim
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -94,7 +95,7 @@ func (c *conn) close() {
 	}
 	c.closed = true
 	c.process.conns = slices.DeleteFunc(c.process.conns, func(o *conn) bool { return o == c })
-	if w := c.process.w; c.peer.unread >= w.setup.SocketBytes { // it cannot send, and so would never be refused
+	if w := c.process.w; c.peer.room() == 0 { // it cannot send, and so would never be refused
 		w.after(w.latency(c.process.host), c.peer.abort)
 	}
 	c.send(nil)
@@ -125,7 +126,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 }
 
-func (c *conn) room() int { return c.process.w.setup.SocketBytes - c.unread }
+func (c *conn) room() int {
+	return max(cmp.Or(c.peer.process.host.window, c.process.w.setup.SocketBytes)-c.unread, 0)
+}
 
 // take sends as much as the socket's buffers have room for.
 func (c *conn) take(b []byte) int {

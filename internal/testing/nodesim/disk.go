@@ -3,10 +3,13 @@ package nodesim
 import (
 	"cmp"
 	"path"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
 // A drive is a disk.Mem that takes time. Its fields are guarded by world.mu.
@@ -14,12 +17,21 @@ type drive struct {
 	*disk.Mem
 	// Until these times its syncs hang, its reads are slow, it is nearly full, and it fails every call.
 	hungUntil, slowUntil, tightUntil, brokenUntil time.Duration
-	// hung has every call wait. It is set after hangAfter more changes, which count from the next new run if hangsAtRun is set.
-	hung, hangsAtRun bool
-	hangAfter        int
+	// hung has every call wait. It is set by the call that springs the trap, if there is one.
+	hung bool
+	trap *trap
+	// sound says that it holds all that a node of a cluster with its true history wrote, and nothing else.
+	sound bool
 }
 
-func newDrive(d dice) *drive { return &drive{Mem: disk.NewMem(d.Rand)} }
+// A trap lets a number of accesses of one kind to one folder pass, and hangs the disk at the next.
+type trap struct {
+	access access
+	folder string
+	passes int
+}
+
+func newDrive(d dice) *drive { return &drive{Mem: disk.NewMem(d.Rand), sound: true} }
 
 // mount is a drive as one process sees it.
 type mount struct {
@@ -38,7 +50,7 @@ const (
 )
 
 // enter waits for as long as an access takes.
-func (m mount) enter(a access) error {
+func (m mount) enter(a access, name string) error {
 	w, d := m.p.w, m.drive
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -50,9 +62,9 @@ func (m mount) enter(a access) error {
 	} else if a == reading && w.setup.Read > 0 && m.p.dice.chance(0.3) {
 		delay = m.p.dice.upTo(w.setup.Read)
 	}
-	if a != reading && d.hangAfter > 0 && !d.hangsAtRun {
-		d.hangAfter--
-		d.hung = d.hangAfter == 0
+	if t := d.trap; t != nil && t.access == a && strings.Contains(name, t.folder) {
+		d.hung = t.passes <= 0
+		t.passes--
 	}
 	for ; delay > 0 || d.hung && !m.p.dead; delay = 0 {
 		w.mu.Unlock()
@@ -69,48 +81,63 @@ func (m mount) enter(a access) error {
 	return nil
 }
 
-func (m mount) do(a access, call func() error) error {
-	if err := m.enter(a); err != nil {
+func (m mount) do(a access, name string, call func() error) error {
+	if err := m.enter(a, name); err != nil {
 		return err
 	}
 	return call()
 }
 
 func (m mount) open(a access, open func(string) (disk.File, error), name string) (disk.File, error) {
-	if err := m.enter(a); err != nil {
+	if err := m.enter(a, name); err != nil {
 		return nil, err
 	}
 	f, err := open(name)
 	if err != nil {
 		return nil, err
 	}
-	return file{f, m}, nil
+	return file{f, m, name}, nil
 }
 
 func (m mount) Create(name string) (disk.File, error) { return m.open(changing, m.drive.Create, name) }
 func (m mount) Open(name string) (disk.File, error)   { return m.open(reading, m.drive.Open, name) }
 
 func (m mount) Remove(name string) error {
-	return m.do(changing, func() error { return m.drive.Remove(name) })
+	return m.do(changing, name, func() error { return m.checkKept(name, m.drive.Remove(name)) })
 }
 
 func (m mount) Rename(from, to string) error {
-	if path.Ext(to) == ".run" {
-		m.p.w.locked(func() { m.drive.hangsAtRun = false })
+	return m.do(changing, to, func() error { return m.checkKept(from, m.drive.Rename(from, to)) })
+}
+
+// checkKept follows an attempt to take a file away. A run leaves a sound disk only once another file there covers it.
+func (m mount) checkKept(name string, failure error) error {
+	gone, isRun := catalog.ParseFile(path.Base(name))
+	if failure != nil || !isRun || path.Base(path.Dir(name)) != catalog.Dir {
+		return failure
 	}
-	return m.do(changing, func() error { return m.drive.Rename(from, to) })
+	left, _ := m.drive.List(path.Dir(name))
+	m.p.w.locked(func() {
+		if m.drive.sound && !m.p.host.leaving && !slices.ContainsFunc(left, func(other string) bool {
+			r, ok := catalog.ParseFile(other)
+			return ok && r.Covers(gone.Extent)
+		}) {
+			m.p.w.failf("%v took away %s, though its disk is sound and has no other copy", m.p.host, name)
+		}
+	})
+	return nil
 }
 
 func (m mount) MkdirAll(dir string) error {
-	return m.do(changing, func() error { return m.drive.MkdirAll(dir) })
+	return m.do(changing, dir, func() error { return m.drive.MkdirAll(dir) })
 }
 
 func (m mount) SyncDir(dir string) error {
-	return m.do(syncing, func() error { return m.drive.SyncDir(dir) })
+	return m.do(syncing, dir, func() error { return m.drive.SyncDir(dir) })
 }
 
 func (m mount) List(dir string) ([]string, error) {
-	if err := m.enter(reading); err != nil {
+	if err := m.enter(reading, dir); err != nil {
 		return nil, err
 	}
 	return m.drive.List(dir)
@@ -129,24 +156,25 @@ func (m mount) Free() (uint64, error) {
 type file struct {
 	disk.File
 	mount mount
+	name  string
 }
 
 func (f file) ReadAt(b []byte, offset int64) (int, error) {
-	if err := f.mount.enter(reading); err != nil {
+	if err := f.mount.enter(reading, f.name); err != nil {
 		return 0, err
 	}
 	return f.File.ReadAt(b, offset)
 }
 
 func (f file) WriteAt(b []byte, offset int64) (int, error) {
-	if err := f.mount.enter(changing); err != nil {
+	if err := f.mount.enter(changing, f.name); err != nil {
 		return 0, err
 	}
 	return f.File.WriteAt(b, offset)
 }
 
 func (f file) Truncate(size int64) error {
-	return f.mount.do(changing, func() error { return f.File.Truncate(size) })
+	return f.mount.do(changing, f.name, func() error { return f.File.Truncate(size) })
 }
 
-func (f file) Sync() error { return f.mount.do(syncing, f.File.Sync) }
+func (f file) Sync() error { return f.mount.do(syncing, f.name, f.File.Sync) }

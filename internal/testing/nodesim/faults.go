@@ -343,6 +343,7 @@ func (s storm) damage(n *node) {
 		return
 	}
 	name := pick(s.dice, files...)
+	n.data.sound = false
 	f, err := n.data.Open(name)
 	if err != nil {
 		return // the node has just removed it

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
 // A hardship is one fault that is not undone until the cluster has shown that it works in spite of it. The storm's faults
@@ -37,10 +39,12 @@ func (w *world) bearHungDisk(d dice) {
 		return
 	}
 	w.notef("the disk of %v is about to hang", n)
-	w.locked(func() { n.data.hangAfter, n.data.hangsAtRun = 1+d.IntN(12), d.chance(0.7) })
+	w.locked(func() {
+		n.data.trap = &trap{pick(d, reading, reading, changing, syncing), pick(d, catalog.Dir, catalog.Dir, bundlelog.Dir, ""), d.IntN(6)}
+	})
 	w.sleep(2 * time.Second)
 	w.workWithout(d, n)
-	w.locked(func() { n.data.hangAfter, n.data.hung = 0, false })
+	w.locked(func() { n.data.trap, n.data.hung = nil, false })
 }
 
 func (w *world) bearDeadNode(d dice) {
@@ -69,14 +73,27 @@ func (w *world) workWithout(d dice, n *node) {
 	})
 }
 
-// bearSlowDoor delays all that one door sends, while the others keep the sets busy.
+// bearSlowDoor delays all that one door sends, while a steady writer at some door keeps the sets busy.
 func (w *world) bearSlowDoor(d dice) {
-	n, delay := operator{w: w, dice: d}.anyDoor(), pick(d, 100*time.Millisecond, 250*time.Millisecond)
+	o, delay := operator{w: w, dice: d}, pick(d, 100*time.Millisecond, 250*time.Millisecond)
+	n := o.anyDoor()
 	w.notef("all that %v sends is %v late", n, delay)
-	c := w.cluster.connectTo(n)
-	defer c.Close()
+	slow, other := w.cluster.connectTo(n), w.cluster.connectTo(o.anyDoor())
+	defer slow.Close()
+	defer other.Close()
+	ctx, stop := context.WithCancel(context.Background())
+	w.spawn("the steady writer to stop", func() {
+		l := w.acquire(other, busyShard, time.Minute)
+		for w.observer.rest(ctx, 10*time.Millisecond) {
+			w.must(w.appendSome(d, l), "appending to "+busyShard)
+		}
+		w.must(l.Release(context.Background()), "releasing "+busyShard)
+	})
 	w.locked(func() { n.delay = delay })
-	w.within("appends through the slow door of "+n.name, func() { w.probe(d, c) })
+	w.within("appends through the slow door of "+n.name, func() {
+		w.probe(d, slow)
+		stop()
+	})
 	w.locked(func() { n.delay = 0 })
 }
 
@@ -107,7 +124,7 @@ func (w *world) bearNoTCP(d dice) {
 	p, c := w.newClient("a worker with no TCP")
 	defer c.Close()
 	var l *driftproof.Lease
-	w.within("a lease to keep by datagrams", func() { l = w.acquireProbe(c, lease) })
+	w.within("a lease to keep by datagrams", func() { l = w.acquire(c, probeShard, lease) })
 	w.sleep(lease / 2)
 	w.locked(func() {
 		s := storm{w, d}
@@ -132,19 +149,19 @@ func (w *world) bearNoTCP(d dice) {
 	})
 }
 
-// acquireProbe takes the shard that no worker asks for.
-func (w *world) acquireProbe(c *driftproof.Client, lease time.Duration) *driftproof.Lease {
+// acquire takes a shard in a session of its own.
+func (w *world) acquire(c *driftproof.Client, shard string, lease time.Duration) *driftproof.Lease {
 	ctx, began := context.Background(), w.ledger.now()
 	s, err := c.NewSession(ctx, driftproof.SessionConfig{Lease: lease})
 	w.must(err, "opening a session")
-	l, err := s.Acquire(ctx, probeShard)
+	l, err := s.Acquire(ctx, shard)
 	w.must(err, "acquiring a free shard")
 	w.ledger.granted(l, began)()
 	return l
 }
 
 func (w *world) probe(d dice, c *driftproof.Client) {
-	l := w.acquireProbe(c, time.Minute)
+	l := w.acquire(c, probeShard, time.Minute)
 	for range 4 {
 		w.must(w.appendSome(d, l), "appending to "+probeShard)
 	}

@@ -26,13 +26,13 @@ type (
 
 const pool, poolShards = "pool", 4
 
-// probeShard is free for the run's own checks, since no worker asks for it.
-const probeShard = "named/p"
+// These are free for the run's own checks, since no worker asks for them.
+const probeShard, busyShard = "named/p", "named/q"
 
 var (
 	namedShards = []string{"named/a", "named/b", "named/c"}
 	// leasedShards each have a lease of their own.
-	leasedShards = append([]string{"pool/0", "pool/1", "pool/2", "pool/3", probeShard}, namedShards...)
+	leasedShards = append([]string{"pool/0", "pool/1", "pool/2", "pool/3", probeShard, busyShard}, namedShards...)
 	allShards    = slices.Concat(leasedShards, blockShards)
 )
 

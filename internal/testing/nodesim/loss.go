@@ -77,6 +77,7 @@ func (w *world) loseFiles(d dice) {
 	lost := pick(d, w.chooseLoss(d, nodes[0], catalog.Dir), w.chooseLoss(d, nodes[0], bundlelog.Dir), func(string) bool { return true })
 	for _, n := range nodes {
 		n.kill(false)
+		n.data.sound = false
 		for _, name := range n.data.Files() {
 			if dir := path.Base(path.Dir(name)); (dir == catalog.Dir || dir == bundlelog.Dir) && lost(name) {
 				w.notef("%v loses %s: %v", n, name, n.data.Remove(name))

@@ -36,6 +36,9 @@ func (w *world) copyLogs() {
 func (w *world) loseLogs(d dice) {
 	w.notef("the servers' logs go back")
 	w.locked(func() {
+		for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.id != 0 }) {
+			n.data.sound = false
+		}
 		for n, old := range w.oldLogs.disks {
 			n.kill(true)
 			if err := putBackLog(n.data.Mem, old); err != nil {

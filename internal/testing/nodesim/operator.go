@@ -188,6 +188,7 @@ func (o operator) reshape() {
 	if o.w.setup.Servers-int(c.lastID)+len(servers) <= 1 && n.id <= uint64(o.w.setup.Servers) {
 		return
 	}
+	o.w.locked(func() { n.leaving = true })
 	o.insist("remove "+n.name, func(ctx context.Context) error { return admin.RemoveMember(ctx, n.id) }, driftproof.ErrRefused)
 	n.retire()
 	o.aftershock()

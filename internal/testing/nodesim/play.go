@@ -153,7 +153,7 @@ func (w *world) startOperators() {
 	if s.ChangesSets {
 		w.operate("keeper of sets", operator.changeSets)
 	}
-	if s.Restoring {
+	if s.Restoring || s.BacksUp {
 		w.operate("keeper of backups", operator.backUp)
 	}
 }

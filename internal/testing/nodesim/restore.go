@@ -24,6 +24,7 @@ type saved struct {
 // backUp often takes the bytes slowly, so that merges and trims overtake the backup.
 func (o operator) backUp() {
 	o.readGap = pick(o.dice, 0, 100*time.Millisecond, 500*time.Millisecond)
+	o.w.locked(func() { o.p.host.window = pick(o.dice, 0, 4<<10) })
 	o.tempt()
 	o.backUpFrom(pick(o.dice, o.w.cluster.serversNow()...), 5*time.Second+20*o.readGap)
 }
@@ -39,6 +40,8 @@ func (o operator) backUpFrom(n *node, timeout time.Duration) bool {
 		err = errors.New(resp.Trailer.Get(backup.ErrorTrailer))
 	}
 	if o.w.notef("%v: take backup %d from %v: %v", o.p.host, len(o.w.backups), n, err); err == nil {
+		_, err = backup.Open(context.Background(), bytes.NewReader(data))
+		o.w.must(err, "opening a backup")
 		o.w.backups = append(o.w.backups, saved{data, was})
 	}
 	return err == nil

@@ -90,7 +90,7 @@ func (o operator) replaceNode(s *set) {
 	c := o.w.cluster
 	old := pick(o.dice, c.nodesOf(s)...)
 	var lost bool
-	if o.w.locked(func() { lost = o.chance(0.4) && storm{o.w, o.dice}.mayHarm(old) }); lost {
+	if o.w.locked(func() { old.leaving, lost = true, o.chance(0.4) && storm{o.w, o.dice}.mayHarm(old) }); lost {
 		o.w.notef("%v is lost for good", old)
 		old.retire()
 	}
@@ -108,6 +108,9 @@ func (o operator) replaceNode(s *set) {
 
 func (o operator) removeSet(s *set) {
 	c := o.w.cluster
+	for _, n := range c.nodesOf(s) {
+		o.w.locked(func() { n.leaving = true })
+	}
 	o.insist(fmt.Sprint("remove set ", s.id), func(ctx context.Context) error {
 		err := o.c.Admin().RemoveSet(ctx, s.id)
 		if errors.Is(err, driftproof.ErrRefused) && !strings.Contains(err.Error(), "has no room") {

@@ -92,7 +92,7 @@ type holder struct {
 func (w *world) nextHolder(lease time.Duration, rate float64) (h holder) {
 	p, c := w.newClient(fmt.Sprint("holder", len(w.clients)+1))
 	w.locked(func() { p.setClock(0, rate) })
-	w.within("a grant", func() { h = holder{w.acquireProbe(c, lease), p} })
+	w.within("a grant", func() { h = holder{w.acquire(c, probeShard, lease), p} })
 	return h
 }
 
@@ -112,7 +112,7 @@ func TestAReceiptDiesWithItsDisk(t *testing.T) {
 		admin := operator{w: w, p: w.observer, c: w.cluster.connectTo(servers[0]), dice: d}
 		admin.addSet(3)
 		admin.drain(0)
-		nodes, l := w.cluster.nodesOf(w.cluster.sets[0]), w.acquireProbe(w.cluster.connectTo(gateway), time.Minute)
+		nodes, l := w.cluster.nodesOf(w.cluster.sets[0]), w.acquire(w.cluster.connectTo(gateway), probeShard, time.Minute)
 		w.store(d, l)
 		w.leader()
 

@@ -61,6 +61,8 @@ type setup struct {
 	// Hardship follows the faults, if it is not empty. Restarts has all nodes restart once the load has ended.
 	Hardship string
 	Restarts bool
+	// BacksUp has backups taken and checked during the faults, even if none will be restored.
+	BacksUp bool
 }
 
 // forever is a time that no run reaches.
@@ -106,9 +108,10 @@ func newSetup(d dice) setup {
 	if d.chance(0.25) {
 		s.FanIn = 16
 	}
-	if name := pick(d, slices.Sorted(maps.Keys(hardships))...); d.chance(0.4) && s.LargeBytes != floodBytes {
+	if name := pick(d, slices.Sorted(maps.Keys(hardships))...); d.chance(0.4) && s.LargeBytes != floodBytes && (name != "slow door" || !s.Sheltered) {
 		s.Hardship = name
 	}
+	s.BacksUp = d.chance(0.3)
 	return s
 }
 
