@@ -25,8 +25,10 @@ var hardships = map[string]func(*world, dice){
 // spareNode returns a node whose set has a majority without it, or nil.
 func (w *world) spareNode(d dice) (n *node) {
 	w.locked(func() {
-		if nodes := (storm{w, d}).someSet(); len(nodes) >= 3 {
-			n = storm{w, d}.favourLeader(nodes)
+		if s := (storm{w, d}); len(s.victims()) > 0 {
+			if nodes := s.someSet(); len(nodes) >= 3 {
+				n = s.favourLeader(nodes)
+			}
 		}
 	})
 	return n
