@@ -37,7 +37,9 @@ type cluster struct {
 	authority *security.Authority
 	clientTLS *tls.Config
 
-	status driftproof.Status
+	// status is the monitor's latest, which it asked for at askedAt.
+	status  driftproof.Status
+	askedAt time.Duration
 	// harmed are the nodes whose disks may lack what they acknowledged. No system survives the loss of every
 	// copy, so they are a minority of their set. harms counts them.
 	harmed []*node

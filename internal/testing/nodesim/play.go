@@ -62,6 +62,11 @@ func (w *world) play() {
 		hardships[s.Hardship](w, newDice(w.seed, "hardship"))
 		w.within("the cluster to be healthy after a hardship", w.awaitHealth)
 	}
+	// An operator may have turned a worker's door off only now, and a worker that stops while it has none gives up.
+	for _, k := range w.workers {
+		k.appended = w.await(k.name + " to append after the last command")
+	}
+	w.settle()
 	w.notef("the load ends")
 	for _, k := range w.workers {
 		k.stopped = w.await(k.name + " to stop")
@@ -185,9 +190,9 @@ func (w *world) restartAll(d dice) {
 }
 
 func (w *world) awaitHealth() {
-	w.locked(func() { w.cluster.status.Health = "" })
+	began := w.now()
 	operator{w: w}.awaitStatus(func(s driftproof.Status) bool {
-		return s.Health == driftproof.Healthy && len(s.Members) == len(w.cluster.servers()) && len(w.cluster.harmed) == 0
+		return w.cluster.askedAt >= began && s.Health == driftproof.Healthy && len(s.Members) == len(w.cluster.servers()) && len(w.cluster.harmed) == 0
 	})
 }
 

@@ -105,9 +105,10 @@ func (c *cluster) monitor(ctx context.Context) {
 		w.locked(func() {
 			harms, harmed = c.harms, len(c.harmed) > 0 && c.rotting == 0 && !slices.ContainsFunc(c.harmed, isDown)
 		})
+		asked := w.now()
 		status, ok := c.askStatus(ctx, client)
 		if ok {
-			w.locked(func() { c.status = status })
+			w.locked(func() { c.status, c.askedAt = status, asked })
 		}
 		short, cancel := clock.WithTimeout(ctx, w.observer, 3*time.Second)
 		if harmed && status.Health == driftproof.Healthy && c.verify(short, client) == nil {

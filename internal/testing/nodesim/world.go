@@ -111,7 +111,9 @@ func newSetup(d dice) setup {
 	if name := pick(d, slices.Sorted(maps.Keys(hardships))...); d.chance(0.4) && s.LargeBytes != floodBytes && (name != "slow door" || !s.Sheltered) {
 		s.Hardship = name
 	}
-	s.BacksUp = d.chance(0.3)
+	if s.BacksUp = d.chance(0.3); s.LargeBytes == floodBytes {
+		s.Read = 0 // so that all of it can be read back in time
+	}
 	return s
 }
 
