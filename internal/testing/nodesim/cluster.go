@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"time"
@@ -184,6 +185,7 @@ func (n *node) launch() {
 		}
 	})
 	go func() {
+		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("in", p.name)))
 		w.locked(p.awake)
 		stop, failed, err := n.start(p, data, witness)
 		refused := err != nil

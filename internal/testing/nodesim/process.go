@@ -2,6 +2,7 @@ package nodesim
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ type process struct {
 	w    *world
 	host *host
 	dice dice
+	// name labels the goroutines of a node, in a list of stacks.
+	name string
 
 	pauses  int
 	dead    bool
@@ -38,7 +41,7 @@ type process struct {
 
 func (w *world) newProcess(h *host) *process {
 	p := &process{w: w, host: h, dice: h.dice, local: time.Hour + h.dice.upTo(time.Hour), since: w.now(), rate: h.dice.clockRate()}
-	p.resumed.L = &w.mu
+	p.resumed.L, p.name = &w.mu, fmt.Sprintf("%v since %.4f", h, p.since.Seconds())
 	w.locked(func() { h.process = p })
 	return p
 }
@@ -59,6 +62,7 @@ func (p *process) kill(power bool) {
 		return
 	}
 	p.dead = true
+	p.w.deadLabels.Store(fmt.Sprintf(`{"in":%q}`, p.name), true)
 	for _, t := range p.timers {
 		p.w.cancel(t.event)
 	}

@@ -13,6 +13,8 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"path"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"sync"
@@ -138,6 +140,7 @@ type world struct {
 	stormy, loaded context.Context
 	calmAt         time.Duration // when the last fault will have been undone
 	followed       sync.Map      // the next number that the follower of each stream waits for
+	deadLabels     sync.Map      // of the goroutines of processes that have ended
 	backups        []saved
 	oldLogs        *oldLogs
 	// jolts asks for a fault at once.
@@ -282,7 +285,27 @@ func (w *world) settle() {
 			return
 		} else if w.now() > deadline {
 			w.cluster.noteFiles()
+			w.noteGoroutines()
 			w.must(fmt.Errorf("%s. The last status: %s", strings.Join(left, "; "), w.cluster.lastStatus()), "no progress with no fault, waiting for")
+		}
+	}
+}
+
+// noteGoroutines adds the stacks of the processes that still run to the story.
+func (w *world) noteGoroutines() {
+	var profile strings.Builder
+	w.must(pprof.Lookup("goroutine").WriteTo(&profile, 1), "listing the goroutines")
+	for stack := range strings.SplitSeq(profile.String(), "\n\n") {
+		var calls []string
+		for line := range strings.Lines(stack) {
+			if words := strings.Fields(line); len(words) == 4 && strings.Contains(words[2], "driftproof") {
+				calls = append(calls, path.Base(path.Dir(words[3]))+"/"+path.Base(words[3]))
+			} else if label, ok := strings.CutPrefix(line, "# labels: "); ok {
+				calls = append(calls, strings.TrimSpace(label))
+			}
+		}
+		if _, dead := w.deadLabels.Load(strings.Join(calls[:min(len(calls), 1)], "")); !dead {
+			w.notef("a goroutine waits at %s", strings.Join(calls, " "))
 		}
 	}
 }
