@@ -59,7 +59,7 @@ func (c *conn) deliver() {
 		return
 	}
 	if w.net.blocked(c.process.host, peer.process.host) {
-		w.after(retransmitAfter+c.process.dice.upTo(retransmitAfter, 10*retransmitAfter), c.deliver)
+		w.after(w.hold(retransmitAfter+c.process.dice.upTo(retransmitAfter, 10*retransmitAfter)), c.deliver)
 		return
 	}
 	for ; len(c.flying) > 0 && c.flying[0].due <= w.now(); c.flying = c.flying[1:] {

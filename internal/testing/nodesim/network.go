@@ -41,6 +41,8 @@ type network struct {
 	// detours sends what is dialled at one host to another, as a stale DNS record or a reused address does.
 	detours map[detour]*host
 	loss    float64
+	// heldUntil is when the last packet that a cut or a lag has held up is tried again or arrives.
+	heldUntil time.Duration
 }
 
 // detour applies to dials from one host, or from all if that is nil.
@@ -67,8 +69,13 @@ func (w *world) latency(from *host) time.Duration {
 		d += retransmitAfter
 	}
 	if from.dice.chance(from.lag) {
-		d += from.dice.upTo(2*time.Second, 8*time.Second)
+		d = w.hold(d + from.dice.upTo(2*time.Second, 8*time.Second))
 	}
+	return d
+}
+
+func (w *world) hold(d time.Duration) time.Duration {
+	w.net.heldUntil = max(w.net.heldUntil, w.now()+d)
 	return d
 }
 
@@ -101,7 +108,7 @@ func (p *process) DialContext(ctx context.Context, _, addr string) (net.Conn, er
 		switch {
 		case ctx.Err() != nil || p.dead:
 		case far == nil || p.host.noTCP || w.net.blocked(p.host, far) || w.net.blocked(far, p.host):
-			w.after(time.Second, try)
+			w.after(w.hold(time.Second), try)
 		case w.net.listeners[far.addr(to.Port())] == nil:
 			answer <- nil
 		default:

@@ -201,6 +201,9 @@ func (w *world) checkStaysWhole() {
 	if slices.Contains(w.setup.Faults, "failed sync") { // one may be yet to come
 		return
 	}
+	var held time.Duration // a node may rightly lack a bundle that is still on its way
+	w.locked(func() { held = w.net.heldUntil - w.now() })
+	w.sleep(held)
 	w.within("the cluster to be healthy after the last command", w.awaitHealth)
 	for range 4 {
 		w.sleep(300 * time.Millisecond)
