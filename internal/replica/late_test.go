@@ -37,6 +37,23 @@ func TestALateMemberRequestChangesNothing(t *testing.T) {
 	late(refused, 1)
 }
 
+func TestEveryCopyOfARequestAboutALossHasItsAnswer(t *testing.T) {
+	r := startAlone(t)
+	about := func(action pb.ChangeSetsRequest_Action) *pb.Request {
+		return &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: &pb.ChangeSetsRequest{Action: action}}}
+	}
+	find, accept := about(pb.ChangeSetsRequest_ACTION_FIND_LOSS), about(pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS)
+	r.until("the node can be surveyed", func() bool {
+		_, err := r.try(r.root, r.stamped(find))
+		return err == nil
+	})
+	r.call(find)
+	accept.Stamp = find.Stamp
+	if _, err := r.try(r.root, accept); pb.CodeOf(err) != pb.Code_CODE_SUPERSEDED {
+		t.Errorf("another request with the same stamp gave %v", err)
+	}
+}
+
 func TestACommandWhoseCallWasCancelledBeforeItsStampIsDropped(t *testing.T) {
 	r := startAlone(t)
 	cancelled, cancel := context.WithCancel(r.ctx)

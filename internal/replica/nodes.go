@@ -27,7 +27,8 @@ type storageNodes struct {
 	fed       atomic.Pointer[[]*storageNode]
 	inquiries inquiries
 	// whole says that own has had every event from before this process started.
-	whole atomic.Bool
+	whole    atomic.Bool
+	lastLoss atomic.Pointer[lossAnswer]
 
 	mu     sync.Mutex
 	remote map[uint64]*storageNode

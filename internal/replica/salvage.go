@@ -57,6 +57,45 @@ type survey struct {
 	freed []wire.Seq
 }
 
+type lossQuestion struct {
+	key, stamp uint64
+	dryRun     bool
+}
+
+type lossAnswer struct {
+	lossQuestion
+	set *pb.StorageSet
+	err error
+}
+
+// answerLoss gives every copy of a request the answer to the first. A survey lasts longer than a client waits at one door,
+// so the first copy's answer is often lost, and so would be that of a new request.
+func (a asked) answerLoss(q lossQuestion) (*pb.Response, error) {
+	answer := func() *lossAnswer {
+		if last := a.nodes.lastLoss.Load(); last != nil && last.lossQuestion == q {
+			return last
+		}
+		return nil
+	}
+	var found *lossAnswer
+	err := a.inMemberTurn(q.stamp, func(context.Context) error {
+		if found = answer(); found == nil {
+			found = &lossAnswer{lossQuestion: q}
+			if found.set, found.err = a.acceptLoss(a.standing.Load(), q.dryRun); found.err == nil || pb.CodeOf(found.err) == pb.Code_CODE_REFUSED {
+				a.nodes.lastLoss.Store(found)
+			}
+		}
+		return found.err
+	})
+	if pb.CodeOf(err) == pb.Code_CODE_SUPERSEDED {
+		found = answer()
+	}
+	if found == nil {
+		return nil, err
+	}
+	return &pb.Response{Body: &pb.Response_Set{Set: found.set}}, found.err
+}
+
 // acceptLoss returns the streams that have lost events. With dryRun it changes nothing.
 func (r *Replica) acceptLoss(s *standing, dryRun bool) (*pb.StorageSet, error) {
 	ctx := s.ctx // a survey reads every index, and may outlast its request

@@ -14,15 +14,14 @@ import (
 // changeSets acts on an operator's request about the sets. It takes turns with changes of the servers, so that
 // the two cannot give out one id.
 func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response, error) {
+	if action := req.GetAction(); action == pb.ChangeSetsRequest_ACTION_FIND_LOSS || action == pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS {
+		return a.answerLoss(lossQuestion{a.key, stamp, action == pb.ChangeSetsRequest_ACTION_FIND_LOSS})
+	}
 	changed := new(pb.Response_Set)
 	return &pb.Response{Body: changed}, a.inMemberTurn(stamp, func(ctx context.Context) error {
 		s := a.standing.Load()
 		views, err := a.viewSets(s)
 		if err != nil {
-			return err
-		}
-		if action := req.GetAction(); action == pb.ChangeSetsRequest_ACTION_FIND_LOSS || action == pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS {
-			changed.Set, err = a.acceptLoss(s, action == pb.ChangeSetsRequest_ACTION_FIND_LOSS)
 			return err
 		}
 		command, fresh, err := sets.Plan(views, req)
