@@ -44,7 +44,7 @@ func (c *Client) lock() {
 // anyway. Whether an append is stored depends on no clock, and Held never comes this way.
 func (c *Client) lockToAppend() {
 	c.mu.Lock()
-	if now := c.clock.Now(); now < c.burstAt || now.Sub(c.burstAt) >= burst {
+	if now := c.clock.Now(); now.Sub(c.burstAt) >= burst {
 		c.burstAt = now
 		c.core.Advance(c.clock.Boot())
 	}

@@ -30,5 +30,9 @@ the time, built the new line and then published it, a reader in between would fo
 take true time inside a sequence lock. `TestShimNeverRunsBackwardUnasked` makes 20,000 changes under two readers. A writer that dies
 inside the lock holds readers up for one second at most.
 
-**After a step back, pending timers wait longer,** since a deadline is a reading of the false clock. That is what a faulty
-monotonic clock would do, and the product has to live with it.
+**After a step back, pending timers used to wait longer,** since a deadline is a reading of the false clock. A leader that was stepped back an hour then slept for an hour
+wherever it was sleeping: it never dialled its storage nodes again, and its traffic kept it from being replaced. More than a dozen places had each grown a guard against readings that go back, and none of them woke a sleep.
+
+More guards would miss the next sleep. Timers on the true clock would end the tests of frozen and drifting clocks. So `clock.Forward` wraps the shim, and the simulation's clocks:
+its monotonic reading goes on from where it was, and it sets all timers again. An idle process finds the step within 100 ms. The boot clock still shows the step, so a holder still distrusts its leases.
+The machine's own clock is not wrapped, because Linux promises that it never goes back, and Go's timers rest on that too. The guards are gone, but for those in the pure cores of consensus and lanes, whose safety should not rest on their caller.

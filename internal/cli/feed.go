@@ -83,7 +83,7 @@ func (c feedCmd) Run(a *app) error {
 				}
 			}
 			delivered = page.Position
-			if a.clock.Now().Sub(checkpoint).Abs() < checkpointEvery {
+			if a.clock.Now().Sub(checkpoint) < checkpointEvery {
 				return nil
 			}
 			checkpoint = a.clock.Now()

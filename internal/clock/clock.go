@@ -14,12 +14,12 @@ type Instant int64
 // Add returns the instant d after t.
 func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
 
-// Sub returns t minus u. It is negative if the clock ran backward in between.
+// Sub returns t minus u.
 func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
 
-// Clock tells the time. A faulty one may stand still or jump either way.
+// Clock tells the time. A faulty one may stand still or jump ahead, and Boot and Wall may also jump back.
 type Clock interface {
-	// Now reads the monotonic clock, which stops while the machine is suspended.
+	// Now reads the monotonic clock, which never goes back, and stops while the machine is suspended.
 	Now() Instant
 	// Boot reads the clock that also counts suspension. Holders time their leases by it.
 	Boot() Instant

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -25,10 +26,10 @@ var fromEnv = sync.OnceValues(func() (Clock, error) {
 		return nil, fmt.Errorf("%s is set: %w", EnvVar, err)
 	}
 	fmt.Fprintf(os.Stderr, "WARNING: THIS PROCESS RUNS ON A FALSE CLOCK, set by %s=%q. Use it for tests only.\n", EnvVar, path)
-	return c, nil
+	return Forward(context.Background(), c), nil
 })
 
-// OpenShim returns a clock that obeys a control file. It lasts as long as the process.
+// OpenShim returns a clock that obeys a control file. It lasts as long as the process, and may step back: see Forward.
 func OpenShim(path string) (Clock, error) {
 	c, err := mapControl(path, 0)
 	if err != nil {

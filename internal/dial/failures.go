@@ -107,7 +107,7 @@ func (f *Finder) noteAttempt(addr string, err error) {
 	now := f.config.Clock.Now()
 	f.mu.Lock()
 	maps.DeleteFunc(f.warnedAt, func(addr string, at clock.Instant) bool {
-		stale := now < at || now.Sub(at) >= warnEvery
+		stale := now.Sub(at) >= warnEvery
 		if stale {
 			delete(f.obstacles, addr)
 		}

@@ -17,10 +17,10 @@ type applyLoad struct {
 	idle         time.Duration
 }
 
-func (s *applyLoad) begin(now clock.Instant) { s.idle += max(now.Sub(s.ended), 0) }
+func (s *applyLoad) begin(now clock.Instant) { s.idle += now.Sub(s.ended) }
 
 func (s *applyLoad) end(now clock.Instant) {
-	if s.ended = now; now.Sub(s.since).Abs() >= loadPeriod {
+	if s.ended = now; now.Sub(s.since) >= loadPeriod {
 		s.swamped.Store(s.idle < now.Sub(s.since)/leastIdle)
 		s.since, s.idle = now, 0
 	}

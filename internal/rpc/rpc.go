@@ -87,7 +87,7 @@ func (c *Conn) write(t wire.Type, parts ...[]byte) error {
 func ShowArrivals(frames *wire.Reader, clk clock.Clock, sign func()) {
 	last := clk.Now()
 	frames.Partial = func() {
-		if now := clk.Now(); now.Sub(last).Abs() >= pulse {
+		if now := clk.Now(); now.Sub(last) >= pulse {
 			last = now
 			sign()
 		}
@@ -312,7 +312,7 @@ func (c *Client) take(key address) (*Conn, bool) {
 	now := c.Clock.Now()
 	c.mu.Lock()
 	conns := c.idle[key]
-	if last := len(conns) - 1; last >= 0 && now.Sub(conns[last].kept).Abs() < idleFor {
+	if last := len(conns) - 1; last >= 0 && now.Sub(conns[last].kept) < idleFor {
 		defer c.mu.Unlock()
 		c.idle[key] = conns[:last]
 		return conns[last], true

@@ -171,7 +171,7 @@ func (s *set) view(now clock.Instant, short bool) *plan.View {
 	for _, r := range s.busy {
 		v.Busy = append(v.Busy, r.Task)
 	}
-	maps.DeleteFunc(s.resting, func(_ plan.Task, r rest) bool { return now.Sub(r.since).Abs() >= taskRetry })
+	maps.DeleteFunc(s.resting, func(_ plan.Task, r rest) bool { return now.Sub(r.since) >= taskRetry })
 	v.Resting = slices.Collect(maps.Keys(s.resting))
 	return v
 }

@@ -117,7 +117,7 @@ func (n *Network) Problem() string {
 	c := &n.clones
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if n.config.Clock.Now().Sub(c.seenAt).Abs() >= reportCloneFor {
+	if n.config.Clock.Now().Sub(c.seenAt) >= reportCloneFor {
 		c.problem = ""
 	}
 	return c.problem

@@ -44,7 +44,7 @@ type revocable struct {
 }
 
 func (w *revocable) Write(p []byte) (int, error) {
-	if now := w.clock.Now(); w.refusal == nil && now.Sub(w.checked).Abs() >= w.pause {
+	if now := w.clock.Now(); w.refusal == nil && now.Sub(w.checked) >= w.pause {
 		w.refusal = w.check()
 		// While no server answers, the checks must not take most of the time.
 		w.checked = w.clock.Now()

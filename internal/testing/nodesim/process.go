@@ -37,11 +37,21 @@ type process struct {
 	timers       []*timer
 	// hiccups is the chance that a goroutine loses its core for a while when it reads the clock.
 	hiccups float64
+	// clock is what the program sees of that: as in a real process, a clock that may step back goes through clock.Forward.
+	clock clock.Clock
+	end   context.CancelFunc
 }
+
+// rawClock is a process's clock with all its faults.
+type rawClock struct{ *process }
 
 func (w *world) newProcess(h *host) *process {
 	p := &process{w: w, host: h, dice: h.dice, local: time.Hour + h.dice.upTo(time.Hour), since: w.now(), rate: h.dice.clockRate()}
 	p.resumed.L, p.name = &w.mu, fmt.Sprintf("%v since %.4f", h, p.since.Seconds())
+	ctx, end := context.WithCancel(context.Background())
+	if p.clock, p.end = (rawClock{p}), end; w.setup.WildClocks && w.observer != nil {
+		p.clock = clock.Forward(ctx, p.clock)
+	}
 	w.locked(func() { h.process = p })
 	return p
 }
@@ -63,6 +73,7 @@ func (p *process) kill(power bool) {
 	}
 	p.dead = true
 	p.w.deadLabels.Store(fmt.Sprintf(`{"in":%q}`, p.name), true)
+	p.end()
 	for _, t := range p.timers {
 		p.w.cancel(t.event)
 	}
@@ -93,7 +104,9 @@ func (p *process) setClock(step time.Duration, rate float64) {
 }
 
 // Now implements clock.Clock.
-func (p *process) Now() clock.Instant {
+func (p *process) Now() clock.Instant { return p.clock.Now() }
+
+func (p rawClock) Now() clock.Instant {
 	if p.dice.chance(p.hiccups) {
 		p.w.sleep(p.dice.upTo(time.Millisecond, 30*time.Millisecond))
 	} else if p.dice.chance(0.02) {
@@ -105,7 +118,7 @@ func (p *process) Now() clock.Instant {
 }
 
 // Boot implements clock.Clock.
-func (p *process) Boot() clock.Instant { return p.Now() }
+func (p *process) Boot() clock.Instant { return rawClock{p}.Now() }
 
 // Wall implements clock.Clock.
 func (p *process) Wall() time.Time {
@@ -118,8 +131,10 @@ func (p *process) Wall() time.Time {
 func (p *process) Steady() clock.Clock { return p.w.observer }
 
 // AfterFunc implements clock.Clock.
-func (p *process) AfterFunc(d time.Duration, f func()) clock.Timer {
-	t := &timer{p: p, f: f, place: -1}
+func (p *process) AfterFunc(d time.Duration, f func()) clock.Timer { return p.clock.AfterFunc(d, f) }
+
+func (p rawClock) AfterFunc(d time.Duration, f func()) clock.Timer {
+	t := &timer{p: p.process, f: f, place: -1}
 	t.Reset(d)
 	return t
 }
