@@ -62,6 +62,9 @@ type Proposer interface {
 	Propose(term uint64, now clock.Instant) [][]byte
 	// Changed is called inside the loop whenever the View changes. It must not block or call the Node.
 	Changed(View)
+	// NeededAfter returns an index after which the log must keep every entry, even if a snapshot covers it.
+	// It is called inside the loop too.
+	NeededAfter() uint64
 }
 
 // Applier is the half of the application that takes what is committed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"net"
 	"os"
 	"runtime"
@@ -248,6 +249,8 @@ func (a *testApp) Propose(uint64, clock.Instant) (entries [][]byte) {
 	entries, a.queue = a.queue, nil
 	return entries
 }
+
+func (a *testApp) NeededAfter() uint64 { return math.MaxUint64 }
 
 func (a *testApp) Changed(v View) { a.leading.Store(v.Leading) }
 

@@ -98,7 +98,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 		c.logger.Info("starting unsure of the disk", "because", c.trust.doubt)
 	}
 	c.Damaged(l.Damage())
-	c.repair.abstains = len(c.repair.damage) > 0
+	c.repair.abstains = c.repair.blocksApply(c)
 	if len(c.conf.Voters) > 1 {
 		c.election.campaignAt = silenceLimit + c.election.turn(c)
 	} else if l.Mark().Run != 0 {

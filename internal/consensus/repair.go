@@ -48,7 +48,25 @@ func (c *Core) Damaged(damage []wal.Damage) {
 	}
 	clear(r.lacking)
 	r.damage, r.askAt = damage, c.time.age
-	r.abstains = r.abstains && len(damage) > 0 || c.repair.tailDamaged(c)
+	r.abstains = r.abstains && r.blocksApply(c) || c.repair.tailDamaged(c)
+}
+
+// blocksApply reports whether the state cannot be made without something that is damaged.
+func (r *repair) blocksApply(c *Core) bool {
+	return slices.ContainsFunc(r.damage, func(d wal.Damage) bool { return d.Snapshot || d.Last > c.snapshot.index })
+}
+
+// next returns the damage to mend first. Entries that the snapshot covers come last, and only if the application
+// still needs them. Otherwise compact drops them.
+func (r *repair) next(c *Core) (d wal.Damage, ok bool) {
+	for _, after := range [...]uint64{c.snapshot.index, c.proposer.NeededAfter()} {
+		if i := slices.IndexFunc(r.damage, func(d wal.Damage) bool { return d.Snapshot || d.Last > after }); i >= 0 {
+			d = r.damage[i]
+			d.First = max(d.First, after+1)
+			return d, true
+		}
+	}
+	return d, false
 }
 
 func (r *repair) snapshotDamaged() bool { return len(r.damage) > 0 && r.damage[0].Snapshot }
@@ -74,7 +92,7 @@ func (r *repair) readableAfter(c *Core, index uint64) uint64 {
 // voter says that it does not have it. It can then never be repaired. If enough of them have lost
 // writes to have committed it with this server, it also returns those.
 func (r *repair) unmatched(c *Core) (ok bool, forgetful []*pb.Member) {
-	if !r.abstains || c.members == nil || r.damage[0].First <= c.state.Commit || r.damage[0].First > c.log.last().index {
+	if d, _ := r.next(c); !r.abstains || c.members == nil || d.Snapshot || d.First <= c.state.Commit || d.First > c.log.last().index {
 		return false, nil
 	}
 	for _, membership := range append([]*pb.Membership{c.members}, c.log.membershipsAfter(c.settled)...) {
@@ -105,7 +123,8 @@ func (r *repair) orphaned(c *Core) bool {
 
 // dropOrphans ends the log before its first damaged entry. It needs an idle disk.
 func (r *repair) dropOrphans(c *Core) {
-	keep := r.damage[0].First - 1
+	d, _ := r.next(c)
+	keep := d.First - 1
 	c.logger.Warn("dropping damaged entries that were never committed", "first", keep+1, "last", c.log.last().index)
 	c.writer.unsync(keep)
 	c.log.truncate(keep)
@@ -124,11 +143,9 @@ func (r *repair) tick(c *Core) {
 	if c.leader != 0 {
 		clear(r.lacking)
 	}
-	if len(r.damage) == 0 || c.time.age < r.askAt || c.snapshot.busy {
-		return
-	}
-	d := r.damage[0]
-	if !d.Snapshot && d.First <= c.snapshot.index { // the snapshot covers it, and compact drops it
+	r.abstains = r.abstains && r.blocksApply(c) // a new snapshot may cover the damage
+	d, ok := r.next(c)
+	if !ok || c.time.age < r.askAt || c.snapshot.busy {
 		return
 	}
 	if r.orphaned(c) && c.writer.current == nil && c.writer.synced == c.log.last().index {
@@ -180,17 +197,20 @@ func (c *Core) supply(want *Message) {
 }
 
 func (r *repair) takeSupply(c *Core, m *Message) {
+	d, ok := r.next(c)
 	switch {
 	case m.Echo != c.nonce:
 		return
 	case m.Round != 0:
 		c.census.takeCopy(c, m)
 		return
-	case len(r.damage) == 0 || r.damage[0].Snapshot || r.damage[0].First != m.Index+1:
+	case !ok || d.Snapshot || d.First != m.Index+1:
 		return
 	}
 	r.askAt = c.time.age + repairPause
 	switch same := c.log.holds(position{m.Index + 1, m.Hint}); {
+	case m.Reject && d.First <= c.snapshot.index: // another snapshot would not help
+		r.askAt = c.time.age + repairLimit
 	case m.Reject:
 		c.snapshot.startFetch(c, m.From, m.Index+1)
 	case same && len(m.Entries) > 0:

@@ -21,6 +21,7 @@ type Fetch struct {
 	// AtLeast is the index that the snapshot must reach to be of use.
 	AtLeast uint64
 
+	began      position // the end of the log
 	received   *wal.Received
 	membership *pb.Membership
 }
@@ -71,7 +72,7 @@ func (c *Core) offerSnapshot(to uint64) {
 
 func (s *snapshots) startFetch(c *Core, from, atLeast uint64) {
 	if !s.busy && c.time.age >= s.retryAt {
-		s.busy, s.fetch = true, &Fetch{From: c.Member(from), AtLeast: atLeast}
+		s.busy, s.fetch = true, &Fetch{From: c.Member(from), AtLeast: atLeast, began: c.log.last()}
 		c.out.Fetch = s.fetch
 	}
 }
@@ -94,8 +95,11 @@ func (c *Core) Fetched(job *Fetch, err error) {
 		p := position{job.received.Index, job.received.Term}
 		// A server that knows of a commit must not follow a leader from before it.
 		c.adoptTerm(job.membership.Term)
-		// Raft commits up to there if the log holds that entry, and otherwise calls for resetLog.
-		c.stepFromPeer(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), Snapshot: raftSnapshot(p, confOf(job.membership.Members, c.id))})
+		// Raft commits up to there if the log holds that entry, and otherwise calls for resetLog. That would drop what a
+		// leader has sent since the fetch began, whose data a commit may count on: see models/logged.pml.
+		if c.log.holds(p) || c.log.last() == job.began || len(c.repair.damage) > 0 {
+			c.stepFromPeer(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), Snapshot: raftSnapshot(p, confOf(job.membership.Members, c.id))})
+		}
 		if p.index <= c.state.Commit && c.log.holds(p) {
 			c.writer.next.install = job.received
 			return
@@ -149,7 +153,7 @@ func (c *Core) SnapshotSaved(index uint64) {
 // another member's snapshot, and within the limits behind all, so that one of those can replace ours
 // if that is damaged.
 func (s *snapshots) compact(c *Core) {
-	covered := min(s.index, c.applier.applied, c.writer.synced)
+	covered := min(s.index, c.applier.applied, c.writer.synced, c.proposer.NeededAfter())
 	if covered <= c.log.base.index || c.repair.snapshotDamaged() {
 		return
 	}

@@ -76,6 +76,7 @@ type server struct {
 	applied, snapshot uint64
 	digest            uint32
 	wanted            int
+	firstNeeded       uint64            // 0 if the application reads nothing from the log
 	reads             map[uint64]uint64 // by round: what was committed when it was last joined
 	lastRead          ReadResult
 }
@@ -427,6 +428,8 @@ func (s *server) Propose(uint64, clock.Instant) (entries [][]byte) {
 	}
 	return entries
 }
+
+func (s *server) NeededAfter() uint64 { return s.firstNeeded - 1 }
 
 func (s *server) Changed(v View) {
 	if other := s.w.leaders[v.Term]; v.Leading && other != 0 && other != s.id {

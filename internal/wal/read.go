@@ -109,6 +109,27 @@ var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // Entries returns the entries in [lo, hi): as many as have maxBytes of data, but at least one. It
 // stops short of a damaged entry; if that is the first, the error is a *Damage. The caller owns the result.
 func (l *Log) Entries(lo, hi, maxBytes uint64) ([]Entry, error) {
+	return l.entries(lo, hi, maxBytes, nil)
+}
+
+// Read returns one entry's data, in buf if it fits.
+func (l *Log) Read(index uint64, buf []byte) ([]byte, error) {
+	entries, err := l.entries(index, index+1, 0, buf[:0])
+	if err != nil {
+		return buf, err
+	}
+	return entries[0].Data, nil
+}
+
+// Has reports, without I/O, whether an entry is in the log and is not known to be damaged.
+func (l *Log) Has(index uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return index > l.terms.base && index <= l.terms.last && !l.placeOf(index).missing
+}
+
+// entries puts the first entry's data in buf.
+func (l *Log) entries(lo, hi, maxBytes uint64, buf []byte) ([]Entry, error) {
 	pooled := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(pooled)
 	for {
@@ -131,8 +152,8 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]Entry, error) {
 					places = places[:len(entries)]
 					break
 				}
-				data := appendPayload(slices.Grow([]byte(nil), int(p.size)), buffer, int(p.offset-first*payloadSize), int(p.size))
-				entries = append(entries, Entry{index, t.of(index), p.kind, data})
+				data := appendPayload(slices.Grow(buf, int(p.size)), buffer, int(p.offset-first*payloadSize), int(p.size))
+				entries, buf = append(entries, Entry{index, t.of(index), p.kind, data}), nil
 			}
 		}
 		if len(entries) > 0 {
