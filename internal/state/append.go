@@ -18,8 +18,8 @@ func (w writer) sends(version uint8) wire.Secret {
 	return w.bound
 }
 
-// applyRiding takes a bundle of set 0 whose events are in the log entry. They stay in the verdict until it is sealed.
-func (m *Machine) applyRiding(e wire.Entry) {
+// applyLogged takes a bundle of set 0, whose events are in the log entry. The log keeps it until it is sealed: see LogNeededAfter.
+func (m *Machine) applyLogged(e wire.Entry) {
 	b, l := &m.out.Bundle, m.ledgers[0]
 	switch {
 	case b.Parse(e.Body) != nil || !b.HasEvents() || !b.HasSecrets():
@@ -28,10 +28,22 @@ func (m *Machine) applyRiding(e wire.Entry) {
 		m.refuseBundle(l)
 	default:
 		m.applyBundle(e.Version, 0)
-		if v := m.recordAppends(l, b.EventBytes()); v != nil {
-			v.Body = e.Body
+		if v := m.recordAppends(l, b.EventBytes()); v != nil && m.version < 3 {
+			v.Body = e.Body // earlier releases kept the events in the state
+		} else if v != nil {
+			v.Name, v.Sum = wire.LoggedName(l.window().Number, m.index).AppendTo(make([]byte, 0, wire.BundleNameSize)), wire.BundleSum(e.Body)
 		}
 	}
+}
+
+// LogNeededAfter returns an index through which no log entry holds events that are not yet sealed.
+func (m *Machine) LogNeededAfter() uint64 {
+	for _, v := range m.ledgers[0].verdicts {
+		if name, _, _ := wire.ParseBundleName(v.Name); name.Logged() != 0 {
+			return v.Index - 1
+		}
+	}
+	return m.index
 }
 
 // applyHeads takes a bundle that a set has stored. It gets numbers only if the nodes that have it are, as they now

@@ -192,7 +192,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	defer m.closeVerdicts(e, len(entry))
 	switch e.Kind {
 	case wire.KindAppends:
-		m.applyRiding(e)
+		m.applyLogged(e)
 		return nil
 	case wire.KindHeads:
 		m.applyHeads(e)

@@ -37,6 +37,9 @@ func (s *set) inLog(v *pb.Verdict) (written, synced bool) {
 	if len(v.GetName()) == 0 {
 		return true, true
 	}
+	if index := nameOf(v).Logged(); index != 0 && s.cfg.RaftLog != nil && s.cfg.RaftLog.HasEntry(index) {
+		return true, true
+	}
 	if written, synced = s.log.Has(nameOf(v), v.GetSum()); written {
 		return true, synced
 	}
@@ -47,9 +50,23 @@ func (s *set) loadLocal(v *pb.Verdict, buf *[]byte) (_ []byte, err error) {
 	if len(v.GetName()) == 0 {
 		return v.GetBody(), nil
 	}
-	if *buf, err = s.log.Get(nameOf(v), v.GetSum(), *buf); errors.Is(err, bundlelog.ErrMissing) {
-		*buf, err = s.log.Get(rebuiltName(v), bundlelog.AnySum, *buf)
+	body, err := s.bundle(nameOf(v), v.GetSum(), buf)
+	if errors.Is(err, bundlelog.ErrMissing) {
+		return s.bundle(rebuiltName(v), bundlelog.AnySum, buf)
 	}
+	return body, err
+}
+
+// bundle reads a bundle from this node's disk. One that came in the Raft log is in the bundle log only if it had to be fetched.
+func (s *set) bundle(name wire.BundleName, sum uint64, buf *[]byte) (_ []byte, err error) {
+	if index := name.Logged(); index != 0 && s.cfg.RaftLog != nil && s.cfg.RaftLog.HasEntry(index) {
+		*buf, err = s.cfg.RaftLog.ReadEntry(index, *buf)
+		if e, _ := wire.ParseEntry(*buf); err == nil && wire.BundleSum(e.Body) == sum {
+			return e.Body, nil
+		}
+		s.damaged.Store(true)
+	}
+	*buf, err = s.log.Get(name, sum, *buf)
 	return *buf, err
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type held struct {
 	window.Window
 	slack uint64        // see sets.Window
 	cutAt clock.Instant // needs the set's lock
+	// firstLogged is the first verdict whose bundle came in the Raft log, or 0. It needs the set's lock.
+	firstLogged uint64
 	// passed says that the indexer has left the window to a run.
 	passed atomic.Bool
 }
@@ -125,6 +128,7 @@ func (s *set) restart(state *pb.SetState) {
 func (s *set) add(v *pb.Verdict, now clock.Instant) {
 	open := s.windows[len(s.windows)-1]
 	open.Add(v)
+	open.firstLogged = cmp.Or(open.firstLogged, nameOf(v).Logged())
 	if s.passed = append(s.passed, At{v.GetIndex(), v.GetDigest()}); len(s.passed) == 2*passedVerdicts {
 		s.passed = slices.Delete(s.passed, 0, passedVerdicts)
 	}

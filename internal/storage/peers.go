@@ -47,7 +47,7 @@ func (n *Node) openBundle(_ context.Context, path string) (*io.SectionReader, fu
 	if err != nil {
 		return nil, nil, err
 	}
-	body, err := s.log.Get(name, sum, nil)
+	body, err := s.bundle(name, sum, new([]byte))
 	if errors.Is(err, bundlelog.ErrDamaged) {
 		s.damaged.Store(true)
 	}

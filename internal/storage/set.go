@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -117,6 +118,13 @@ func (s *set) publish() {
 		l.runs, _ = s.chain.Judge(s.catalog.Runs())
 	}
 	s.layout.Store(l)
+	if s.id == 0 {
+		var first uint64
+		for _, w := range s.windows {
+			first = cmp.Or(first, w.firstLogged)
+		}
+		s.node.firstLogged.Store(first)
+	}
 	s.news.Fire()
 	s.toPlan.Ring()
 	s.toIndex.Ring()

@@ -73,10 +73,10 @@ func (b *BundleBuilder) Reset() {
 	*b = BundleBuilder{heads: b.heads[:0], secrets: b.secrets[:0], sizes: b.sizes[:0], events: b.events[:0], tallied: b.tallied[:0]}
 }
 
-// Finish appends to dst a KindAppends entry, in which the events ride with their heads, and empties the builder.
+// Finish appends to dst a KindAppends entry, which holds the events with their heads, and empties the builder.
 func (b *BundleBuilder) Finish(dst []byte, number uint64) []byte {
 	defer b.Reset()
-	return b.appendBody(BeginEntry(dst, KindAppends, number), layoutSecrets|layoutEvents)
+	return b.appendTally(b.appendBody(BeginEntry(dst, KindAppends, number), layoutSecrets|layoutEvents|layoutTally))
 }
 
 // AppendStored appends the body that storage nodes keep.

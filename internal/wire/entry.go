@@ -13,7 +13,7 @@ type Kind uint8
 // The kinds of log entry. Ticks and deals are the leader's, and doors make the rest.
 const (
 	KindRenewals Kind = 1 + iota // pb.Commands that open, renew or close sessions
-	KindAppends                  // a Bundle whose events ride with their heads
+	KindAppends                  // a Bundle of set 0, with its events
 	KindCommands                 // any other pb.Commands
 	KindTick                     // nanoseconds u64 that the leader's clock has moved
 	KindDeal                     // empty: do one bounded share of the pending grants

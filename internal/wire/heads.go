@@ -20,6 +20,17 @@ type BundleName struct {
 	Door, Count uint64
 }
 
+// LoggedName returns the name of the bundle that is the body of a KindAppends entry.
+func LoggedName(window, index uint64) BundleName { return BundleName{Window: window, Count: index} }
+
+// Logged returns the index of the log entry that holds the bundle, or 0 if a door stored it.
+func (n BundleName) Logged() uint64 {
+	if n.Door != 0 {
+		return 0
+	}
+	return n.Count
+}
+
 // BundleNameSize is the size of a coded BundleName.
 const BundleNameSize = 24
 

@@ -44,7 +44,7 @@ func (b *BundleBuilder) appendTally(dst []byte) []byte {
 	return le.AppendUint64(le.AppendUint64(dst, t.Events), t.Sum)
 }
 
-// TallyOf returns the tally of all the events in a body from AppendStored. It is right for appends, and not for a block's saves.
+// TallyOf returns the tally of all the events in a body from AppendStored or Finish. It is right for appends, and not for a block's saves.
 func TallyOf(body []byte) (_ Tally, ok bool) {
 	if len(body) < bundleHeader+tallySize || body[layoutAt]&(layoutCompact|layoutTally) != layoutCompact|layoutTally {
 		return Tally{}, false

@@ -1,0 +1,30 @@
+package replica
+
+// The events of set 0 lie in the Raft log until they are sealed, and the server's storage node reads them from there.
+// A snapshot does not have them. See journal/events-in-the-log.md.
+
+// NeededAfter implements consensus.App. The first bound keeps confirmed events safe, and the second keeps them readable here.
+func (a app) NeededAfter() uint64 {
+	return min(a.logNeededAfter.Load(), a.storage.RaftLogNeededAfter())
+}
+
+// raftLog implements storage.RaftLog. The storage node has verdicts from the snapshot before the log is open.
+type raftLog struct{ r *Replica }
+
+func (l raftLog) open() bool {
+	select {
+	case <-l.r.started:
+		return true
+	case <-l.r.ctx.Done():
+		return false
+	}
+}
+
+func (l raftLog) HasEntry(index uint64) bool { return l.open() && l.r.node.HasEntry(index) }
+
+func (l raftLog) ReadEntry(index uint64, buf []byte) ([]byte, error) {
+	if !l.open() {
+		return buf, l.r.ctx.Err()
+	}
+	return l.r.node.ReadEntry(index, buf)
+}
