@@ -75,14 +75,13 @@ func TestBundlesThatArePackedSideBySideLeaveInOrder(t *testing.T) {
 	}
 }
 
-func TestTheLastAppendOfALoadIsNotLeftResting(t *testing.T) {
+func TestTheLastAppendOfALoadWaitsForNoAnswer(t *testing.T) {
 	r := newRig(t)
-	c, lane := r.greet(), r.door.sets.lanes()[0]
-	lane.mu.Lock()
-	lane.pace = restingPace(lane.clock.Now())
-	lane.mu.Unlock()
-	c.append(1, 100)
-	if n := appendsIn(<-r.servers[0].bundles); n != 1 {
-		t.Fatalf("the bundle has %d appends", n)
+	c := r.greet()
+	for seq := range wire.Seq(2 * fewFlying) {
+		c.append(seq+1, 100)
+		if n := appendsIn(<-r.servers[0].bundles); n != 1 {
+			t.Fatalf("the bundle has %d appends", n)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package door
 import (
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,8 +16,8 @@ import (
 // poller reads it, and lends it one only for frames that may take a while. One that is no plain socket keeps its goroutine.
 
 // roundPeriod is how often a door reads while thousands of connections send a packet now and then.
-// Bundles are this far apart anyway, so it adds little to an append's wait.
-const roundPeriod = leastSpacing
+// It is close to the spacing of bundles, so it adds little to an append's wait.
+const roundPeriod = 750 * time.Microsecond
 
 // phase is how far reading a connection has come.
 type phase uint8
