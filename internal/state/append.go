@@ -31,7 +31,7 @@ func (m *Machine) applyLogged(e wire.Entry) {
 		if v := m.recordAppends(l, b.EventBytes()); v != nil && m.version < 3 {
 			v.Body = e.Body // earlier releases kept the events in the state
 		} else if v != nil {
-			v.Name, v.Sum = wire.LoggedName(l.window().Number, m.index).AppendTo(make([]byte, 0, wire.BundleNameSize)), wire.BundleSum(e.Body)
+			v.Name, v.Sum = wire.LoggedName(l.window().Number, m.index).AppendTo(v.Name), wire.BundleSum(e.Body)
 		}
 	}
 }
@@ -63,7 +63,7 @@ func (m *Machine) applyHeads(e wire.Entry) {
 	} else {
 		m.applyBundle(e.Version, h.Set)
 		if v := m.recordAppends(l, h.EventBytes); v != nil {
-			v.Name, v.Sum = h.Name.AppendTo(make([]byte, 0, wire.BundleNameSize)), h.Sum
+			v.Name, v.Sum = h.Name.AppendTo(v.Name), h.Sum
 			return
 		}
 	}

@@ -122,7 +122,12 @@ func (l *ledger) hasRoom() bool {
 // verdict returns what the entry being applied does to a set.
 func (m *Machine) verdict(l *ledger) *pb.Verdict {
 	if l.pending == nil {
-		l.pending = &pb.Verdict{Index: m.index}
+		both := &struct { // one allocation for the verdict and its bundle's name
+			pb.Verdict
+			name [wire.BundleNameSize]byte
+		}{}
+		both.Index, both.Name = m.index, both.name[:0]
+		l.pending = &both.Verdict
 		m.judged = append(m.judged, l)
 	}
 	return l.pending
@@ -226,7 +231,7 @@ func (m *Machine) weigh(l *ledger, v *pb.Verdict) {
 		l.OpenedMs = v.ServiceMs
 	}
 	w.Weight += uint64(m.out.Weight + len(v.Ended)/4*endedWeight + verdictWeight)
-	w.Riding, w.Stored = w.Riding+uint64(len(v.Body)+len(v.Parts)+4*len(v.Skipped)), w.Stored || v.Name != nil
+	w.Riding, w.Stored = w.Riding+uint64(len(v.Body)+len(v.Parts)+4*len(v.Skipped)), w.Stored || len(v.Name) > 0
 	if w.Weight >= m.windowWeight || w.Riding >= windowRiding {
 		v.Cut, v.Slack = true, m.nextSlack(l)
 	}
