@@ -188,7 +188,23 @@ func (c *Client) abort(cause error) {
 	}
 }
 
+// noteCarrying tells the core of frames that are on their way, once in a beat at most.
+func (c *Client) noteCarrying(conn *dial.Conn) {
+	var told clock.Instant
+	conn.OnPartial(func() {
+		if now := c.clock.Now(); now.Sub(told) >= wire.Beat {
+			told = now
+			c.lock()
+			if c.connection.conn == conn {
+				c.core.Carrying()
+			}
+			c.unlockAndRunHooks()
+		}
+	})
+}
+
 func (c *Client) receive(conn *dial.Conn) {
+	c.noteCarrying(conn)
 	for current := true; current; {
 		t, body, err := conn.Next()
 		var id uint64

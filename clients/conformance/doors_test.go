@@ -86,9 +86,6 @@ func noise(size int) string {
 
 // The largest append takes 17 s, and so does reading it.
 func aSlowLinkCarriesEverythingOnce(w *world) {
-	if strings.HasPrefix(w.Name(), "TestGo/") {
-		w.Skip("the Go client's probe waits behind the append")
-	}
 	const size = 1 << 20
 	events := []string{noise(size), noise(size), noise(size), noise(size)}
 	writer, reader := w.driver(longLease), w.driver(longLease)

@@ -40,6 +40,9 @@ func (c *Conn) Next() (wire.Type, []byte, error) {
 	return t, body, err
 }
 
+// OnPartial has Next call f whenever part of a frame has come and the rest has not.
+func (c *Conn) OnPartial(f func()) { c.in.Partial = f }
+
 // Close closes the connection at once.
 func (c *Conn) Close() { _ = c.raw.Close() }
 

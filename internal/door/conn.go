@@ -56,6 +56,7 @@ type conn struct {
 
 	// These are the reader's.
 	phase  phase
+	tellAt int64    // the beat from which the client is told that the frame being read is still arriving
 	next   *frame   // one that was too slow to handle in a round
 	parsed []tagged // scratch space
 }
@@ -85,9 +86,23 @@ func newConn(d *Door, raw net.Conn) *conn {
 // Read feeds c.frames, and notes when it waits in the middle of a frame.
 func (c *conn) Read(p []byte) (int, error) {
 	if c.frames.Buffered() > 0 {
-		c.dropAt.CompareAndSwap(0, c.door.beats.Load()+frameBeats)
+		if now := c.door.beats.Load(); c.dropAt.CompareAndSwap(0, now+frameBeats) {
+			c.tellAt = now + 2 // the present beat may be nearly over
+		}
 	}
-	return c.stream.Read(p)
+	n, err := c.stream.Read(p)
+	if n > 0 && c.frames.Buffered() > 0 {
+		c.tellOfProgress()
+	}
+	return n, err
+}
+
+// tellOfProgress keeps a client on a slow link from taking the door for silent, and sending its frame again for ever.
+func (c *conn) tellOfProgress() {
+	if now := c.door.beats.Load(); c.tellAt != 0 && now >= c.tellAt { // it is 0 during the handshake
+		c.tellAt = now + 1
+		c.out.Send(wire.TypeProbed, wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: true, Receiving: true}.AppendTo)
+	}
 }
 
 func (c *conn) dropIfStalled(now int64) {

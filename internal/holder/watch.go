@@ -58,6 +58,10 @@ func (c *Core) Door() Door { return c.watch.verdict }
 func (c *Core) Probed(hasLeader bool) { c.probed(wire.Probed{HasLeader: hasLeader}) }
 
 func (c *Core) probed(answer wire.Probed) {
+	if answer.Receiving {
+		c.Carrying()
+		return
+	}
 	c.heard()
 	w, hasLeader := &c.watch, answer.HasLeader
 	if !answer.HoldsAppends {
@@ -78,6 +82,13 @@ func (c *Core) probed(answer wire.Probed) {
 	if w.overdue {
 		c.checkDoor()
 	}
+}
+
+// Carrying says that part of a frame has crossed the connection, either way. Probes and answers wait behind that
+// frame, so on a slow link their delay says nothing against the door.
+func (c *Core) Carrying() {
+	c.watch.progressAt = c.now
+	c.heard()
 }
 
 func (c *Core) heard() {

@@ -32,6 +32,18 @@ func TestADoorThatAnswersInTimeIsNotProbed(t *testing.T) {
 	h.want("no probe, and no timer but the renewal's", h.probes == 0 && next == renewal)
 }
 
+func TestADoorThatIsStillReceivingIsNeitherSilentNorStuck(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	for range 2 * stuckAfter / wire.Beat {
+		h.pass(wire.Beat)
+		h.core.probed(wire.Probed{HasLeader: true, HoldsAppends: true, Receiving: true})
+		h.want("well, and probed only once", h.core.Door() == DoorWell && h.probes <= 1)
+	}
+	h.pass(time.Second)
+	h.want("silent once that stops", h.core.Door() == DoorSilent)
+}
+
 func TestASilentDoorIsNoticed(t *testing.T) {
 	h := newHarness(t)
 	copies := h.send(h.acquire("a"), 1)

@@ -7,11 +7,14 @@ type Probed struct {
 	HasLeader bool
 	// HoldsAppends says that some of the connection's appends await the leader's answer.
 	HoldsAppends bool
+	// Receiving answers no probe. It says that a frame of the client's is still arriving, and any probe is behind it.
+	Receiving bool
 }
 
 const (
 	probedHasLeader = 1 << iota
 	probedHoldsAppends
+	probedReceiving
 )
 
 // AppendProbe appends the body of a probe that asks for all of Probed.
@@ -30,6 +33,9 @@ func (p Probed) AppendTo(b []byte) []byte {
 	if p.HoldsAppends {
 		flags |= probedHoldsAppends
 	}
+	if p.Receiving {
+		flags |= probedReceiving
+	}
 	return append(b, flags)
 }
 
@@ -38,7 +44,7 @@ func ParseProbed(body []byte) Probed {
 	if len(body) == 0 {
 		return Probed{}
 	}
-	return Probed{HasLeader: body[0]&probedHasLeader != 0, HoldsAppends: body[0]&probedHoldsAppends != 0}
+	return Probed{HasLeader: body[0]&probedHasLeader != 0, HoldsAppends: body[0]&probedHoldsAppends != 0, Receiving: body[0]&probedReceiving != 0}
 }
 
 // LinkProbe is a door's probe of a server, which sends it back unchanged. It is coded as two u64s.
