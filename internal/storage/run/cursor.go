@@ -42,6 +42,7 @@ type FileCursor struct {
 type group struct {
 	offset     int64
 	size, left uint64 // of the block, and of the spans not yet read
+	spans      uint64 // all of them
 	sum        uint32
 	events     uint64 // in the spans read so far
 }
@@ -103,6 +104,7 @@ func (c *FileCursor) step() bool {
 			c.nextPage++
 		}
 		c.group, c.loaded = group{offset: offset, size: d.Next(), sum: d.Uint32(), left: d.Next()}, false
+		c.group.spans = c.group.left
 	}
 	s := Span{Shard: shard + wire.ShardID(d.Next()), First: wire.Seq(d.Next())}
 	count := d.Next()

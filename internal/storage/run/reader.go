@@ -162,7 +162,7 @@ func (r *Reader) endedPages(from, end int) iter.Seq2[wire.Range, error] {
 func (r *Reader) VerifyBlock(blocks io.ReaderAt, offset int64) error {
 	c := r.Seek(blocks, 0, 0)
 	defer c.Close()
-	c.nextPage = max(sort.Search(r.spans.len(), func(i int) bool { return r.spans.at(i).block > offset })-1, 0)
+	c.nextPage = r.pageOfBlock(offset)
 	for c.Next() {
 		if c.group.size > 0 && c.group.offset >= offset {
 			return c.readBlock()

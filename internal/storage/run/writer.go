@@ -86,6 +86,8 @@ type writer struct {
 	footer  footer
 	streams []wire.ShardID
 
+	copied []Span // scratch space of copyBlock
+
 	// The open group.
 	spans           []Span
 	heads, payloads []byte
@@ -126,7 +128,7 @@ func (w *writer) recycle() {
 		_ = w.scratch.Close() // nothing in it is needed any more
 	}
 	w.out.Reset(nil)
-	*w = writer{out: w.out, streams: w.streams[:0], spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
+	*w = writer{out: w.out, streams: w.streams[:0], copied: w.copied[:0], spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
 		pages: w.pages[:0], top: w.top[:0]}
 	writers.Put(w)
 }
@@ -140,17 +142,22 @@ func (w *writer) write(b []byte) {
 
 func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error {
 	var last Span
-	var first wire.Seq
+	if firstKept == nil {
+		firstKept = func(wire.ShardID) wire.Seq { return 0 }
+	}
+	kept := firsts{of: firstKept}
+	whole, _ := c.(wholeRun)
 	for w.err == nil && c.Next() {
 		s := c.Span()
 		if err := checkOrder(last, s, w.footer.chained()); err != nil {
 			return err
 		}
-		if last.End == 0 || s.Shard != last.Shard {
-			if w.streams = append(w.streams, s.Shard); firstKept != nil {
-				first = firstKept(s.Shard)
-			}
+		if whole != nil && w.copyBlock(whole.file(), &kept) {
+			last = c.Span()
+			continue
 		}
+		first := kept.get(s.Shard)
+		w.addStream(s.Shard)
 		last = s
 		if s.Trimmed || s.End <= first {
 			w.addTrimmed(s)
@@ -173,6 +180,12 @@ func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error
 		return w.err
 	}
 	return c.Err()
+}
+
+func (w *writer) addStream(id wire.ShardID) {
+	if n := len(w.streams); n == 0 || w.streams[n-1] != id {
+		w.streams = append(w.streams, id)
+	}
 }
 
 // checkOrder says why s cannot follow last, which is zero at the start.
@@ -221,7 +234,7 @@ func (w *writer) endGroup() {
 		return
 	}
 	g := w.nextGroup()
-	if g.spans, g.raw = append(g.spans[:0], w.spans...), g.raw[:0]; len(w.heads) > 0 {
+	if g.spans = append(g.spans, w.spans...); len(w.heads) > 0 {
 		g.raw = append(append(binary.AppendUvarint(g.raw, uint64(len(w.heads))), w.heads...), w.payloads...)
 	}
 	w.spans, w.heads, w.payloads, w.previous = w.spans[:0], w.heads[:0], w.payloads[:0], head{}
