@@ -1034,11 +1034,15 @@ type HistoryCall struct {
 	Ranges    []uint32   `protobuf:"varint,15,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	Bytes     uint32     `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Of retention, in nanoseconds.
-	Now           int64    `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
-	MinAge        int64    `protobuf:"varint,18,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
-	BySize        bool     `protobuf:"varint,19,opt,name=by_size,json=bySize,proto3" json:"by_size,omitempty"`
-	Archived      []string `protobuf:"bytes,20,rep,name=archived,proto3" json:"archived,omitempty"`
-	Erase         uint64   `protobuf:"varint,40,opt,name=erase,proto3" json:"erase,omitempty"`
+	Now      int64    `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
+	MinAge   int64    `protobuf:"varint,18,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
+	BySize   bool     `protobuf:"varint,19,opt,name=by_size,json=bySize,proto3" json:"by_size,omitempty"`
+	Archived []string `protobuf:"bytes,20,rep,name=archived,proto3" json:"archived,omitempty"`
+	Erase    uint64   `protobuf:"varint,40,opt,name=erase,proto3" json:"erase,omitempty"`
+	// Of upkeep: the storage.Job, how many streams there are, and the service time of the last whole sweep of retention.
+	Job           uint32 `protobuf:"varint,41,opt,name=job,proto3" json:"job,omitempty"`
+	Streams       uint32 `protobuf:"varint,42,opt,name=streams,proto3" json:"streams,omitempty"`
+	Since         int64  `protobuf:"varint,43,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1238,27 @@ func (x *HistoryCall) GetErase() uint64 {
 	return 0
 }
 
+func (x *HistoryCall) GetJob() uint32 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetStreams() uint32 {
+	if x != nil {
+		return x.Streams
+	}
+	return 0
+}
+
+func (x *HistoryCall) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 var File_driftproof_internal_storage_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_storage_proto_rawDesc = "" +
@@ -1328,7 +1353,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xce\x04\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\x90\x05\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1355,7 +1380,10 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\amin_age\x18\x12 \x01(\x03R\x06minAge\x12\x17\n" +
 	"\aby_size\x18\x13 \x01(\bR\x06bySize\x12\x1a\n" +
 	"\barchived\x18\x14 \x03(\tR\barchived\x12\x14\n" +
-	"\x05erase\x18( \x01(\x04R\x05eraseB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\x05erase\x18( \x01(\x04R\x05erase\x12\x10\n" +
+	"\x03job\x18) \x01(\rR\x03job\x12\x18\n" +
+	"\astreams\x18* \x01(\rR\astreams\x12\x14\n" +
+	"\x05since\x18+ \x01(\x03R\x05sinceB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_storage_proto_rawDescOnce sync.Once
