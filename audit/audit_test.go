@@ -131,6 +131,13 @@ func TestDoctoredRecords(t *testing.T) {
 	giveUp := func(s story) {
 		s["a result 2"].Outcome, s["a gave up"] = unknown, &entry{Kind: kindGaveUp, Who: "a@1", Began: seconds(8), At: seconds(10), Lease: 2 * time.Second}
 	}
+	// The group has saved its first page before the backup, and has the second in hand. The restored one begins with the given span.
+	restoredGroup := func(first span) func(story) {
+		return func(s story) {
+			s["page 1"].At, s["page 2"].At = seconds(8), seconds(9)
+			s["n page"] = &entry{Kind: kindRead, Backup: "x", At: seconds(99), Pass: "c3", Share: "0", Token: 9, Count: 1, Shard: poolShard(0), Spans: []span{first}}
+		}
+	}
 	wild := func(who string, from, to int) func(story) {
 		return func(s story) {
 			staleHold(s)
@@ -207,6 +214,9 @@ func TestDoctoredRecords(t *testing.T) {
 		{"a refused save is kept", "blocks", func(s story) { s["save result"].Outcome = notStored }},
 		{"a consumer skips events", "group", func(s story) { delete(s, "page 2"); s["page 3"].Spans = s["page 3"].Spans[1:] }},
 		{"a consumer repeats a saved page", "group", func(s story) { s["page 3"].Spans = s["r final"].Spans }},
+		{"a restored group goes on", "", restoredGroup(span{3, 1, 1, 0, "a2"})},
+		{"a restored group repeats a saved page", "group", restoredGroup(span{1, 2, 1, 0, "a1"})},
+		{"a restored group skips events", "group", restoredGroup(span{5, 1, 9, 0, "n2"})},
 		{"a stream changes its share", "group", func(s story) { s["page 3"].Share = "1" }},
 		{"a group catches up too soon", "group", func(s story) { delete(s, "page 3") }},
 		{"empty record", "progress", func(s story) { clear(s) }},

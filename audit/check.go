@@ -67,6 +67,8 @@ type checker struct {
 	streams        map[string][]span
 	// confirmed has, for each shard, one past the numbers that writers had been told are stored.
 	confirmed timelines
+	// groupFrom has, in a restored cluster, where the group may begin in each stream.
+	groupFrom map[string]groupPlace
 }
 
 func check(entries []entry, skew time.Duration) *verdict {

@@ -73,6 +73,28 @@ func (c *checker) checkBlockGrant(grant *entry, index int, batches map[string]*e
 	c.require("blocks", compareBatches(confirmed, resumed) <= 0, func() string { return fmt.Sprintf("%v, after %v was confirmed", grant, confirmed) })
 }
 
+// groupPlace bounds a group's position in a stream: it has saved the numbers below one, and handled those below the other.
+type groupPlace struct{ saved, handled uint64 }
+
+// groupIn returns where a backup may have the group. A page has been saved once its holder has gone on to another.
+func (c *checker) groupIn(backup *entry) map[string]groupPlace {
+	places, lastPage := map[string]groupPlace{}, map[string]uint64{}
+	pages := slices.DeleteFunc(slices.Clone(c.entries[kindRead]), func(e *entry) bool { return e.Share == "" || len(e.Spans) == 0 || e.At > backup.At+c.skew })
+	for _, e := range pages {
+		if e.At < backup.Began-c.skew {
+			lastPage[e.Pass] = max(lastPage[e.Pass], e.Count)
+		}
+	}
+	for _, e := range pages {
+		place, last := places[e.Shard], e.Spans[len(e.Spans)-1]
+		if place.handled = max(place.handled, last.Seq+last.Count); e.Count < lastPage[e.Pass] {
+			place.saved = max(place.saved, last.Seq+last.Count)
+		}
+		places[e.Shard] = place
+	}
+	return places
+}
+
 // checkGroup requires each stream to stay with one share, whose holders skip nothing and repeat at most the page that was in hand.
 func (c *checker) checkGroup() {
 	pages, lastPage := map[string][]*entry{}, map[string]uint64{}
@@ -85,13 +107,17 @@ func (c *checker) checkGroup() {
 	handled := map[string]uint64{}
 	for shard, reads := range pages {
 		slices.SortStableFunc(reads, func(a, b *entry) int { return cmp.Compare(a.Token, b.Token) })
-		saved := uint64(1)
-		handled[shard] = 1
+		from := c.groupFrom[shard]
+		saved := max(from.saved, 1)
+		handled[shard] = max(from.handled, 1)
 		for _, e := range reads {
 			first, last := e.Spans[0], e.Spans[len(e.Spans)-1]
 			c.require("group", strings.HasPrefix(shard, poolName+"/") && e.Share == reads[0].Share && saved <= first.Seq && first.Seq <= handled[shard], func() string {
 				return fmt.Sprintf("%v begins at %d, but %s had handled up to %d and saved %d", e, first.Seq, reads[0].Share, handled[shard], saved)
 			})
+			if e == reads[0] {
+				saved, handled[shard] = first.Seq, first.Seq
+			}
 			handled[shard] = max(handled[shard], last.Seq+last.Count)
 			if e.Count < lastPage[e.Pass] {
 				saved = last.Seq + last.Count

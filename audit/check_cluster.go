@@ -30,6 +30,7 @@ func (c *checker) checkBackups(entries []entry) {
 	for _, backup := range c.entries[kindBackup] {
 		restored := newChecker(c.verdict, entries, time.Duration(c.skew), backup.Note)
 		maps.Copy(restored.sends, c.sends)
+		restored.groupFrom = c.groupIn(backup)
 		restored.checkCluster()
 		c.checkBackup(backup, restored.streams)
 		for _, e := range restored.entries[kindGrant] {

@@ -94,3 +94,8 @@ A node cannot tell this from a bundle whose disks are only away, so the way on i
 so that the leader could send nothing to the other servers for 0.4 s before the logs were copied. The same missing bundle then came in 3 of 23 seeds. Each time the status was degraded and named the entry, the
 command listed one to three streams, and the cluster was healthy once the loss was accepted. The simulation does not accept a loss after a lost log, so such seeds still fail.
 It should do so only for a loss of events that were never confirmed, and then go on with its checks. Voiding only the unconfirmed tail would keep more, but the log has numbered those events by then.
+
+**A third cause was mistaken for that one** (seed 13001930). Its story had no change of leader near the copy, and the missing bundle was the first of the new history. Storage nodes that had yet to hear that the log had gone back confirmed it,
+and then dropped it, since its window was below their floor. [The deletion gate](deletion-gate.md) refuses such a bundle. The seed failed 8 of 100 runs at 3835a9c, and none of 100 at 66f7ba9.
+
+We looked again at the overwritten entry. Its events are often in the abandoned run, at the index where the door sent them again. But a node cannot tell that verdict from a new one whose bundle is only away, and would then serve old events under new numbers. So it still takes an operator.

@@ -10,6 +10,9 @@ A merge joins a stream's trimmed spans into one, which keeps only the log index 
 
 Reading the code found a third case. If a node fails after sending the first parts, and the next node has not merged yet, the span is in no run at all.
 
+The long search's "a restored cluster never served" (seed 12200826) is very likely this too. It failed once in 66 runs at 3835a9c. In that story a backup took 7 s while streams were trimmed, and a set's last run was a part with no spans at all.
+The seed is too rare to show a difference: 60 runs with the fix passed, and so did 60 without.
+
 ## Backups
 
 | Option | Why not |

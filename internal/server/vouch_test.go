@@ -124,16 +124,7 @@ func TestEventsThatOnlyLostEntriesTrimmedCanBeGivenUp(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	position, ends := c.loseTrims(false)
 	c.acceptLoss(ends)
-	missed := map[string]driftproof.Seq{}
-	for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{Position: position, SkipTrimmed: true}) {
-		c.check(err)
-		for _, m := range page.Missed {
-			missed[m.Shard] = m.Before
-		}
-	}
-	if !maps.Equal(missed, ends) {
-		t.Errorf("the feed was told of %v, not of %v", missed, ends)
-	}
+	c.wantMissed(position, ends)
 }
 
 // No bundle or run is missing then, and yet the streams have holes.
@@ -165,6 +156,10 @@ func (c *historyCluster) acceptLoss(ends map[string]driftproof.Seq) {
 func TestAFeedReportsSealedEventsThatOnlyLostEntriesTrimmed(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	position, ends := c.loseTrims(true)
+	c.wantMissed(position, ends)
+}
+
+func (c *historyCluster) wantMissed(position []byte, ends map[string]driftproof.Seq) {
 	missed := map[string]driftproof.Seq{}
 	for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{Position: position, SkipTrimmed: true}) {
 		c.check(err)
@@ -173,6 +168,6 @@ func TestAFeedReportsSealedEventsThatOnlyLostEntriesTrimmed(t *testing.T) {
 		}
 	}
 	if !maps.Equal(missed, ends) {
-		t.Errorf("the feed was told of %v, not of %v", missed, ends)
+		c.t.Errorf("the feed was told of %v, not of %v", missed, ends)
 	}
 }

@@ -43,7 +43,7 @@ func (s *set) endInArchive(ctx context.Context, index uint64) error {
 			err = s.deleteObject(ctx, name)
 		case covered && (a.Info == info || s.replaces(a.Info, info)):
 			clean = false
-		case !(covered && a.Supersedes(info)) && s.isOfThisHistory(info):
+		case (!covered || !a.Supersedes(info)) && s.isOfThisHistory(info):
 			clean, s.erasure.strays = false, append(s.erasure.strays, info)
 		default:
 			err = fmt.Errorf("the archive holds %s, which is of a history that was given up: delete it", name)
