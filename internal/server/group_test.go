@@ -72,6 +72,7 @@ func TestAStoppedSetHoldsUpNoGroupsSaves(t *testing.T) {
 	ctx, stop := context.WithCancel(c.ctx)
 	var consumer sync.WaitGroup
 	defer consumer.Wait()
+	defer c.client.Close() // a save that is held up would keep the consumer from stopping
 	defer stop()
 	consumer.Go(func() {
 		_ = c.client.Consume(ctx, "g", func(s *driftproof.Share) error {
