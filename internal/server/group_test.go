@@ -59,14 +59,15 @@ func TestAGroupSplitsEverySetAlike(t *testing.T) {
 	}
 }
 
-// Half of the shares have their slots in a set that is down, and the group reads only the other.
+// The shares have their slots in a set that is down. Set 0 takes their saves, however many, though it is drained.
 func TestAStoppedSetHoldsUpNoGroupsSaves(t *testing.T) {
-	const shares = 8
+	const shares = 256
 	c := startSetsCluster(t)
 	admin := c.client.Admin()
 	c.startStorage(11, 12, 13)
 	c.addSet()
 	c.healthy()
+	c.check(admin.DrainSet(c.ctx, 0))
 	c.check(admin.PutGroup(c.ctx, driftproof.Group{Name: "g", Prefix: "p/", Shares: shares}))
 	c.stopStorage(11, 12, 13)
 	ctx, stop := context.WithCancel(c.ctx)
