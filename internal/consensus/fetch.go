@@ -35,12 +35,16 @@ type offer struct {
 }
 
 func (n *Node) fetch(job *Fetch) {
+	err := n.download(job)
+	n.run(func(clock.Instant) { n.core.Fetched(job, err) })
+}
+
+func (n *Node) download(job *Fetch) error {
 	name := snapshotKind + "/" + fmt.Sprintf(offerFormat, n.config.ID, rand.Uint64(), job.AtLeast)
 	from, to := io.Pipe()
 	n.group.Go(func() { to.CloseWithError(n.config.Blobs.Fetch(n.ctx, job.From, name, math.MaxInt64, to)) })
-	err := n.disk.ReceiveSnapshot(job, from)
-	_ = from.Close()
-	n.run(func(clock.Instant) { n.core.Fetched(job, err) })
+	defer from.Close()
+	return n.disk.ReceiveSnapshot(job, from)
 }
 
 func (n *Node) offerSnapshot(_ context.Context, name string) (*io.SectionReader, func(), error) {
