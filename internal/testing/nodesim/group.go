@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -17,12 +18,16 @@ type group struct {
 	w       *world
 	mu      sync.Mutex
 	streams map[string]*groupStream
+	// rewound has, for each share, the highest token whose saves a seek may have undone.
+	rewound [groupShares]token
 }
 
 type groupStream struct {
 	share int
 	// next is one past the highest number that any member has handled or was told is gone.
 	next seq
+	// again is the same since the last seek to the start began.
+	again seq
 	// saved has, for each token, the number below which its confirmed saves have passed the stream.
 	saved map[token]seq
 }
@@ -46,7 +51,7 @@ func (w *world) startGroup() *group {
 			}), name+" consuming")
 		}()
 	}
-	w.operate("keeper of the group", operator.pauseGroup)
+	w.operate("keeper of the group", operator.pauseGroup, operator.pauseGroup, operator.pauseGroup, operator.peek, g.rewind)
 	return g
 }
 
@@ -78,7 +83,7 @@ func (g *group) handle(who string, share *driftproof.Share, page driftproof.Feed
 	for _, e := range page.Events {
 		s := g.streams[e.Shard]
 		if s == nil {
-			s = &groupStream{share: share.Index(), next: 1, saved: map[token]seq{}}
+			s = &groupStream{share: share.Index(), next: 1, again: 1, saved: map[token]seq{}}
 			g.streams[e.Shard] = s
 		}
 		if s.share != share.Index() || e.Seq > max(s.next, bounds[e.Shard].deletable()) {
@@ -86,7 +91,7 @@ func (g *group) handle(who string, share *driftproof.Share, page driftproof.Feed
 		}
 		var saved seq
 		for t, before := range s.saved {
-			if t <= share.Token() {
+			if g.rewound[share.Index()] < t && t <= share.Token() {
 				saved = max(saved, before)
 			}
 		}
@@ -94,7 +99,9 @@ func (g *group) handle(who string, share *driftproof.Share, page driftproof.Feed
 			g.w.failf("%s got number %d of %s under token %d, though a position past %d was saved", who, e.Seq, e.Shard, share.Token(), saved-1)
 		}
 		g.w.ledger.saw(who, e)
-		s.next = max(s.next, e.Seq+1)
+		if s.next = max(s.next, e.Seq+1); e.Seq <= max(s.again, bounds[e.Shard].deletable()) {
+			s.again = max(s.again, e.Seq+1)
+		}
 	}
 }
 
@@ -105,7 +112,7 @@ func (g *group) catchUp() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		for shard, b := range g.w.ledger.bounds() {
-			if s := g.streams[shard]; max(b.deletable(), 1) < due[shard].end && (s == nil || s.next < due[shard].end) {
+			if s := g.streams[shard]; max(b.deletable(), 1) < due[shard].end && (s == nil || s.again < due[shard].end) {
 				return false
 			}
 		}
@@ -126,4 +133,38 @@ func (o operator) pauseGroup() {
 	if o.w.must(err, "describing the group"); got.State != driftproof.PoolActive {
 		o.w.failf("the group is %s, after a resume was confirmed", got.State)
 	}
+}
+
+// rewind moves the group to the start, after which it must handle all that is kept again.
+func (g *group) rewind(o operator) {
+	g.mu.Lock()
+	for _, s := range g.streams {
+		s.again = 1
+	}
+	for share := range g.rewound {
+		g.rewound[share] = math.MaxUint64
+	}
+	g.mu.Unlock()
+	o.insist("move the group to the start", func(ctx context.Context) error {
+		return o.c.Admin().Seek(ctx, groupName, driftproof.SeekOptions{Start: true})
+	})
+	for share := range groupShares {
+		info, err := o.c.Describe(context.Background(), fmt.Sprint(groupName, "/", share))
+		o.w.must(err, "describing a share")
+		g.mu.Lock()
+		g.rewound[share] = info.Token
+		g.mu.Unlock()
+	}
+}
+
+func (o operator) peek() {
+	o.try("peek at a share", func(ctx context.Context) error {
+		e, err := o.c.Admin().Peek(ctx, groupName, o.IntN(groupShares))
+		if _, trimmed := errors.AsType[*driftproof.TrimmedError](err); trimmed && o.w.setup.Deletes {
+			return nil
+		} else if e != nil {
+			o.w.ledger.saw(o.p.host.name, *e)
+		}
+		return err
+	})
 }

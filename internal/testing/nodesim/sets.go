@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftproof/driftproof"
 )
@@ -99,18 +100,44 @@ func (o operator) replaceNode(s *set) {
 		_, err := o.c.Admin().ReplaceStorageNode(ctx, old.id, n.asStorageNode())
 		return err
 	}, driftproof.ErrRefused)
-	o.awaitSet(s, func(now driftproof.StorageSet) bool {
-		return setLists(now, n) && !setLists(now, old)
-	})
+	if !lost && o.chance(0.25) {
+		o.w.locked(func() { n.leaving = true })
+		if setLists(o.cancelChange(s), old) {
+			old, n = n, old
+		}
+		o.w.locked(func() { n.leaving = false })
+	}
+	o.awaitSet(s, func(now driftproof.StorageSet) bool { return setLists(now, n) && !setLists(now, old) })
 	old.retire()
 	o.aftershock()
 }
 
+// cancelChange returns the set as it is afterward. The change may have ended first.
+func (o operator) cancelChange(s *set) (now driftproof.StorageSet) {
+	o.p.rest(o.w.stormy, o.upTo(10*time.Millisecond, time.Second))
+	o.insist(fmt.Sprint("cancel the change of set ", s.id), func(ctx context.Context) error { return o.c.Admin().CancelSetChange(ctx, s.id) })
+	cancelled := o.w.now()
+	o.awaitStatus(func(status driftproof.Status) bool {
+		if o.w.cluster.askedAt < cancelled || status.Health != driftproof.Healthy {
+			return false
+		}
+		now = status.Sets[s.id]
+		return true
+	})
+	return now
+}
+
 func (o operator) removeSet(s *set) {
 	c := o.w.cluster
-	for _, n := range c.nodesOf(s) {
-		o.w.locked(func() { n.leaving = true })
-	}
+	nodes, folder := c.nodesOf(s), fmt.Sprintf("sets/%d/", s.id)
+	var hadRuns bool
+	var harms int
+	o.w.locked(func() {
+		for _, n := range nodes {
+			n.leaving, hadRuns = true, hadRuns || n.hasRuns(folder)
+		}
+		hadRuns, harms = hadRuns && len(c.harmed) == 0, c.harms
+	})
 	o.insist(fmt.Sprint("remove set ", s.id), func(ctx context.Context) error {
 		err := o.c.Admin().RemoveSet(ctx, s.id)
 		if errors.Is(err, driftproof.ErrRefused) && !strings.Contains(err.Error(), "has no room") {
@@ -118,8 +145,21 @@ func (o operator) removeSet(s *set) {
 		}
 		return err
 	}, driftproof.ErrRefused)
+	if o.chance(0.2) && o.cancelChange(s).State != driftproof.SetRemoved {
+		for _, n := range nodes {
+			o.w.locked(func() { n.leaving = false })
+		}
+		return
+	}
 	o.awaitSet(s, func(now driftproof.StorageSet) bool { return now.State == driftproof.SetRemoved })
-	for _, n := range c.nodesOf(s) {
+	o.w.locked(func() {
+		for _, n := range c.servers() {
+			if hadRuns && c.harms == harms && !o.w.setup.Reshapes && !n.hasRuns(folder) {
+				o.w.failf("set %d counts as removed, and %v has copied none of its runs", s.id, n)
+			}
+		}
+	})
+	for _, n := range nodes {
 		n.retire()
 	}
 	c.sets = slices.DeleteFunc(c.sets, func(other *set) bool { return other == s })

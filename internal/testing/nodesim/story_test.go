@@ -116,7 +116,7 @@ func TestAReceiptDiesWithItsDisk(t *testing.T) {
 		w.store(d, l)
 		w.leader()
 
-		// Two nodes store the bundle, and its heads are held up until both have lost their disks, one after the other.
+		// Two nodes store the bundle, and its heads are held up until one of those has lost its disk.
 		w.sever(gateway.host, nodes[2].host)
 		var heals []func()
 		for _, n := range servers {
@@ -129,13 +129,11 @@ func TestAReceiptDiesWithItsDisk(t *testing.T) {
 			gateway.keptDown = true
 			gateway.kill(false)
 		})
-		for _, n := range nodes[:2] {
-			w.locked(func() {
-				n.kill(false)
-				n.data = newDrive(d)
-			})
-			w.sleep(1500 * time.Millisecond)
-		}
+		w.locked(func() {
+			nodes[0].kill(false)
+			nodes[0].data = newDrive(d)
+		})
+		w.sleep(400 * time.Millisecond)
 		all(heals...)()
 		w.sleep(3 * time.Second)
 		w.assert(admin.describe(probeShard).Next == before, "the heads were not refused")
