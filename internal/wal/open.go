@@ -59,7 +59,7 @@ func (l *Log) recover() error {
 		return errHeader
 	}
 	l.state, l.terms, l.syncedBase, l.writes = s.state, s.terms, s.terms.base, head.number
-	l.attempt = sc.newest.number
+	l.attempt, l.syncedIn = sc.newest.number, head.segment
 	for _, w := range sc.partial {
 		l.attempt = max(l.attempt, w.number)
 	}

@@ -2,8 +2,10 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/disk"
@@ -74,4 +76,27 @@ func TestTheLogTakesWritesWhileItIsRewritten(t *testing.T) {
 	rewriting.Wait()
 	mem.Crash()
 	wantLog(t, open(t, mem, tiny), all)
+}
+
+// With every entry compacted, the old segment holds nothing but the only record of the term and the vote.
+func TestTheLastWriteStaysUntilTheNextSegmentHasOne(t *testing.T) {
+	mem := newDisk(1)
+	l := open(t, mem, tiny)
+	all := fill(t, l, 60)
+	check(t, saveSnapshot(l, 60, all[59].Term))
+	l.Compact(60)
+	want := State{Term: 99, Vote: 2, Commit: 60}
+	check(t, l.Save(want, nil))
+	_, err := l.active.file.WriteAt(make([]byte, 4*sectorSize), sectorOffset(l.tail)) // room for the seal
+	check(t, err)
+	mem.SetFull(true)
+	if err := l.Rewrite(t.Context()); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("a rewrite on a full disk gave %v", err)
+	}
+	check(t, l.ReleaseSpace())
+	mem.Restart()
+	mem.SetFull(false)
+	if got := open(t, mem, tiny).State(); got.Lost || got.Term != want.Term || got.Vote != want.Vote {
+		t.Errorf("the state is %+v", got)
+	}
 }

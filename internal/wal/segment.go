@@ -69,7 +69,7 @@ func (l *Log) add(s *segment) error {
 
 // obsolete needs l.mu.
 func (l *Log) obsolete(s *segment) bool {
-	return l.active != nil && s.id < l.active.id && s.highest <= l.syncedBase
+	return s.id < l.syncedIn && s.highest <= l.syncedBase
 }
 
 // NeedsMaintenance reports whether Maintain has work. Only a write turns it true.
