@@ -118,7 +118,7 @@ func (m mount) checkKept(name string, failure error) error {
 	}
 	left, _ := m.drive.List(path.Dir(name))
 	m.p.w.locked(func() {
-		if m.drive.sound && !m.p.host.leaving && !slices.ContainsFunc(left, func(other string) bool {
+		if m.drive.sound && !m.p.host.leaving && !slices.Contains(m.p.w.cancelled, path.Dir(name)) && !slices.ContainsFunc(left, func(other string) bool {
 			r, ok := catalog.ParseFile(other)
 			return ok && r.Covers(gone.Extent)
 		}) {

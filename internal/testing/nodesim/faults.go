@@ -391,9 +391,8 @@ func (s storm) upsetClock() {
 	case !s.setup.WildClocks:
 		p.setClock(0, s.clockRate())
 	case s.chance(0.4):
-		// A timer waits for a clock that went back, as for one that stands still. So the fault must be undone.
+		s.notef("  the clock of %v steps by %v", h, step)
 		p.setClock(step, p.rate)
-		s.lasting(func() { p.setClock(max(-step, 0), p.rate) }, "the clock of %v steps by %v", h, step)
 	default:
 		p.setClock(0, pick(s.dice, 0, 0.1, 0.5, 2, 5))
 		s.lasting(func() { p.setClock(0, s.clockRate()) }, "the clock of %v runs at rate %v", h, p.rate)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
 // Storage nodes' ids count from here, above those of all servers.
@@ -115,7 +116,13 @@ func (o operator) replaceNode(s *set) {
 // cancelChange returns the set as it is afterward. The change may have ended first.
 func (o operator) cancelChange(s *set) (now driftproof.StorageSet) {
 	o.p.rest(o.w.stormy, o.upTo(10*time.Millisecond, time.Second))
-	o.insist(fmt.Sprint("cancel the change of set ", s.id), func(ctx context.Context) error { return o.c.Admin().CancelSetChange(ctx, s.id) })
+	o.insist(fmt.Sprint("cancel the change of set ", s.id), func(ctx context.Context) error {
+		err := o.c.Admin().CancelSetChange(ctx, s.id)
+		if errors.Is(err, driftproof.ErrInvalid) && strings.Contains(err.Error(), "the servers hold") {
+			return nil
+		}
+		return err
+	})
 	cancelled := o.w.now()
 	o.awaitStatus(func(status driftproof.Status) bool {
 		if o.w.cluster.askedAt < cancelled || status.Health != driftproof.Healthy {
@@ -134,7 +141,7 @@ func (o operator) removeSet(s *set) {
 	var harms int
 	o.w.locked(func() {
 		for _, n := range nodes {
-			n.leaving, hadRuns = true, hadRuns || n.hasRuns(folder)
+			n.leaving, hadRuns = true, hadRuns || n.hasRuns(folder, 0)
 		}
 		hadRuns, harms = hadRuns && len(c.harmed) == 0, c.harms
 	})
@@ -145,16 +152,16 @@ func (o operator) removeSet(s *set) {
 		}
 		return err
 	}, driftproof.ErrRefused)
-	if o.chance(0.2) && o.cancelChange(s).State != driftproof.SetRemoved {
-		for _, n := range nodes {
-			o.w.locked(func() { n.leaving = false })
+	if o.chance(0.2) {
+		o.w.locked(func() { o.w.cancelled = append(o.w.cancelled, folder+catalog.Dir) })
+		if o.cancelChange(s).State != driftproof.SetRemoved {
+			return
 		}
-		return
 	}
 	o.awaitSet(s, func(now driftproof.StorageSet) bool { return now.State == driftproof.SetRemoved })
 	o.w.locked(func() {
 		for _, n := range c.servers() {
-			if hadRuns && c.harms == harms && !o.w.setup.Reshapes && !n.hasRuns(folder) {
+			if hadRuns && c.harms == harms && !o.w.setup.Reshapes && !n.hasRuns(folder, 0) {
 				o.w.failf("set %d counts as removed, and %v has copied none of its runs", s.id, n)
 			}
 		}

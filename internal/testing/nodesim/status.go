@@ -59,7 +59,7 @@ func (o operator) emptyInTurn() {
 			if emptied = !n.gone && (storm{w, o.dice}).mayHarm(n); emptied {
 				w.notef("%v: empty the disk of %v", o.p.host, n)
 				n.kill(false)
-				hadRuns, harms, n.data, n.hurried = n.hasRuns(""), c.harms, newDrive(n.dice), o.chance(0.7)
+				hadRuns, harms, n.data, n.hurried = n.hasRuns("", 1), c.harms, newDrive(n.dice), o.chance(0.7)
 			}
 		})
 		if !emptied {
@@ -73,7 +73,7 @@ func (o operator) emptyInTurn() {
 		w.locked(func() {
 			if c.harms != harms || c.rotting > 0 || n.gone {
 				return
-			} else if hadRuns && !n.hasRuns("") && !w.setup.Reshapes {
+			} else if hadRuns && !n.hasRuns("", 0) && n.isStorage() {
 				w.failf("the status is healthy, and %v has copied no run to its empty disk", n)
 			}
 			c.harmed = slices.DeleteFunc(c.harmed, func(other *node) bool { return other == n })
@@ -81,10 +81,11 @@ func (o operator) emptyInTurn() {
 	}
 }
 
-func (n *node) hasRuns(folder string) bool {
+// hasRuns looks for runs that have been merged so often. A merged one is sealed, so no bundles can stand in for it.
+func (n *node) hasRuns(folder string, level uint8) bool {
 	return slices.ContainsFunc(n.data.Files(), func(name string) bool {
-		_, ok := catalog.ParseFile(path.Base(name))
-		return ok && strings.HasPrefix(name, folder) && path.Base(path.Dir(name)) == catalog.Dir
+		r, ok := catalog.ParseFile(path.Base(name))
+		return ok && r.Level >= level && strings.HasPrefix(name, folder) && path.Base(path.Dir(name)) == catalog.Dir
 	})
 }
 

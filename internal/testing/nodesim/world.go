@@ -142,7 +142,9 @@ type world struct {
 	followed       sync.Map      // the next number that the follower of each stream waits for
 	deadLabels     sync.Map      // of the goroutines of processes that have ended
 	backups        []saved
-	oldLogs        *oldLogs
+	// cancelled has the runs folders of sets whose removal was called off. An erasure may empty those of the servers.
+	cancelled []string
+	oldLogs   *oldLogs
 	// jolts asks for a fault at once.
 	jolts chan struct{}
 
