@@ -6,6 +6,7 @@
 #   scripts/plant-bugs.sh --apply     only sees that every patch still applies
 #   scripts/plant-bugs.sh --build     only sees that every patch still applies and compiles
 #
+# A check is `unit PACKAGE`, `lab SCENARIO`, the simulation's `stories`, or `nodes [REGEXP]`: its seeds whose setup matches.
 # A check that fails without any bug would pass for a catch, so run `go test ./...` first.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -36,10 +37,11 @@ catches() {
     jq -er '[.violations[]? | select(startswith("and ") | not) | split(":")[0]] + [select(.healthy_leases_lost > 0) | "healthy leases lost"]
       | unique | select(length > 0) | .[:4] | join(", ")' "$work/report.json"
   elif [ "$1" = nodes ]; then
-    go test -overlay "$work/overlay.json" -count 1 -timeout 0 ./internal/testing/nodesim -seeds "${2:-2000}" -failures 1 -stories "$work" >"$work/log" 2>&1 || true
+    go test -overlay "$work/overlay.json" -count 1 -timeout 0 -run TestSeeds ./internal/testing/nodesim -seeds 2000 -with "$2" -failures 1 -stories "$work" >"$work/log" 2>&1 || true
     grep -o 'seed [0-9]*: .*' "$work/log" | sort -k 2n | head -n 1 | cut -c 1-160 | grep .
   else
-    go test -overlay "$work/overlay.json" -count 1 "$2" >"$work/log" 2>&1 || true
+    [ "$1" = unit ] || set -- "$1" ./internal/testing/nodesim -skip TestSeeds
+    go test -overlay "$work/overlay.json" -count 1 "${@:2}" >"$work/log" 2>&1 || true
     sed -n 's/^--- FAIL: \([^ ]*\).*/\1/p' "$work/log" | sort -r | head -n 3 | paste -sd ' ' | grep .
   fi
 }

@@ -59,7 +59,7 @@ func (m mount) enter(a access, name string) error {
 		delay = max(m.p.dice.upTo(w.setup.Sync), d.hungUntil-w.now())
 	} else if a == reading && w.now() < d.slowUntil {
 		delay = m.p.dice.upTo(5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)
-	} else if a == reading && w.setup.Read > 0 && m.p.dice.chance(0.3) {
+	} else if a == reading && w.setup.Read > 0 && !w.readingBack && m.p.dice.chance(0.3) {
 		delay = m.p.dice.upTo(w.setup.Read)
 	}
 	if t := d.trap; t != nil && t.access == a && strings.Contains(name, t.folder) {

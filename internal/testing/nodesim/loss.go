@@ -34,6 +34,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		cancel()
 	}
 	afterReads, _ := w.cluster.askStatus(ctx, c)
+	w.locked(func() { w.readingBack = false })
 	w.within("the loss to be accepted", func() {
 		o := operator{w: w, p: w.observer, c: c, dice: d}
 		var loss driftproof.Loss
@@ -54,6 +55,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 			return err
 		}, driftproof.ErrRefused)
 	})
+	w.locked(func() { w.readingBack = true })
 	w.within("the cluster to be healthy after the loss", w.awaitHealth)
 	w.within("appends after the loss", func() { w.appendToAll(d, c) })
 	w.within("reads after the loss", func() {

@@ -77,6 +77,7 @@ func (w *world) play() {
 	if s.Restarts {
 		w.restartAll(d)
 	}
+	w.locked(func() { w.readingBack = true })
 	if s.Deletes {
 		w.within("an erasure", func() { w.eraseAndSearch(d, c) })
 		w.within("the cluster to be healthy after the erasure", w.awaitHealth)

@@ -113,9 +113,7 @@ func newSetup(d dice) setup {
 	if name := pick(d, slices.Sorted(maps.Keys(hardships))...); d.chance(0.4) && s.LargeBytes != floodBytes && (name != "slow door" || !s.Sheltered) {
 		s.Hardship = name
 	}
-	if s.BacksUp = d.chance(0.3); s.LargeBytes == floodBytes {
-		s.Read = 0 // so that all of it can be read back in time
-	}
+	s.BacksUp = d.chance(0.3)
 	return s
 }
 
@@ -144,7 +142,9 @@ type world struct {
 	backups        []saved
 	// cancelled has the runs folders of sets whose removal was called off. An erasure may empty those of the servers.
 	cancelled []string
-	oldLogs   *oldLogs
+	// readingBack has reads of the disks take no time, since a whole history in small runs could not be read back within patience.
+	readingBack bool
+	oldLogs     *oldLogs
 	// jolts asks for a fault at once.
 	jolts chan struct{}
 
