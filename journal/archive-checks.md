@@ -50,6 +50,9 @@ A node now reports the object from the failed read on. It tries the same block a
 an unmounted share must not trim all history. We expected to need a stand-in, and a commit that removes the object's name. Neither is needed. Once its events are trimmed, the run is written again from its index like any other, and keeps its token ranges.
 One damaged block still gives up the whole run.
 
+The simulation then lost an object just after its commit (seed 305), when only the node that leads had dropped its copy. Only that node uploaded again, so the others could never drop theirs, and nothing was lost to accept.
+Now any node that has the same bytes puts the object back. An older copy, with more trimmed events in it, cannot stand under that name, so its events count as lost though they could be saved by hand.
+
 ## What an erasure could not see
 
 MinIO lists unfinished uploads only for an object's whole name. Against its release of January 2025, an upload that was cut short was listed 0 times for the prefix and once for the name. SeaweedFS lists it for both, which is why CI never noticed.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -120,14 +119,13 @@ func improves(local, archived run.Info) bool {
 // adopt replaces the local runs that an archived one covers by its index.
 func (s *set) adopt(ctx context.Context, info run.Info, leading bool) error {
 	if r, ok := s.runs().Next(info.After); ok {
-		if r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) || leading && improves(r.Info, info) {
-			return nil
-		}
-		// An earlier leader may have put the object where only it can find it.
-		if leading && !r.Archived && r.Info == info && len(s.peers()) > 0 && errors.Is(s.find(ctx, info), fs.ErrNotExist) {
-			if err := s.upload(ctx, r); err != nil {
+		if r.Info == info {
+			if err := s.putBack(ctx, r, leading); err != nil {
 				return err
 			}
+		}
+		if r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) || leading && improves(r.Info, info) {
+			return nil
 		}
 	}
 	if len(s.runs().Overlap(info.After, info.Through)) < len(s.catalog.Runs().Overlap(info.After, info.Through)) {

@@ -71,9 +71,9 @@ func (s *set) retryUnread(ctx context.Context) {
 }
 
 // reach checks that the object of a current, archived run is there, and reads the block that last failed, if any.
-// Object storage guards the other bytes itself. A run with no events needs no object.
+// Object storage guards the other bytes itself.
 func (s *set) reach(ctx context.Context, r catalog.Run) error {
-	if !r.Archived || r.Events == 0 || !slices.Contains(s.runs(), r) {
+	if !r.Archived || !slices.Contains(s.runs(), r) {
 		return nil
 	}
 	object := s.object(ctx, r.Info, oneStream)
@@ -90,6 +90,37 @@ func (s *set) reach(ctx context.Context, r catalog.Run) error {
 	}
 	defer h.Release()
 	return h.VerifyBlock(object, failed.Offset)
+}
+
+// putBack uploads a committed run again if its object is missing, and this node still has all of its bytes. The object may be
+// lost, or an earlier leader may have put it where only it can find it. The index of a run with no events is all of it.
+func (s *set) putBack(ctx context.Context, r catalog.Run, leading bool) error {
+	s.unread.mu.Lock()
+	failed := s.unread.failures[r] != nil
+	s.unread.mu.Unlock()
+	if r.Archived && (r.Events > 0 || !failed) || !s.erasure.mayShare(s.layout.Load().state.GetErasure().GetDisks(), r) ||
+		!errors.Is(s.find(ctx, r.Info), fs.ErrNotExist) {
+		return nil
+	}
+	// Only a leader with peers may make the cluster's folder, since they check its upload.
+	if !leading || len(s.peers()) == 0 {
+		if err := s.node.archive.CheckPresent(); err != nil {
+			return err
+		}
+	}
+	return s.upload(ctx, r)
+}
+
+// stateOfObject returns what a survey says of a run. A whole copy that is older than the committed run cannot take its object's place.
+func (s *set) stateOfObject(ctx context.Context, r catalog.Run) (ObjectState, error) {
+	if r.Archived {
+		return s.objectState(s.reach(ctx, r))
+	}
+	archived, _ := sortLedger(s.layout.Load().state.GetArchived())
+	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && a.Supersedes(r.Info) {
+		return s.objectState(s.find(ctx, a.Info))
+	}
+	return NotArchived, nil
 }
 
 // objectState turns the outcome of reading an object into its state. It fails unless the archive has given a clear answer.

@@ -90,3 +90,30 @@ func TestAnObjectOfALostHistoryIsNotCollected(t *testing.T) {
 		t.Errorf("%s was deleted", lost)
 	}
 }
+
+func TestAnyNodeThatStillHasALostObjectPutsItBack(t *testing.T) {
+	t.Parallel()
+	h, objects, r := newHistory(7, 40), newMem(9), new(record)
+	nodes := newSet(t, h, withBucket(archive.Folder{FS: objects}), newMem(1), newMem(2))
+	leader, follower := nodes[0], nodes[1]
+	h.grow(400)
+	leader.settle()
+	must(t, leader.tryArchive(r, true))
+	must(t, objects.Remove(objects.Files()[0]))
+	must(t, follower.tryArchive(r, false))
+	checkAll(nodes)
+
+	// The index of a run with no events is all of it.
+	h.trimAll()
+	leader.settle()
+	leader.reclaim(true)
+	must(t, leader.tryArchive(r, true))
+	empty := leader.runs()[0]
+	must(t, objects.Remove(leader.objectName(empty.Info)))
+	leader.noteUnread(empty, &run.Error{Run: empty.Info}) // as the scrub does
+	for _, n := range nodes {
+		if must(t, n.tryArchive(r, n == leader)); n.problem() != "" || n.runs()[0] != empty {
+			t.Errorf("a node has %v, and the problem %q", n.runs(), n.problem())
+		}
+	}
+}

@@ -83,10 +83,8 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, yield
 		}
 	}
 	h := Holding{Extent: r.Extent}
-	if r.Archived {
-		if h.Object, err = s.objectState(s.reach(ctx, r)); err != nil {
-			return err
-		}
+	if h.Object, err = s.stateOfObject(ctx, r); err != nil {
+		return err
 	}
 	for spans.Next() && ctx.Err() == nil {
 		if h.Spans = append(h.Spans, spans.Span()); len(h.Spans) == spansAtOnce {
