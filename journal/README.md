@@ -42,6 +42,7 @@ whose design has been replaced since, in that change or another.
 | [accepting-a-loss](accepting-a-loss.md) | Going on when events are gone from every disk | |
 | [upgrade-from-version-1](upgrade-from-version-1.md) | Opening released data without converting it | |
 | [slow-door](slow-door.md) | Letting the bundles of a slow door count on a busy set | |
+| [hung-disk](hung-disk.md) | Leaving a node whose process lives and whose disk does not | |
 | **History** | | |
 | [history-store](history-store.md) | Sorted runs, and the stores that were tried instead | In part, by [storage-node](storage-node.md): the tail, and sealing on every server |
 | [abandoned-runs](abandoned-runs.md) | Runs of a history that was given up | |

@@ -25,9 +25,17 @@ The first came from a script that follows the runbook, and the fourth and last f
 | Wait for each node's next regular poll | It adds up to 100 ms, and a second round trip if a poll is under way |
 | **Ask every node after the question** | Chosen |
 
-Callers who are waiting share the next round, and rounds begin at least 20 ms apart. So a node is asked at most 50 more times a second, however many callers there are.
+Callers who are waiting share the next round, and rounds begin at least 20 ms apart. So there are at most 50 rounds a second, however many callers there are.
 A node that falls silent holds up one round for 1 s, and is not waited for again until it answers a poll. Clients that only want the list of doors say so, and cause no round.
 Metrics and the doors' list of stopped sets still come from the polls, since nobody destroys anything on their word.
+
+## A node that "is copying" with no fault
+
+In about one run in 1,000, the simulation saw a healthy status and then, with no new fault, a node that was copying. The story of seed 20300919 shows a node cut off for 21 ms,
+half a second before the faults ended. A dial in that moment is repeated only after 1 s, so the node very likely did lack a bundle. That is inferred, since 45 replays passed.
+
+The false answer was then the first one. A node was held only to the verdicts that were 1 s old, so it was called healthy while it lacked newer ones. A longer grace would only hide more.
+Now a node must show every verdict from before the question. One that is otherwise well is asked again until it does, for up to 1 s. So a node may be as far behind as before, but "healthy" waits for it.
 
 ## The end of a change
 

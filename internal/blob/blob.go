@@ -12,6 +12,8 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -30,6 +32,8 @@ const (
 	pieceBytes = 128 << 10
 	// lanes is how many ranges of one blob are on their way at once.
 	lanes = 4
+	// A node that takes this long to open a blob, or to read a piece, leaves the caller to ask another.
+	stuckAfter = 3 * time.Second
 )
 
 var buffers = sync.Pool{New: func() any { return new([rangeBytes]byte) }}
@@ -72,6 +76,10 @@ func (e *Exchange) serve(ctx context.Context, c *rpc.Conn, _ wire.Type, request 
 	if !ok {
 		return nil, fmt.Errorf("it offers nothing of the kind %q", kind)
 	}
+	var progressed atomic.Int64
+	clk := e.client.Clock
+	progressed.Store(int64(clk.Now()))
+	c.FallSilentWhile(func() bool { return clk.Now().Sub(clock.Instant(progressed.Load())) >= stuckAfter })
 	src, done, err := open(ctx, name)
 	if err != nil {
 		return nil, err
@@ -88,6 +96,7 @@ func (e *Exchange) serve(ctx context.Context, c *rpc.Conn, _ wire.Type, request 
 		if err := c.Send(typePiece, piece); err != nil {
 			return nil, err
 		}
+		progressed.Store(int64(clk.Now()))
 	}
 	return wire.AppendID(nil, size), nil
 }

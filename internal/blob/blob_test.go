@@ -15,17 +15,36 @@ import (
 	"github.com/driftproof/driftproof/internal/transport"
 )
 
-func TestFetch(t *testing.T) {
+// start returns an exchange that can fetch from itself.
+func start(t *testing.T) (*Exchange, *pb.Member) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	from := &pb.Member{Id: 1, PeerAddr: l.Addr().String()}
 	network := transport.New(transport.Config{Cluster: "test", Self: 1, SelfAddr: from.GetPeerAddr()})
-	defer network.Close()
+	t.Cleanup(network.Close)
 	e := New(network, clock.System{})
-	defer e.Close()
+	t.Cleanup(e.Close)
 	network.Serve(l)
+	return e, from
+}
+
+func TestAFetchEndsIfTheOtherNodeIsAliveAndStuck(t *testing.T) {
+	e, from := start(t)
+	ctx, cancel := clock.WithTimeout(t.Context(), clock.System{}, 10*stuckAfter)
+	defer cancel()
+	e.Offer("stuck", func(context.Context, string) (*io.SectionReader, func(), error) {
+		<-ctx.Done()
+		return nil, nil, ctx.Err()
+	})
+	if err := e.Fetch(ctx, from, "stuck/1", 1, io.Discard); err == nil || ctx.Err() != nil {
+		t.Errorf("the fetch gave %v", err)
+	}
+}
+
+func TestFetch(t *testing.T) {
+	e, from := start(t)
 	data := make([]byte, (lanes+2)*rangeBytes+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	// A blob is named by its size. One that is larger than the data fails partway.

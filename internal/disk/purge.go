@@ -14,6 +14,9 @@ import (
 // PurgeSpares returns once no file of a Recycler has any bytes of a file that was removed before the call.
 // It calls pause while it waits for the spares that are being written over. Any other FS has no spares.
 func PurgeSpares(fsys FS, pause func() error) error {
+	if w, watched := fsys.(*Watch); watched {
+		fsys = w.fs
+	}
 	r, ok := fsys.(*Recycler)
 	if !ok {
 		return nil

@@ -36,7 +36,7 @@ func (d *Door) status(key uint64, asked *pb.StatusRequest) *pb.Response {
 		}
 		patience := statusTimeout
 		if !asked.GetDoorsOnly() && (leader == nil || leader.id == m.GetId()) {
-			patience += sets.ReportTimeout // the leader asks the storage nodes first
+			patience += 2 * sets.ReportTimeout // the leader asks the storage nodes first, and may be at that already
 		}
 		asking.Go(func() {
 			ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, patience)

@@ -161,12 +161,7 @@ func TestAnEmptiedServerIsNotReadyUntilItHasItsEvents(t *testing.T) {
 	emptied.Kill()
 	check(t, os.RemoveAll(emptied.Dir))
 	// A slow link leaves time between the log's arrival and that of the runs.
-	controlFile := filepath.Join(t.TempDir(), "faults")
-	control, err := fault.CreateControl(controlFile, fault.Options{})
-	check(t, err)
-	defer control.Close()
-	control.SetNetwork(fault.Network{Delay: 60 * time.Millisecond})
-	emptied.Env = append(emptied.Env, fault.Env+"="+controlFile)
+	faultsOf(t, emptied).SetNetwork(fault.Network{Delay: 60 * time.Millisecond})
 	check(t, emptied.Start(deadline(t)))
 	eventually(t, func() error {
 		if code, text := c.http(emptied, "GET /readyz", ""); code != http.StatusOK {
@@ -177,4 +172,31 @@ func TestAnEmptiedServerIsNotReadyUntilItHasItsEvents(t *testing.T) {
 	if !hasRun(emptied) {
 		t.Error("the server is ready, and has copied no run")
 	}
+}
+
+func TestANodeThatLacksAConfirmedEventIsNeverCalledHealthy(t *testing.T) {
+	c, client := startOneSet(t)
+	slow := c.Sets[0][0]
+	check(t, slow.Stop())
+	control := faultsOf(t, slow)
+	check(t, slow.Start(deadline(t)))
+	c.healthy()
+	control.SetSyncDelay(5 * time.Second)
+	put(t, client, "a", 1)
+	if status, err := client.Admin().Status(deadline(t)); err != nil || status.Health == driftproof.Healthy {
+		t.Errorf("before %s has synced the event, the cluster is %s, with the error %v", slow.Name, status.Health, err)
+	}
+	c.says(driftproof.Degraded, "its disk has left a call unanswered")
+	control.SetSyncDelay(0)
+	c.healthy()
+}
+
+// faultsOf returns what injects faults into a node from its next start on.
+func faultsOf(t *testing.T, n *local.Node) *fault.Control {
+	file := filepath.Join(t.TempDir(), "faults")
+	control, err := fault.CreateControl(file, fault.Options{})
+	check(t, err)
+	t.Cleanup(func() { _ = control.Close() })
+	n.Env = append(slices.Clip(n.Env), fault.Env+"="+file)
+	return control
 }

@@ -27,13 +27,13 @@ type inquiries struct {
 	err   error
 }
 
-// findings are the sets as of one state, and what their nodes said after that.
+// findings are the sets as of one state, and what their nodes said after that. All that the state has is due.
 type findings struct {
 	views   []sets.View
 	reports map[uint64]sets.Report
 }
 
-// inquire returns the findings of a round that began after the call. It takes at most about reportTimeout.
+// inquire returns the findings of a round that began after the call. A round takes at most reportTimeout.
 func (r *Replica) inquire(ctx context.Context) (findings, error) {
 	q, clk := &r.nodes.inquiries, clock.Steady(r.cfg.Clock)
 	q.setUp.Do(func() { q.turn = make(chan struct{}, 1) })
@@ -51,6 +51,9 @@ func (r *Replica) inquire(ctx context.Context) (findings, error) {
 		q.at = clk.Now()
 		if q.found.views, q.err = r.viewSets(r.standing.Load()); q.err == nil {
 			q.found.reports = r.askAll(q.found.views)
+			for i, v := range q.found.views {
+				q.found.views[i].Due = v.Latest
+			}
 		}
 	}
 	return q.found, q.err
@@ -60,31 +63,45 @@ func (r *Replica) inquire(ctx context.Context) (findings, error) {
 func (r *Replica) askAll(views []sets.View) map[uint64]sets.Report {
 	ctx, cancel := clock.WithTimeout(r.ctx, clock.Steady(r.cfg.Clock), reportTimeout)
 	defer cancel()
-	reports, awaited := map[uint64]sets.Report{}, map[*storageNode]chan *pb.NodeReport{}
+	reports, awaited := map[uint64]sets.Report{}, map[*storageNode]*answer{}
 	for _, v := range views {
 		for _, m := range sets.Nodes(v) {
 			reports[m.GetId()] = sets.Report{}
 			if n := r.storageNode(m); awaited[n] == nil && !n.timedOut.Load() {
-				answer := make(chan *pb.NodeReport, 1)
-				awaited[n] = answer
-				go func() {
-					report, _ := n.Report(ctx) // status says that it does not answer
-					answer <- report
-				}()
+				awaited[n] = &answer{final: make(chan struct{})}
+				go r.askUntilCaughtUp(ctx, n, views, awaited[n])
 			}
 		}
 	}
-	for n, answer := range awaited {
+	for n, a := range awaited {
 		select {
-		case report := <-answer:
-			reports[n.id] = sets.Report{NodeReport: report}
+		case <-a.final:
 		case <-ctx.Done(): // the server's own disk may hang
-			if len(answer) > 0 {
-				reports[n.id] = sets.Report{NodeReport: <-answer}
-			} else {
-				n.timedOut.Store(true)
-			}
+		}
+		if reports[n.id] = (sets.Report{NodeReport: a.latest.Load()}); a.latest.Load() == nil && ctx.Err() != nil {
+			n.timedOut.Store(true)
 		}
 	}
 	return reports
+}
+
+// answer is one node's part in an inquiry.
+type answer struct {
+	latest atomic.Pointer[pb.NodeReport]
+	final  chan struct{}
+}
+
+// askUntilCaughtUp asks again while a node's only fault is that the latest bundles have yet to reach its disk.
+func (r *Replica) askUntilCaughtUp(ctx context.Context, n *storageNode, views []sets.View, a *answer) {
+	defer close(a.final)
+	for pause := inquiryGap / 4; ; pause = min(2*pause, beat) {
+		report, err := n.Report(ctx)
+		if err != nil {
+			return // status says that it does not answer, or goes by its last report
+		}
+		a.latest.Store(report)
+		if !sets.CatchingUp(n.id, views, report) || clock.Sleep(ctx, clock.Steady(r.cfg.Clock), pause) != nil {
+			return
+		}
+	}
 }

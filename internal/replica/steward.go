@@ -20,6 +20,9 @@ const reportTimeout = sets.ReportTimeout
 func (r *Replica) steward() {
 	for {
 		pulse := r.pulse.Wait()
+		if r.storage.Hung() { // a read of this server's own disk could not be given up
+			r.nodes.own.shunnedUntil.Store(r.beats.Load() + shunBeats)
+		}
 		r.tendSets(r.standing.Load())
 		select {
 		case <-pulse:

@@ -1,6 +1,7 @@
 // Package rpc carries calls between nodes. A call has a connection to itself, on which both sides may send
 // frames until the callee ends it. Connections are reused, and one whose other side falls silent is closed.
-// Silence is that no byte moves: a large frame may take any time on a slow link.
+// Silence is that no byte moves: a large frame may take any time on a slow link. A callee that is alive
+// but stuck falls silent too: see Conn.FallSilentWhile.
 package rpc
 
 import (
@@ -10,6 +11,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
@@ -51,6 +53,10 @@ type Conn struct {
 	clock  clock.Clock   // only of a callee
 	kept   clock.Instant // when a caller last put it aside
 
+	// stuck is set during a callee's call, and quiet counts the pulses that it has left out since its last frame.
+	stuck atomic.Pointer[func() bool]
+	quiet atomic.Int32
+
 	sending sync.Mutex
 	buf     []byte
 }
@@ -61,8 +67,15 @@ func newConn(conn net.Conn) *Conn { return &Conn{conn: conn, frames: wire.NewRea
 func (c *Conn) Send(t wire.Type, parts ...[]byte) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
+	defer c.quiet.Store(0)
 	return c.write(t, parts...)
 }
+
+// FallSilentWhile has a callee send no pulses for the present call while stuck says so. Only its frames then keep
+// the caller waiting, and without any the call ends.
+func (c *Conn) FallSilentWhile(stuck func() bool) { c.stuck.Store(&stuck) }
+
+var errStuck = errors.New("the call makes no progress")
 
 // sendPulse sends nothing while another frame is being written, which shows life as well.
 func (c *Conn) sendPulse() error {
@@ -70,6 +83,13 @@ func (c *Conn) sendPulse() error {
 		return nil
 	}
 	defer c.sending.Unlock()
+	if stuck := c.stuck.Load(); stuck != nil && (*stuck)() {
+		if time.Duration(c.quiet.Add(1))*pulse > patience {
+			return errStuck
+		}
+		return nil
+	}
+	c.quiet.Store(0)
 	return c.write(typeWorking)
 }
 
@@ -125,6 +145,8 @@ func Serve(ctx context.Context, clk clock.Clock, conn net.Conn, handle Handler) 
 		if t == typeWorking {
 			continue // left over from the last call
 		}
+		c.stuck.Store(nil)
+		c.quiet.Store(0)
 		stop := c.showLife(clk, pulse, cancel)
 		result, err := handle(ctx, c, t, request)
 		if stop(); ctx.Err() != nil {
@@ -154,6 +176,7 @@ func (c *Conn) showLife(clk clock.Clock, every time.Duration, gone func()) (stop
 	timer = clk.AfterFunc(every, func() {
 		if c.sendPulse() != nil {
 			gone()
+			return
 		}
 		mu.Lock()
 		defer mu.Unlock()

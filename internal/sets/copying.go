@@ -41,6 +41,20 @@ func (v View) DescribeChange(reports map[uint64]Report) string {
 	return changing + ", and " + strings.Join(waits, "; ")
 }
 
+// CatchingUp reports whether a node is well, and only has yet to show the latest verdicts of some set.
+func CatchingUp(node uint64, views []View, report *pb.NodeReport) (behind bool) {
+	for _, v := range views {
+		if m, r := Find(Nodes(v), node), (Report{NodeReport: report}); m != nil {
+			if v.Trouble(m, r) != "" {
+				return false
+			}
+			v.Due = v.Latest
+			behind = behind || !v.HasCopy(m, r)
+		}
+	}
+	return behind
+}
+
 // StillNeeded says why a server that is no longer a voter must keep its disk, or returns "".
 func StillNeeded(server uint64, views []View, reports map[uint64]Report) string {
 	for _, v := range views {

@@ -46,3 +46,12 @@ func TestARemovedServerIsNeededWhileMostOthersLackEvents(t *testing.T) {
 		t.Errorf("with a whole majority, the reason is %q", why)
 	}
 }
+
+func TestOnlyANodeThatIsWellIsGivenTimeForTheLatestVerdicts(t *testing.T) {
+	views := []View{{ID: 1, SetState: &pb.SetState{Members: listed(1, 2, 3)}, Due: 40, Latest: 50}}
+	for complete, want := range map[uint64]bool{39: false, 40: true, 49: true, 50: false} {
+		if got := CatchingUp(1, views, completeThrough(complete)[1].NodeReport); got != want {
+			t.Errorf("complete through %d: got %v", complete, got)
+		}
+	}
+}

@@ -20,8 +20,8 @@ type View struct {
 	Cuts []Mark
 	// Added is the index at which the set was added, and ChangeBegan that at which Next was set.
 	Added, ChangeBegan uint64
-	// Due is an index that a node in good health is complete through.
-	Due                uint64
+	// Due is an index that a node in good health is complete through, and Latest that of the last verdict.
+	Due, Latest        uint64
 	OnServers, Drained bool
 	// Removing is as the function of that name says.
 	Removing bool

@@ -228,7 +228,7 @@ func (m *Machine) Due(set wire.SetID) uint64 {
 func (m *Machine) Sets() []sets.View {
 	views := make([]sets.View, len(m.ledgers))
 	for set, l := range m.ledgers {
-		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), OnServers: l.OnServers, Drained: l.Drained, Removing: m.removing(l)}
+		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), OnServers: l.OnServers, Drained: l.Drained, Removing: m.removing(l), Latest: l.latest().Index}
 		if v.Slots = bytes.Count(m.slotOwners(), []byte{byte(set)}); len(m.owners) == 0 {
 			v.Slots = sets.Slots
 		}

@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// hangingDisk answers no read while its lock is held.
+type hangingDisk struct {
+	disk.FS
+	hang sync.RWMutex
+}
+
+type hangingFile struct {
+	disk.File
+	of *hangingDisk
+}
+
+func (d *hangingDisk) Open(name string) (disk.File, error)   { return d.wrap(d.FS.Open(name)) }
+func (d *hangingDisk) Create(name string) (disk.File, error) { return d.wrap(d.FS.Create(name)) }
+
+func (d *hangingDisk) wrap(f disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return hangingFile{f, d}, nil
+}
+
+func (f hangingFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.of.hang.RLock()
+	defer f.of.hang.RUnlock()
+	return f.File.ReadAt(b, offset)
+}
+
+func TestANodeCopiesFromAnotherPeerWhatAHungOneOffers(t *testing.T) {
+	t.Parallel()
+	h, hanging := newHistory(5, 40), &hangingDisk{FS: newMem(1)}
+	nodes := newSet(t, h, small, hanging, newMem(2), newMem(3))
+	hung, sound, emptied := nodes[0], nodes[1], nodes[2]
+	h.grow(100)
+	hung.seal()
+	hanging.hang.Lock()
+	defer hanging.hang.Unlock()
+	sound.shut()
+	emptied.shut()
+	emptied.fs = newMem(4)
+	emptied.open()
+	hung.until("it copies from the hung node", func() bool {
+		emptied.mu.Lock()
+		defer emptied.mu.Unlock()
+		return len(emptied.busy) > 0
+	})
+	sound.open()
+	hung.until("it has every run", func() bool { return emptied.runs().Reach(catalog.Origin) >= hung.sealed })
+	if report, err := hung.remote.Report(t.Context()); err != nil || !strings.Contains(report.GetProblem(), "its disk has left a call unanswered") {
+		t.Errorf("the hung node reports %q, with the error %v", report.GetProblem(), err)
+	}
+}
+
+func TestACallThatWaitsForAHungDiskFallsSilent(t *testing.T) {
+	t.Parallel()
+	h, hanging := newHistory(5, 40), &hangingDisk{FS: newMem(1)}
+	n := newNode(t, h, hanging, small)
+	h.grow(100)
+	n.seal()
+	hanging.hang.Lock()
+	defer hanging.hang.Unlock()
+	failed := make(chan error, 1)
+	go func() {
+		_, err := n.remote.Set(n.voter.id).Digest(t.Context(), n.latest(), Checkpoint{Index: n.sealed, Stream: func(wire.ShardID) (wire.Token, wire.Seq) { return 1, 1 }})
+		failed <- err
+	}()
+	n.until("the call ends", func() bool { return len(failed) > 0 })
+	if err := <-failed; !WasSilent(err) {
+		t.Errorf("the call gave %v", err)
+	}
+}
