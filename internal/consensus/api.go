@@ -30,9 +30,11 @@ type View struct {
 	// Stalled says that the cluster commits what this server's disk is too slow or too full to take.
 	// It applies nothing meanwhile, so readers had better go elsewhere.
 	Stalled bool
-	// Lagging says that the server has lately taken long to apply what was committed. It decides
+	// Lagging says that the server has lately taken long to apply what was committed, or is Slow. It decides
 	// nothing but where doors prefer to send reads.
 	Lagging bool
+	// Slow says that most other voters find this server much slower than its peers.
+	Slow bool
 	// Behind says that the server has not shown that it applies this leader's commits within about a
 	// second, or as the leader has yet to apply those of earlier ones. Stopping another server now could make appends wait for this one.
 	Behind bool

@@ -21,7 +21,7 @@ import (
 //	body: kind u8, flags u8, and as uvarints: Message.numbers, the roster, bytes of members, count of entries,
 //	      and each entry's term, type and bytes; then a pb.Membership; then the entries' data
 const (
-	messageVersion = 2
+	messageVersion = 3
 	messageHeader  = 9
 	maxMessage     = 2 * wire.MaxFrame
 	connBuffer     = 64 << 10
@@ -33,7 +33,9 @@ func (m *Message) numbers() [12]*uint64 {
 	return [...]*uint64{&m.To, &m.Nonce, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint, &m.Echo, &m.Round, &m.Beat, &m.Matched, &m.Snapshot}
 }
 
-func (m *Message) flags() [4]*bool { return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen} }
+func (m *Message) flags() [7]*bool {
+	return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen, &m.Verdict.Late, &m.Verdict.Slow, &m.Busy}
+}
 
 // A roster is its Self, and unless that is zero the count of incarnations and each one's four fields.
 func (r Roster) appendTo(b []byte) []byte {

@@ -53,6 +53,8 @@ type Core struct {
 	election election
 	churn    churn
 	handover handover
+	speed    speed
+	tenure   tenure
 	trust    trust
 	census   census
 	repair   repair
@@ -92,6 +94,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id || !c.lineage.recognize(c, &m) {
 		return
 	}
+	c.speed.read(now)
 	c.time.borrow(c, &m, now)
 	if m.Kind != KindHello {
 		p := c.peer(m.From)
@@ -112,6 +115,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.election.fromVoter(c, &m)
 	case KindTimeoutNow:
 		if m.From == c.leader && c.mayCampaign() {
+			c.tenure.offered, c.tenure.offeredIn = time.Duration(m.Hint), m.Term
 			c.step(m.toRaft())
 		}
 	case KindRead:
@@ -137,6 +141,10 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.supply(&m)
 	case KindSupply:
 		c.repair.takeSupply(c, &m)
+	case KindProbe:
+		c.speed.takeProbe(c, &m)
+	case KindProbeReply:
+		c.speed.takeAnswer(c, &m)
 	}
 }
 
@@ -149,11 +157,14 @@ func (c *Core) Advance(now clock.Instant) Output {
 		return Output{Err: c.out.Err}
 	}
 	c.time.pulsed = false
+	c.speed.read(now)
 	c.publishView()
 	c.propose(now)
 	c.writer.start(c)
 	c.reads.start(c)
 	c.applier.start(c)
+	c.speed.applyOut = c.applier.busy
+	c.speed.answer(c)
 	c.evict()
 	c.publishView()
 	out := c.out
@@ -273,6 +284,8 @@ func (c *Core) route(m *raftpb.Message) {
 		c.sendAppend(fromRaft(m))
 	case raftpb.MsgHeartbeat:
 		c.sendHeartbeat(fromRaft(m))
+	case raftpb.MsgTimeoutNow:
+		c.send(Message{Kind: KindTimeoutNow, To: m.GetTo(), Term: m.GetTerm(), Hint: uint64(c.handover.rest)})
 	default:
 		c.send(fromRaft(m))
 	}
@@ -347,6 +360,7 @@ type peer struct {
 	// heardAt, unsure and unfit are as of its last message.
 	heardAt       time.Duration
 	unsure, unfit bool
+	speed         peerSpeed
 	follower
 }
 

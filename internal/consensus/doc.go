@@ -14,6 +14,7 @@
 //	election.go                       staggered elections, at once when the leader's connection closes
 //	churn.go                          an overloaded cluster tolerates longer silences
 //	handover.go                       a leader with a hung or full disk, or a stopped clock, hands over
+//	speed.go, tenure.go               so does one that is much slower than its peers
 //	time.go                           timers that survive pauses, steps and frozen clocks
 //	membership.go                     members join as learners, and their addresses travel in the log
 package consensus

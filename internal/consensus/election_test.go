@@ -71,8 +71,6 @@ func TestNoNeedlessElection(t *testing.T) {
 		}
 	}
 	for name, trouble := range map[string]func(w *world){
-		"slow links":        func(w *world) { w.leader().delay = 40 * ms },
-		"slow syncs":        func(w *world) { w.leader().syncTime = 100 * ms },
 		"paused follower":   func(w *world) { pause(w, 2*time.Second, w.followers()[0]) },
 		"paused machine":    func(w *world) { pause(w, 5*time.Second, w.all()...) },
 		"stuttering leader": func(w *world) { pause(w, 180*ms, w.leader()) },
@@ -104,6 +102,29 @@ func TestNoNeedlessElection(t *testing.T) {
 			w.run(4 * time.Second)
 			if s := w.leader(); s == nil || s.core.state.Term != term {
 				t.Error("the leader changed")
+			}
+		})
+	}
+}
+
+// A slow leader hands over in its own time. No follower gives it up for dead.
+func TestASlowLeaderIsNotDeposed(t *testing.T) {
+	for name, slow := range map[string]func(*server){
+		"slow links": func(s *server) { s.delay = 40 * ms },
+		"slow syncs": func(s *server) { s.syncTime = 100 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 3, 1)
+			w.route = func(_ *server, m *Message) *server {
+				if m.Kind == KindPreVote || m.Kind == KindResign || m.Kind == KindVote && !m.Reject {
+					t.Fatalf("server %d sent a message of kind %d", m.From, m.Kind)
+				}
+				return w.servers[m.To]
+			}
+			slow(w.leader())
+			if n := w.electionsIn(func() { w.run(8 * time.Second) }); n != 1 {
+				t.Errorf("there were %d handovers", n)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -23,7 +24,8 @@ const (
 
 // handover passes leadership on. Raft alone lets a leader that cannot sync lead for ever.
 type handover struct {
-	to        uint64 // zero unless one is under way
+	to        uint64        // zero unless one is under way
+	rest      time.Duration // the successor's, if it is one for slowness
 	startedAt time.Duration
 	nextAt    time.Duration
 	backoff   time.Duration
@@ -46,17 +48,25 @@ func (a *applier) backlog(c *Core) uint64 {
 
 // unfit reports whether others should rather lead.
 func (c *Core) unfit() bool {
-	return c.mustHandOver() || c.handover.retiring || c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > unfitBacklog
+	return c.mustHandOver() || c.handover.retiring || c.speed.verdict.Slow ||
+		c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > unfitBacklog
 }
 
 func (h *handover) tick(c *Core) {
 	if h.to != 0 && c.time.since(h.startedAt) >= handoverLimit {
 		h.abort(c)
 	}
-	if h.to != 0 || !c.mustHandOver() || c.time.age < h.nextAt {
+	if h.to != 0 || c.time.age < h.nextAt {
 		return
 	}
-	to := c.successor()
+	var to uint64
+	var rest time.Duration
+	switch {
+	case c.mustHandOver():
+		to = c.successor()
+	case c.tenure.over(c):
+		to, rest = c.quickerSuccessor(), c.tenure.nextRest(c)
+	}
 	// A disk is only the trouble if another has synced what this one has not.
 	if to == 0 || c.writer.stuck(c) && c.match(to) <= c.writer.synced {
 		return
@@ -66,16 +76,16 @@ func (h *handover) tick(c *Core) {
 	}
 	h.backoff = min(max(2*h.backoff, firstBackoff), maxBackoff)
 	h.nextAt = c.time.age + h.backoff
-	c.logger.Warn("handing leadership over", "to", to, "because", c.problem())
-	h.start(c, to)
+	c.logger.Warn("handing leadership over", "to", to, "because", cmp.Or(c.problem(), "it is much slower than its peers"))
+	h.start(c, to, rest)
 }
 
 // successor returns the eligible voter with the longest log, or zero.
 func (c *Core) successor() (best uint64) {
 	var longest uint64
-	for _, m := range c.members.GetMembers() {
-		if match := c.match(m.Id); !m.Learner && c.eligible(m.Id) && match > longest {
-			best, longest = m.Id, match
+	for _, id := range c.otherVoters() {
+		if match := c.match(id); c.eligible(id) && match > longest {
+			best, longest = id, match
 		}
 	}
 	return best
@@ -86,8 +96,8 @@ func (c *Core) eligible(id uint64) bool {
 	return id != c.id && c.present(id) && !c.peer(id).unsure && !c.peer(id).unfit
 }
 
-func (h *handover) start(c *Core, to uint64) {
-	h.to, h.startedAt = to, c.time.age
+func (h *handover) start(c *Core, to uint64, rest time.Duration) {
+	h.to, h.rest, h.startedAt = to, rest, c.time.age
 	c.raft.TransferLeader(to)
 	c.drain()
 }
@@ -111,7 +121,7 @@ func (c *Core) Transfer(id uint64) error {
 	case c.whyUnreliable(id) != "": // appends would wait for a handover that cannot succeed
 		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot lead now: it is %s", id, c.whyUnreliable(id))
 	case c.handover.to != id:
-		c.handover.start(c, id)
+		c.handover.start(c, id, 0)
 	}
 	return nil
 }
@@ -128,7 +138,7 @@ func (c *Core) Retire() (wait bool) {
 	c.handover.retiring = true
 	if c.leading() && c.handover.to == 0 {
 		if to := c.successor(); to != 0 {
-			c.handover.start(c, to)
+			c.handover.start(c, to, 0)
 		}
 	}
 	return c.handover.to != 0

@@ -41,6 +41,7 @@ func (c *Core) beginLeading() {
 	}
 	c.election.beatAt, c.commitBefore, c.woken = never, c.log.last().index, true
 	c.barrier = barrier{}
+	c.tenure.begin(c)
 }
 
 // endLeading tells the others, unless this was a handover. That saves them their wait for silence,
@@ -83,6 +84,7 @@ func (c *Core) tickLeader() {
 		}
 		c.local(raftpb.MsgBeat)
 	}
+	c.tenure.tick(c)
 	c.handover.tick(c)
 }
 

@@ -25,6 +25,7 @@ const (
 	KindPreVoteReply
 	KindVote
 	KindVoteReply
+	// KindTimeoutNow has in Hint the successor's rest, in nanoseconds, if the leader hands over for slowness.
 	KindTimeoutNow
 	// KindRead and its reply name the request by Echo and Round.
 	KindRead
@@ -53,6 +54,9 @@ const (
 	// Hint is the term of the sender's entry after Index, if it has one, readable or not. With Reject,
 	// Matched and LogTerm name the entry that the sender's log begins after.
 	KindSupply
+	// KindProbe asks for a KindProbeReply with the same Round, which has Verdict and Busy.
+	KindProbe
+	KindProbeReply
 	endOfKinds
 )
 
@@ -81,6 +85,10 @@ type Message struct {
 	Lost bool
 	// Frozen says that the sender runs on borrowed time, which it cannot lend on.
 	Frozen bool
+	// Verdict is the sender's on the receiver's speed.
+	Verdict Verdict
+	// Busy says that the sender has no room for a leader's work.
+	Busy bool
 
 	Term, Index, LogTerm, Commit, Hint uint64
 	// Reject refuses an append or a vote. In a KindVote it marks a handover, which no voter may ignore.
@@ -100,9 +108,9 @@ type Message struct {
 }
 
 // Bulk reports whether the message belongs on the connection for entries. The others never wait
-// behind those.
+// behind those. The answer to a probe does, to show how long entries take.
 func (m *Message) Bulk() bool {
-	return m.Kind == KindAppend || m.Kind == KindSupply
+	return m.Kind == KindAppend || m.Kind == KindSupply || m.Kind == KindProbeReply
 }
 
 func (m *Message) position() position { return position{m.Index, m.LogTerm} }

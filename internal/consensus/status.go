@@ -13,7 +13,8 @@ import (
 func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
-		Stalled: c.writer.stuck(c) && c.state.Commit > c.writer.synced, Lagging: c.time.age < c.lag.until, Behind: c.behind(),
+		Stalled: c.writer.stuck(c) && c.state.Commit > c.writer.synced, Behind: c.behind(),
+		Slow: c.speed.verdict.Slow, Lagging: c.time.age < c.lag.until || c.speed.verdict.Slow,
 		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(),
 	}
 }
@@ -23,7 +24,7 @@ func (c *Core) publishView() {
 	c.catchUp.measure(c.applier.applied)
 	v, old := c.View(), c.view
 	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure ||
-		v.Stalled != old.Stalled || v.Lagging != old.Lagging || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
+		v.Stalled != old.Stalled || v.Lagging != old.Lagging || v.Slow != old.Slow || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
 		c.view = v
 		c.proposer.Changed(v)
 	}

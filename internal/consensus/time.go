@@ -41,6 +41,7 @@ func (t *timekeeper) since(age time.Duration) time.Duration { return t.age - age
 
 // Tick tells the Core that some time has passed.
 func (c *Core) Tick(now clock.Instant) {
+	c.speed.read(now)
 	t := &c.time
 	passed := min(max(now.Sub(t.tickedAt), 0), maxTick)
 	t.tickedAt = now
@@ -84,6 +85,7 @@ func (c *Core) pass(d time.Duration) {
 	} else {
 		c.election.tick(c)
 	}
+	c.speed.tick(c)
 	c.census.tick(c)
 	c.repair.tick(c)
 	if c.time.since(c.time.choresAt) >= choresEvery {

@@ -38,7 +38,8 @@ type world struct {
 
 	loss          float64 // the share of messages dropped, and of those repeated
 	jitter        time.Duration
-	load          int // entries proposed in each step
+	load          int           // entries proposed in each step
+	loadEvery     time.Duration // if set, the other steps have no load
 	entryBytes    int
 	snapshotEvery uint64
 
@@ -67,18 +68,20 @@ type server struct {
 	cut, mute, paused, frozen bool
 	syncFails                 bool // one was set to, so one start may fail
 	delay, syncTime           time.Duration
-	fetchTime                 time.Duration
+	fetchTime, applyTime      time.Duration
+	drift                     time.Duration // what the clock gains in a step
 	clock                     clock.Instant
 
-	write             *Write
-	fetch             *Fetch
-	writeAt, fetchAt  time.Duration
-	applied, snapshot uint64
-	digest            uint32
-	wanted            int
-	firstNeeded       uint64            // 0 if the application reads nothing from the log
-	reads             map[uint64]uint64 // by round: what was committed when it was last joined
-	lastRead          ReadResult
+	write                     *Write
+	fetch                     *Fetch
+	apply                     *Apply // waits for applyTime
+	writeAt, fetchAt, applyAt time.Duration
+	applied, snapshot         uint64
+	digest                    uint32
+	wanted                    int
+	reads                     map[uint64]uint64 // by round: what was committed when it was last joined
+	lastRead                  ReadResult
+	firstNeeded               uint64 // 0 if the application reads nothing from the log
 }
 
 func member(id uint64) *pb.Member { return &pb.Member{Id: id, PeerAddr: fmt.Sprint("peer-", id)} }
@@ -206,7 +209,7 @@ func (w *world) step() {
 	}
 	for _, s := range w.all() {
 		if !s.frozen {
-			s.clock += clock.Instant(time.Millisecond)
+			s.clock += clock.Instant(time.Millisecond + s.drift)
 		}
 		if s.core != nil && !s.paused {
 			s.step()
@@ -234,7 +237,12 @@ func (s *server) step() {
 	if job := s.fetch; job != nil && w.now >= s.fetchAt {
 		s.stepFetch(job)
 	}
-	s.wanted = w.load
+	if job := s.apply; job != nil && w.now >= s.applyAt+s.applyTime {
+		s.finishApply(job)
+	}
+	if s.wanted = 0; w.loadEvery == 0 || w.now%w.loadEvery == 0 {
+		s.wanted = w.load
+	}
 	s.core.Wake()
 	s.advance()
 }
@@ -292,11 +300,18 @@ func (s *server) advance() {
 		s.core.Damaged(s.disk.Damage())
 	}
 	if out.Apply != nil {
-		s.core.Applied(out.Apply, s.disk.Apply(out.Apply, s))
-		if w.snapshotEvery > 0 && s.applied >= s.snapshot+w.snapshotEvery+s.id {
-			s.takeSnapshot()
+		if s.apply, s.applyAt = out.Apply, w.now; s.applyTime == 0 {
+			s.finishApply(out.Apply)
+			s.advance()
 		}
-		s.advance()
+	}
+}
+
+func (s *server) finishApply(job *Apply) {
+	s.apply = nil
+	s.core.Applied(job, s.disk.Apply(job, s))
+	if every := s.w.snapshotEvery; every > 0 && s.applied >= s.snapshot+every+s.id {
+		s.takeSnapshot()
 	}
 }
 
@@ -368,7 +383,7 @@ func (s *server) start() {
 
 // vanish ends the process without closing its connections.
 func (s *server) vanish() {
-	s.core, s.write, s.fetch, s.paused = nil, nil, nil, false
+	s.core, s.write, s.fetch, s.apply, s.paused = nil, nil, nil, nil, false
 	s.fs.Restart()
 	s.witness.Restart()
 }

@@ -1,0 +1,64 @@
+package consensus
+
+import "time"
+
+const (
+	// A leader hands over for slowness only after a rest, which doubles while such handovers follow each other.
+	shortestRest = 4 * time.Second
+	longestRest  = 10 * time.Minute
+	// A leader that its peers have not found late for this long has shown that a leader can be quick.
+	provenAfter = 3 * time.Second
+)
+
+// tenure keeps handovers for slowness from feeding on themselves.
+//
+// A leader has more work than a follower, so in an overloaded cluster each leader in turn may be the slowest server.
+// One that took over from a slow leader, and has never been quick itself, concludes that and stays.
+type tenure struct {
+	began, lateAt time.Duration
+	rest          time.Duration
+	proven        bool
+	// The leader of offeredIn asked this server to take over for its slowness, and to rest this long.
+	offered   time.Duration
+	offeredIn uint64
+}
+
+func (t *tenure) begin(c *Core) {
+	next := tenure{began: c.time.age, lateAt: c.time.age, rest: shortestRest, proven: true}
+	if t.offered != 0 && t.offeredIn+1 == c.state.Term {
+		next.rest, next.proven = min(t.offered, longestRest), false
+	}
+	*t = next
+}
+
+func (t *tenure) tick(c *Core) {
+	if c.speed.verdict.Late {
+		t.lateAt = c.time.age
+	}
+	t.proven = t.proven || c.time.since(t.lateAt) >= provenAfter
+}
+
+// over reports whether the leader should hand over for slowness.
+func (t *tenure) over(c *Core) bool {
+	led := c.time.since(t.began)
+	return c.speed.verdict.Slow && c.speed.verdict.Late && (t.proven && led >= t.rest || led >= longestRest)
+}
+
+// nextRest returns the rest of a successor that takes over for this leader's slowness.
+func (t *tenure) nextRest(c *Core) time.Duration {
+	if c.time.since(t.began) >= longestRest && t.proven {
+		return 2 * shortestRest
+	}
+	return 2 * t.rest
+}
+
+// quickerSuccessor returns the voter that answers soonest, of those that find this server slow and have room to lead. It may be zero.
+func (c *Core) quickerSuccessor() (best uint64) {
+	for _, id := range c.otherVoters() {
+		p := &c.peer(id).speed
+		if c.eligible(id) && p.theirs.Slow && !p.busy && !p.ours.Late && (best == 0 || p.mean < c.peer(best).speed.mean) {
+			best = id
+		}
+	}
+	return best
+}
