@@ -19,6 +19,8 @@ type churn struct {
 	// deposed led in deposedTerm, and was given up for its silence at deposedAt. Zero if nobody was.
 	deposed, deposedTerm uint64
 	deposedAt            time.Duration
+	// incarnation is the deposed leader's. One that comes back as another had lost its machine.
+	incarnation uint64
 
 	needless  int
 	changedAt time.Duration // of needless
@@ -33,16 +35,16 @@ func (h *churn) tolerate(limit, age time.Duration) time.Duration {
 	return min(max(limit<<max(h.needless-1, 0), stretched), limit<<maxTolerance)
 }
 
-func (h *churn) noteDeposed(leader, term uint64, age time.Duration) {
-	h.deposed, h.deposedTerm, h.deposedAt = leader, term, age
+func (h *churn) noteDeposed(leader, incarnation, term uint64, age time.Duration) {
+	h.deposed, h.incarnation, h.deposedTerm, h.deposedAt = leader, incarnation, term, age
 }
 
 // heard follows any message from a server. It reports whether that shows one more of several needless elections.
-func (h *churn) heard(id, term uint64, age time.Duration) (repeated bool) {
-	if id != h.deposed || term == h.deposedTerm {
+func (h *churn) heard(m *Message, term uint64, age time.Duration) (repeated bool) {
+	if m.From != h.deposed || term == h.deposedTerm {
 		return false
 	}
-	if h.deposed = 0; age-h.deposedAt >= silenceLimit<<maxTolerance {
+	if h.deposed = 0; age-h.deposedAt >= silenceLimit<<maxTolerance || m.Roster.Self != h.incarnation {
 		return false
 	}
 	h.needless, h.changedAt = min(h.needless+1, maxTolerance+1), age

@@ -55,3 +55,15 @@ func TestRealFailuresSlowNoFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestPowerCutsSlowNoFailover(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	for i := range 5 {
+		old := w.leader()
+		if gap := w.gapOf(old.losePower); gap > 320*ms {
+			t.Errorf("failover %d took %v", i+1, gap)
+		}
+		old.start()
+		w.settle()
+	}
+}

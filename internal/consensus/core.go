@@ -98,8 +98,8 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	c.time.borrow(c, &m, now)
 	if m.Kind != KindHello {
 		p := c.peer(m.From)
-		p.heardAt, p.unsure, p.unfit = c.time.age, m.Nonce != 0, m.Unfit
-		if c.churn.heard(m.From, c.state.Term, c.time.age) {
+		p.heardAt, p.incarnation, p.unsure, p.unfit = c.time.age, m.Roster.Self, m.Nonce != 0, m.Unfit
+		if c.churn.heard(&m, c.state.Term, c.time.age) {
 			c.logger.Warn("leaders keep falling silent and coming back: the servers or their network may be overloaded",
 				"tolerated", c.churn.tolerate(silenceLimit, c.time.age))
 		}
@@ -357,8 +357,9 @@ func (c *Core) contradicts(m *Message) bool {
 // peer is what a server remembers of another.
 type peer struct {
 	member *pb.Member // by its own word or a third server's, for when the log does not name it
-	// heardAt, unsure and unfit are as of its last message.
+	// heardAt, incarnation, unsure and unfit are as of its last message.
 	heardAt       time.Duration
+	incarnation   uint64
 	unsure, unfit bool
 	speed         peerSpeed
 	follower

@@ -103,7 +103,7 @@ func (e *election) loseLeader(c *Core) {
 // retime follows a change of term, vote or leader, given the old term and leader.
 func (e *election) retime(c *Core, term, leader uint64) {
 	if leader != 0 && leader != c.id && leader != c.leader && leader != e.gone && c.time.since(e.heardAt) >= doubtAfter {
-		c.churn.noteDeposed(leader, term, c.time.age)
+		c.churn.noteDeposed(leader, c.peer(leader).incarnation, term, c.time.age)
 	}
 	if c.leader != 0 {
 		if leader != c.leader || term != c.state.Term {
