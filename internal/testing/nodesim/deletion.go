@@ -54,28 +54,35 @@ func (o operator) retain() {
 	}
 	for _, shard := range shards {
 		l.with(shard, func(s *stream) {
-			s.ruled, s.maxBytes = rule.MaxAge > 0, int(rule.MaxBytes)
+			s.ruled, s.maxAge, s.maxBytes = rule.MaxAge > 0, rule.MaxAge, int(rule.MaxBytes)
 			s.applyMaxBytes()
 		})
 	}
 	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, rule) })
-	o.p.rest(o.w.stormy, o.upTo(50*time.Millisecond, 3*time.Second, 15*time.Second))
+	end := o.w.now() + o.upTo(50*time.Millisecond, 3*time.Second, 15*time.Second)
+	for o.p.rest(o.w.stormy, min(end-o.w.now(), 250*time.Millisecond)) && o.w.now() < end {
+		o.w.list(o.w.stormy, o.p.host.name, o.c, none.Name)
+	}
 	o.insist("remove the rule", func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, none) })
-	removed := o.w.now()
 	for _, shard := range shards {
 		first := o.describe(shard).First
 		l.with(shard, func(s *stream) {
-			if first > s.asked && s.ruled && !o.w.setup.WildClocks {
-				if age := removed - s.offers[first-2].at; age < rule.MaxAge*10/11 {
-					o.w.failf("%+v deleted number %d of %s, which was at most %v old", rule, first-1, shard, age)
-				}
-			}
 			s.ruled, s.maxBytes, s.asked, s.gone = false, 0, max(s.asked, first), max(s.gone, first)
 		})
 	}
 	rules, err := o.c.Admin().Retention(context.Background())
 	if o.w.must(err, "listing the rules"); len(rules) > 0 {
 		o.w.failf("the rules are %+v, after the last one was removed", rules)
+	}
+}
+
+// checkAge requires that the last event that an age limit has deleted was old enough, by the fastest clock.
+func (l *ledger) checkAge(who, shard string, s *stream, first seq) {
+	if !s.ruled || first <= s.asked || l.w.setup.WildClocks {
+		return
+	}
+	if age := l.w.now() - s.offers[first-2].at; age < s.maxAge*10/11 {
+		l.w.failf("%s found number %d of %s deleted, which is at most %v old, under a limit of %v", who, first-1, shard, age, s.maxAge)
 	}
 }
 

@@ -56,9 +56,10 @@ type stream struct {
 	steps  []*step // of a block
 	// revoking is the highest token that an operator has asked to revoke.
 	revoking token
-	// offers has an element for each number from 1, and maxBytes is the limit of a rule that may be in force.
+	// offers has an element for each number from 1, and the limits are those of a rule that may be in force.
 	offers   []offer
 	maxBytes int
+	maxAge   time.Duration
 }
 
 // bounds is what a client may count on about a stream at some moment.
@@ -255,7 +256,7 @@ func (l *ledger) saw(who string, e driftproof.Event) (endsBatch bool) {
 // startsAt checks the word that a stream's events below first are deleted.
 func (l *ledger) startsAt(who, shard string, first seq) {
 	l.with(shard, func(s *stream) {
-		if first > s.deletable() {
+		if l.checkAge(who, shard, s, first); first > s.deletable() {
 			l.w.failf("%s found %s deleted below number %d, and that was asked for only below %d", who, shard, first, s.asked)
 		}
 	})

@@ -65,6 +65,14 @@ func (w *world) describe(ctx context.Context, who string, c *driftproof.Client, 
 	return info
 }
 
+func (w *world) list(ctx context.Context, who string, c *driftproof.Client, prefix string) {
+	for info, err := range c.Shards(ctx, prefix) {
+		if w.expect(ctx, err, "listing shards") {
+			w.ledger.startsAt(who, info.Shard, info.First)
+		}
+	}
+}
+
 // browse makes reads and queries of every kind.
 func (w *world) browse() {
 	const who = "reader"
@@ -78,11 +86,7 @@ func (w *world) browse() {
 		case 0:
 			w.describe(ctx, who, c, shard)
 		case 1:
-			for info, err := range c.Shards(ctx, pick(d, "", "named/")) {
-				if w.expect(ctx, err, "listing shards") {
-					w.ledger.startsAt(who, info.Shard, info.First)
-				}
-			}
+			w.list(ctx, who, c, pick(d, "", "named/"))
 			_, err := c.Admin().Pools(ctx)
 			w.expect(ctx, err, "listing pools")
 		case 2: // a slow reader, past whom the stream grows between pages

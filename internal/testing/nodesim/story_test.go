@@ -126,10 +126,7 @@ func TestAReceiptDiesWithItsDisk(t *testing.T) {
 		w.send(d, l)
 		w.sleep(50 * time.Millisecond)
 		w.locked(func() {
-			gateway.keptDown = true
-			gateway.kill(false)
-		})
-		w.locked(func() {
+			gateway.process.pauses++ // or it would store the bundle again
 			nodes[0].kill(false)
 			nodes[0].data = newDrive(d)
 		})
