@@ -20,6 +20,8 @@ type drive struct {
 	// hung has every call wait. It is set by the call that springs the trap, if there is one.
 	hung bool
 	trap *trap
+	// syncDelay is added to every sync.
+	syncDelay time.Duration
 	// sound says that it holds all that a node of a cluster with its true history wrote, and nothing else.
 	sound bool
 }
@@ -56,7 +58,7 @@ func (m mount) enter(a access, name string) error {
 	defer w.mu.Unlock()
 	var delay time.Duration
 	if a == syncing {
-		delay = max(m.p.dice.upTo(w.setup.Sync), d.hungUntil-w.now())
+		delay = max(d.syncDelay+m.p.dice.upTo(w.setup.Sync), d.hungUntil-w.now())
 	} else if a == reading && w.now() < d.slowUntil {
 		delay = m.p.dice.upTo(5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)
 	} else if a == reading && w.setup.Read > 0 && !w.readingBack && m.p.dice.chance(0.3) {

@@ -17,6 +17,7 @@ import (
 var hardships = map[string]func(*world, dice){
 	"hung disk": (*world).bearHungDisk,
 	"slow door": (*world).bearSlowDoor,
+	"slow node": (*world).bearSlowNode,
 	"dead node": (*world).bearDeadNode,
 	"full set":  (*world).bearFullSet,
 	"no TCP":    (*world).bearNoTCP,
@@ -47,6 +48,22 @@ func (w *world) bearHungDisk(d dice) {
 	w.sleep(2 * time.Second)
 	w.workWithout(d, n)
 	w.locked(func() { n.data.trap, n.data.hung = nil, false })
+}
+
+// bearSlowNode delays all that one node sends, or all of its syncs. If it leads, it must hand over.
+func (w *world) bearSlowNode(d dice) {
+	n := w.spareNode(d)
+	if n == nil {
+		return
+	}
+	delay := pick(d, &n.delay, &n.data.syncDelay)
+	w.locked(func() { *delay = 100*time.Millisecond + 5*(w.setup.Latency+w.setup.Sync) })
+	w.notef("%v is slow: what it sends by %v, and its syncs by %v", n, n.delay, n.data.syncDelay)
+	w.within("a leader other than the slow "+n.name, func() {
+		operator{w: w}.awaitStatus(func(s driftproof.Status) bool { return s.Leader != 0 && s.Leader != n.id })
+	})
+	w.workWithout(d, n)
+	w.locked(func() { *delay = 0 })
 }
 
 func (w *world) bearDeadNode(d dice) {

@@ -21,12 +21,21 @@ type saved struct {
 	was  map[string]bounds
 }
 
-// backUp often takes the bytes slowly, so that merges and trims overtake the backup.
+// backUp often takes the bytes slowly, or from a server that is paused meanwhile, so that merges and trims overtake the backup.
 func (o operator) backUp() {
+	w, n := o.w, pick(o.dice, o.w.cluster.serversNow()...)
 	o.readGap = pick(o.dice, 0, 100*time.Millisecond, 500*time.Millisecond)
-	o.w.locked(func() { o.p.host.window = pick(o.dice, 0, 4<<10) })
+	w.locked(func() {
+		if o.p.host.window = pick(o.dice, 0, 4<<10); !w.setup.Sheltered && o.chance(0.4) {
+			w.after(4*w.setup.Latency+o.upTo(4*w.setup.Latency+w.setup.Sync), func() {
+				if w.stormy.Err() == nil {
+					storm{w, o.dice}.pause(n.host)
+				}
+			})
+		}
+	})
 	o.tempt()
-	o.backUpFrom(pick(o.dice, o.w.cluster.serversNow()...), 5*time.Second+20*o.readGap)
+	o.backUpFrom(n, 10*time.Second+20*o.readGap)
 }
 
 func (o operator) backUpFrom(n *node, timeout time.Duration) bool {
