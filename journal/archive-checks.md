@@ -64,3 +64,8 @@ An erasure in a versioned bucket only added delete markers, and said that it was
 ## Objects of a lost history
 
 The collector deleted any object whose log indexes a committed run covered. After a vouch that includes objects of the lost entries, which the manual says stay. An object must now end at one of the committed run's cuts, with its digest.
+
+## A status that kept an error
+
+Seed 12900898 of the long search ended with "cannot archive old history" a minute after the outage. We first blamed the scrub's pause. It failed again in 2 of 6 runs at 3835a9c, and the story showed otherwise: the error was set 1's, on a server that also held a busy set 0.
+One loop served all sets, and stayed with a set for as long as it had more to upload. So set 1 was never tried again, and never archived either. The cure is a loop for each set.
