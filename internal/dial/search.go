@@ -51,6 +51,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		results = make(chan attempt)
 		due     = wake.NewBell()
 		gap     = s.gap
+		dueAt   clock.Instant                 // of the attempt that is to go beside the last, or 0
 		homely  = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
 	)
 	timer := s.finder.config.Clock.AfterFunc(time.Hour, due.Ring)
@@ -60,6 +61,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			return
 		}
 		if wait := s.finder.gate.shutFor(s.finder.config.Clock.Now()); wait > 0 {
+			dueAt = 0
 			timer.Reset(wait)
 			return
 		}
@@ -72,7 +74,9 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		if s.slow && addr == s.from {
 			wait = firstGap // it is the least likely to help, and must not double the wait for another
 		}
-		timer.Reset(wait - rand.N(wait/4))
+		wait -= rand.N(wait / 4)
+		dueAt = s.finder.config.Clock.Now().Add(wait)
+		timer.Reset(wait)
 	}
 	next()
 	for {
@@ -80,6 +84,12 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-due:
+			// If this process is short of CPU, that is probably why the last attempt is slow too.
+			if late := s.finder.config.Clock.Now().Sub(dueAt); dueAt != 0 && late > 0 {
+				dueAt = 0
+				timer.Reset(min(tripsToWait*late, s.patience))
+				continue
+			}
 			if len(untried) == 0 && !s.once {
 				round = s.addrs()
 				untried, gap = round, min(2*gap, s.longestGap)

@@ -14,6 +14,8 @@ const (
 	tripsKept  = 6 // a door reports one in each beat
 	slowFactor = 3
 	slowMargin = 10 * time.Millisecond
+	// Peers that take longer than this have no room for more clients, and moves would only add to their load.
+	busyTrip = 50 * time.Millisecond
 )
 
 // trips are the latest round trips that a door has reported.
@@ -53,7 +55,11 @@ func slowAmong(group []doorSpeed, were []string) (slow []string) {
 		return nil
 	}
 	slices.SortFunc(group, func(a, b doorSpeed) int { return cmp.Compare(a.usual, b.usual) })
-	bound := slowFactor*group[(len(group)-2)/2].usual + slowMargin
+	usual := group[(len(group)-2)/2].usual
+	if usual > busyTrip {
+		return nil
+	}
+	bound := slowFactor*usual + slowMargin
 	for _, d := range group[(len(group)+1)/2:] {
 		if d.quickest > bound || d.quickest > bound/2 && slices.Contains(were, d.addr) {
 			slow = append(slow, d.addr)

@@ -17,6 +17,7 @@ func TestADoorIsSlowOnlyBesideItsPeers(t *testing.T) {
 		{"one of two", [][]time.Duration{{25}, {1}}, "", "a"},
 		{"the only one", [][]time.Duration{{900}}, "", ""},
 		{"all alike", [][]time.Duration{{300}, {500}, {400}}, "", ""},
+		{"all are busy, and one more so", [][]time.Duration{{100}, {900}, {120}}, "b", ""},
 		{"a few milliseconds", [][]time.Duration{{1}, {9}, {1}}, "", ""},
 		{"a passing stall", [][]time.Duration{{1}, {1, 400}, {1}}, "", ""},
 		{"most are slow, and the rest can take the clients of only one", [][]time.Duration{{1}, {90}, {100}}, "", "c"},
