@@ -6,8 +6,9 @@ import "github.com/driftproof/driftproof/internal/wire"
 // thus waits in the clients, unsent, and nothing is refused and sent again. Clients then go at the pace at which
 // that set and the leader answer, whatever slows those. See journal/credit.md.
 //
-// creditBytes is what a lane shares out. It is well below calmBytes, so only a client that ignores its credit meets Busy.
-const creditBytes = calmBytes / 2
+// creditBytes is what a lane shares out. It must cover what a crowd has unanswered when answers take a second, or a
+// hot shard among them gets nothing. Beyond it the lane refuses a connection that has twice its credit.
+const creditBytes = calmBytes
 
 // creditFor returns a connection's new credit, or 0 if the last still holds. The lane is locked.
 //

@@ -41,7 +41,7 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 	held := send()
 	for range others {
 		other := r.greet()
-		if other.append(1, 600<<10); other.sync()[wire.Busy] > 0 {
+		if other.append(1, 1000<<10); other.sync()[wire.Busy] > 0 {
 			t.Fatal("an append was refused")
 		}
 	}
