@@ -1035,8 +1035,6 @@ type HistoryCall struct {
 	Bytes     uint32     `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Of retention, in nanoseconds.
 	Now      int64    `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
-	MinAge   int64    `protobuf:"varint,18,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
-	BySize   bool     `protobuf:"varint,19,opt,name=by_size,json=bySize,proto3" json:"by_size,omitempty"`
 	Archived []string `protobuf:"bytes,20,rep,name=archived,proto3" json:"archived,omitempty"`
 	Erase    uint64   `protobuf:"varint,40,opt,name=erase,proto3" json:"erase,omitempty"`
 	// Of upkeep: the storage.Job, how many streams there are, and the service time of the last whole sweep of retention.
@@ -1210,20 +1208,6 @@ func (x *HistoryCall) GetNow() int64 {
 	return 0
 }
 
-func (x *HistoryCall) GetMinAge() int64 {
-	if x != nil {
-		return x.MinAge
-	}
-	return 0
-}
-
-func (x *HistoryCall) GetBySize() bool {
-	if x != nil {
-		return x.BySize
-	}
-	return false
-}
-
 func (x *HistoryCall) GetArchived() []string {
 	if x != nil {
 		return x.Archived
@@ -1353,7 +1337,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\x90\x05\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xea\x04\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1376,14 +1360,12 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x06ranged\x18\x0e \x01(\bR\x06ranged\x12\x16\n" +
 	"\x06ranges\x18\x0f \x03(\rR\x06ranges\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\rR\x05bytes\x12\x10\n" +
-	"\x03now\x18\x11 \x01(\x03R\x03now\x12\x17\n" +
-	"\amin_age\x18\x12 \x01(\x03R\x06minAge\x12\x17\n" +
-	"\aby_size\x18\x13 \x01(\bR\x06bySize\x12\x1a\n" +
+	"\x03now\x18\x11 \x01(\x03R\x03now\x12\x1a\n" +
 	"\barchived\x18\x14 \x03(\tR\barchived\x12\x14\n" +
 	"\x05erase\x18( \x01(\x04R\x05erase\x12\x10\n" +
 	"\x03job\x18) \x01(\rR\x03job\x12\x18\n" +
 	"\astreams\x18* \x01(\rR\astreams\x12\x14\n" +
-	"\x05since\x18+ \x01(\x03R\x05sinceB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\x05since\x18+ \x01(\x03R\x05sinceJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14B.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_storage_proto_rawDescOnce sync.Once

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"context"
-	"slices"
-
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -25,21 +22,6 @@ func (r *Replica) erasure() *pb.ErasureState {
 		return nil
 	}
 	return r.machine.Erasure()
-}
-
-// awaitsErasure reports whether a node has work to do for the latest erasure.
-func (r *Replica) awaitsErasure(ctx context.Context, n *storageNode) bool {
-	e := r.erasure()
-	if e == nil || e.GetDisks() != e.GetDone() {
-		return e != nil // it may be the one that sees to the archive
-	}
-	ctx, cancel := clock.WithTimeout(ctx, r.cfg.Clock, reportTimeout)
-	defer cancel()
-	report, err := n.Report(ctx)
-	views, _ := r.viewSets(r.standing.Load()) // with no state there is nothing to do
-	return err == nil && slices.ContainsFunc(views, func(v sets.View) bool {
-		return v.Added < e.GetIndex() && lists(v, n.id) && (sets.Report{NodeReport: report}).Of(v.ID).GetErased() != e.GetIndex()
-	})
 }
 
 // eraseLogs removes the bundles that rode with their heads, after each erasure. A snapshot has

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"context"
+	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/storage"
@@ -41,57 +43,77 @@ func overflow(list []stretch, limit uint64) (last stretch, elsewhere uint64, fou
 	return stretch{}, 0, false
 }
 
-// hasMoved reports whether more than one set may hold a stream. The caller holds r.mu.
-func hasMoved(m *state.Machine, id wire.ShardID) bool {
-	return m.SetCount() > 1 && len(m.Holders(id)) > 1
-}
-
-// expireSets applies the rules to each set, and then the size limits across the sets. One that
-// does not answer only makes streams seem smaller.
-func (r *Replica) expireSets(ctx context.Context, sources []source, rules storage.Retention) {
-	all := stretches{}
-	for _, src := range sources {
-		var own stretches
-		err := r.ask(ctx, src, false, func(h storage.History) error {
-			own = stretches{}
+// acrossSets applies the size limits of the streams that lie in several sets. A set that does not answer only makes streams seem smaller.
+func (s *sweep) acrossSets() error {
+	if !slices.ContainsFunc(s.sources, func(src source) bool { return s.hasGrown(src.set) }) {
+		return nil
+	}
+	bySet := make([]stretches, len(s.sources))
+	failure := s.eachSource(func(src source) error {
+		rules := s.limits(src.set, func(m *state.Machine, id wire.ShardID) storage.Limit {
+			if bytes := s.sizeOf(m, id); bytes > 0 && len(m.Holders(id)) > 1 {
+				return storage.Limit{Bytes: bytes, Moved: true}
+			}
+			return storage.Limit{}
+		})
+		return s.ask(s.ctx, src, false, func(h storage.History) error {
+			own := stretches{} // each node that is asked tells of them all
 			rules.Holds = func(id wire.ShardID, first, end wire.Seq, bytes uint64) error {
 				own[id] = append(own[id], stretch{src.set, first, end, bytes})
 				return nil
 			}
-			return h.Expire(ctx, src.at, rules)
-		})
-		for id, list := range own {
+			err := h.Expire(s.ctx, src.at, rules)
 			if err == nil {
-				all[id] = append(all[id], list...)
+				bySet[src.set] = own
 			}
-		}
-	}
-	type share struct {
-		bytes uint64   // of the limit, for one set
-		end   wire.Seq // of the stretch in which it falls
-	}
-	shares := make([]map[wire.ShardID]share, len(sources))
-	for id, list := range all {
-		limit := rules.Limit(id).Bytes
-		switch last, elsewhere, found := overflow(list, limit); {
-		case !found || elsewhere == 0 || limit == 0: // with none elsewhere, the set has seen to it
-		case elsewhere == limit:
-			_ = rules.Trim(id, last.end) // or else the next sweep does
-		default:
-			if shares[last.set] == nil {
-				shares[last.set] = map[wire.ShardID]share{}
-			}
-			shares[last.set][id] = share{limit - elsewhere, last.end}
-		}
-	}
-	for set, own := range shares {
+			return err
+		})
+	})
+	shares := s.shareLimits(bySet)
+	return errors.Join(failure, s.eachSource(func(src source) error {
+		own, exact := shares[src.set], s.Retention
 		if len(own) == 0 {
-			continue
+			return nil
 		}
-		exact := storage.Retention{First: rules.First, Now: rules.Now, BySize: true,
-			Limit: func(id wire.ShardID) storage.Limit { return storage.Limit{Bytes: own[id].bytes} },
-			// The set may have grown since, and its newer events do not have all those other bytes after them.
-			Trim: func(id wire.ShardID, before wire.Seq) error { return rules.Trim(id, min(before, own[id].end)) }}
-		_ = r.ask(ctx, sources[set], false, func(h storage.History) error { return h.Expire(ctx, sources[set].at, exact) })
+		exact.Limit = func(id wire.ShardID) storage.Limit { return storage.Limit{Bytes: own[id].bytes} }
+		// The set may have grown since, and its newer events do not have all those other bytes after them.
+		exact.Trim = func(id wire.ShardID, before wire.Seq) error { return s.trim(id, min(before, own[id].end)) }
+		return s.expire(src.set, exact)
+	}))
+}
+
+// eachSource works on all sets at once.
+func (s *sweep) eachSource(work func(source) error) error {
+	var all errgroup.Group
+	for _, src := range s.sources {
+		all.Go(func() error { return work(src) })
 	}
+	return all.Wait()
+}
+
+// limitShare is the part of a stream's size limit that is left for the set in which it falls.
+type limitShare struct {
+	bytes uint64
+	end   wire.Seq // of the stretch in which it falls
+}
+
+// shareLimits returns, by set, the streams whose limits fall there because of their newer bytes in other sets.
+func (s *sweep) shareLimits(bySet []stretches) []map[wire.ShardID]limitShare {
+	all, shares := stretches{}, make([]map[wire.ShardID]limitShare, len(bySet))
+	for set, own := range bySet {
+		shares[set] = map[wire.ShardID]limitShare{}
+		for id, list := range own {
+			all[id] = append(all[id], list...)
+		}
+	}
+	for id, list := range all {
+		s.mu.RLock()
+		limit := s.machine.Retention(id).GetMaxBytes()
+		s.mu.RUnlock()
+		// With none elsewhere, the set has seen to it. A share of 0 would mean no limit, so it has one byte more.
+		if last, elsewhere, found := overflow(list, limit); found && elsewhere > 0 {
+			shares[last.set][id] = limitShare{max(limit-elsewhere, 1), last.end}
+		}
+	}
+	return shares
 }

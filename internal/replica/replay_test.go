@@ -72,7 +72,8 @@ func TestAReplayingLeaderTrimsNothing(t *testing.T) {
 	r.until("the events are sealed and too old", func() bool {
 		return r.stored().events == 10 && serviceTime() > cut+int64(2*wire.TickCap)
 	})
-	r.expire()
+	beats := r.beats.Load()
+	r.until("retention has had two turns", func() bool { return r.beats.Load() > beats+int64(2*upkeepPause/beat) })
 	if first, _ := r.bounds(0); first != 1 {
 		t.Fatalf("it trimmed to %d by a rule that the rest of the log may remove", first)
 	}

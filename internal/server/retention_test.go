@@ -42,8 +42,8 @@ func TestAFailedSweepIsForgottenOnceThereAreNoRules(t *testing.T) {
 	empty := storage.Dial(network, clock.System{}, &pb.SetMember{Id: 11, PeerAddr: c.member(11).PeerAddr})
 	defer empty.Close()
 	c.until("a sweep fails on the empty node", func() bool {
-		err := empty.Set(1).Expire(c.ctx, storage.At{Index: 2}, storage.Retention{BySize: true,
-			Limit: func(wire.ShardID) storage.Limit { return storage.Limit{} }, First: func(wire.ShardID) wire.Seq { return 1 }})
+		err := empty.Set(1).Expire(c.ctx, storage.At{Index: 2}, storage.Retention{Streams: 1,
+			Limit: func(wire.ShardID) storage.Limit { return storage.Limit{Bytes: 1} }, First: func(wire.ShardID) wire.Seq { return 1 }})
 		return err != nil && strings.Contains(err.Error(), "is missing")
 	})
 	c.startStorageIn(dir, 12, 13)

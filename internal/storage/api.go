@@ -55,8 +55,9 @@ type History interface {
 	// Export gives add each run from the cut `after` through the cut at.Index, oldest first, as a function that writes it out.
 	// Events below their stream's first kept number are left out.
 	Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error
-	// Tidy does a round of merging, and of freeing the space of trimmed events. One caller at a time calls it over and over.
-	Tidy(ctx context.Context, trims Trims) error
+	// Tidy does a round of one job, on the runs through the cut at which the caller's state has the set sealed.
+	// For each job, one caller at a time calls it over and over.
+	Tidy(ctx context.Context, sealed At, job Job, trims Trims) error
 	// Archive does a round of the work for object storage. One caller at a time calls it over and over, and picks one
 	// node of the set to lead. If that one returns a change, the caller commits it, and may call again at once.
 	Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error)
@@ -113,16 +114,32 @@ type Limit struct {
 type Retention struct {
 	Limit func(wire.ShardID) Limit
 	First func(wire.ShardID) wire.Seq
-	// Now is the service time.
-	Now time.Duration
-	// MinAge is the lowest age limit of any stream, or zero. BySize says whether any has a size limit.
-	MinAge time.Duration
-	BySize bool
+	// Streams is how many streams there are. With none, the call only clears the node's last failure.
+	Streams int
+	// Now is the service time. Since is that of the last sweep with the same age limits whose trims were all committed, or zero.
+	Now, Since time.Duration
 	// Trim is told that a stream's events below a number are past its limits, maybe more than once.
 	Trim func(id wire.ShardID, before wire.Seq) error
 	// Holds is told once of each stretch of consecutive events of a Moved stream, unless all of it is trimmed.
 	Holds func(id wire.ShardID, first, end wire.Seq, bytes uint64) error
 }
+
+// Job is a kind of work on sealed runs.
+type Job uint8
+
+// The jobs.
+const (
+	// JobMergeWindows merges the runs of single windows, and JobMergeRuns the runs that come of that.
+	JobMergeWindows Job = iota
+	JobMergeRuns
+	// JobReclaim frees the space of trimmed events where that is worth its cost, and JobErase wherever an erasure asks.
+	JobReclaim
+	JobErase
+	// Jobs is how many there are.
+	Jobs
+
+	_ = uint(JobReclaim-JobMergeWindows-topLevel) + uint(topLevel-(JobReclaim-JobMergeWindows))
+)
 
 // Trims says which events may be dropped.
 type Trims struct {
@@ -134,6 +151,11 @@ type Trims struct {
 	Erase uint64
 	// Lead is as for Archive. Only that node rewrites archived runs.
 	Lead bool
+	// Streams is how many streams there are.
+	Streams int
+
+	// prefetch, unless nil, is told of streams that First is about to be asked for.
+	prefetch func([]wire.ShardID)
 }
 
 // Checkpoint is what the state machine had at one log index, as far as history depends on it.

@@ -67,6 +67,14 @@ func (e *erasure) isClean(index uint64, info run.Info) bool {
 	return info.After >= index || info.Events == 0 || e.cleanAt >= index && e.clean[info]
 }
 
+// passOnClean notes that a run is clean for an erasure under way, if it was made of clean ones.
+func (e *erasure) passOnClean(state *pb.ErasureState, parts catalog.Runs, made run.Info) {
+	index := state.GetIndex()
+	if index != state.GetDone() && !slices.ContainsFunc(parts, func(r catalog.Run) bool { return !e.isClean(index, r.Info) }) {
+		e.markClean(index, made)
+	}
+}
+
 // mayShare reports whether one of the node's runs may go to a disk or an archive where an erasure has ended.
 func (e *erasure) mayShare(index uint64, r catalog.Run) bool {
 	return r.Archived || e.ended.Load() >= index || e.isClean(index, r.Info)
@@ -98,48 +106,80 @@ func (s *set) setFloor(below uint64) {
 }
 
 // erase does a round of the latest erasure. Each round starts from what the disk holds, so any may be cut short.
-func (s *set) erase(ctx context.Context, trims Trims) error {
-	l := s.layout.Load()
+func (r round) erase() error {
+	l := r.layout.Load()
 	e := l.state.GetErasure()
 	index := e.GetIndex()
-	onDisk := s.erasure.ended.Load() != index
-	inArchive := trims.Lead && e.GetDone() != index && s.erasure.archive.Load() != index
+	onDisk := r.erasure.ended.Load() != index
+	inArchive := r.Lead && e.GetDone() != index && r.erasure.archive.Load() != index
 	// The caller's trims may be those of a state from before the request.
-	if index == 0 || trims.Erase != index || !l.chain.Current || !onDisk && !inArchive {
-		return s.problems.report(erasingRuns, nil)
+	if index == 0 || r.Erase != index || !l.chain.Current || !onDisk && !inArchive {
+		return r.problems.report(erasingRuns, nil)
 	}
 	var failure error
-	for _, r := range s.settled() {
-		if (inArchive || !r.Archived) && !s.erasure.isClean(index, r.Info) && ctx.Err() == nil {
-			failure = cmp.Or(failure, s.cleanRun(ctx, index, r, trims.First))
+	trims := sync.OnceValue(r.copyTrims)
+	for _, in := range r.settled() {
+		if (inArchive || !in.Archived) && !r.erasure.isClean(index, in.Info) && r.ctx.Err() == nil && trims() != nil {
+			failure = cmp.Or(failure, r.cleanRun(index, in, trims()))
 		}
 	}
-	switch failure = cmp.Or(ctx.Err(), failure); {
+	switch failure = cmp.Or(r.ctx.Err(), failure); {
 	case failure != nil:
 	case onDisk:
-		failure = s.endOnDisk(ctx, e)
+		failure = r.endOnDisk(r.ctx, e)
 	case e.GetDisks() == index: // no node has anything else to upload any more
-		failure = s.endInArchive(ctx, index)
+		failure = r.endInArchive(r.ctx, index)
 	}
-	return s.problems.report(erasingRuns, failure)
+	return r.problems.report(erasingRuns, failure)
+}
+
+// trimmedStreams is a copy of the streams' first kept numbers.
+type trimmedStreams struct {
+	firsts []wire.Seq
+	// ids are those that have been trimmed.
+	ids []wire.ShardID
+}
+
+// copyTrims returns nil while a backup or a verification holds trims back.
+func (r round) copyTrims() *trimmedStreams {
+	t := &trimmedStreams{firsts: make([]wire.Seq, r.Streams)}
+	for id := range wire.ShardID(r.Streams) {
+		if t.firsts[id] = r.First(id); t.firsts[id] == 0 {
+			return nil
+		} else if t.firsts[id] > 1 {
+			t.ids = append(t.ids, id)
+		}
+	}
+	return t
+}
+
+func (t *trimmedStreams) first(id wire.ShardID) wire.Seq {
+	if int(id) >= len(t.firsts) {
+		return 1
+	}
+	return t.firsts[id]
 }
 
 // cleanRun rewrites a run if it has any trimmed event. What it writes is clean, whatever is trimmed meanwhile.
-func (s *set) cleanRun(ctx context.Context, index uint64, r catalog.Run, firstOf firstKept) error {
-	v, err := s.survey(ctx, r, firstOf)
-	if err != nil || v.partial {
+func (r round) cleanRun(index uint64, in catalog.Run, trims *trimmedStreams) error {
+	c := r.claim(catalog.Runs{in})
+	if c == nil {
+		return nil // the next round sees to what comes of it
+	}
+	defer r.release(c)
+	var clean run.Info
+	var dirty bool
+	err := r.withIndex(r.ctx, in, func(h *catalog.Handle) (err error) {
+		if dirty, err = run.AnyTrimmed(h.SeekStreams(nil, trims.ids), trims.first); err == nil && !dirty {
+			clean = in.Info
+		}
 		return err
+	})
+	if err == nil && dirty {
+		clean, err = r.shrink(c, in, trims.first)
 	}
-	info, heldBack := r.Info, false
-	if v.dead > 0 {
-		info, err = s.shrink(ctx, r, v, func(id wire.ShardID) wire.Seq {
-			first := firstOf(id)
-			heldBack = heldBack || first == 0
-			return first
-		})
-	}
-	if err == nil && !heldBack {
-		s.erasure.markClean(index, info)
+	if err == nil && clean != (run.Info{}) {
+		r.erasure.markClean(index, clean)
 	}
 	return err
 }
@@ -166,7 +206,8 @@ func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog
 	s.archiving.Lock() // an upload that has begun may be of a run that is not clean
 	defer s.archiving.Unlock()
 	s.mu.Lock()
-	busy := slices.ContainsFunc(s.busy, func(r *running) bool { return r.Run.After < index })
+	busy := slices.ContainsFunc(s.busy, func(r *running) bool { return r.Run.After < index }) ||
+		slices.ContainsFunc(s.claims, func(c *claim) bool { return c.After < index && c.ending < index })
 	s.mu.Unlock()
 	if busy || s.anyRepair() || slices.ContainsFunc(s.catalog.Runs().Overlap(0, index), func(r catalog.Run) bool { return !stays(r) }) {
 		return nil
@@ -219,8 +260,10 @@ func (s *set) eraseLeft(state *pb.SetState) {
 }
 
 func (s *set) removeLeft(index, below uint64) error {
-	s.tidying.Lock()
-	defer s.tidying.Unlock()
+	for job := range s.jobs {
+		s.jobs[job].Lock()
+		defer s.jobs[job].Unlock()
+	}
 	defer s.runsChanged()
 	s.setFloor(below)
 	if err := s.removeRunsBefore(index); err != nil {

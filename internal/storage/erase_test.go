@@ -26,7 +26,7 @@ func (v *voter) beginErasure() {
 
 func (n *node) eraseOnce(lead bool) {
 	index := n.voter.erasure.GetIndex()
-	must(n.t, n.call().Tidy(n.t.Context(), Trims{First: n.history.first, Erase: index, Lead: lead}))
+	must(n.t, n.tidy(Trims{First: n.history.first, Erase: index, Lead: lead}))
 }
 
 func (n *node) eraseDisk() {
@@ -56,8 +56,8 @@ func TestAnErasureEndsOnlyWithTheTrimsThatItIsFor(t *testing.T) {
 	n.beginErasure()
 	index := n.voter.erasure.GetIndex()
 	for range 3 {
-		must(t, n.call().Tidy(t.Context(), Trims{Erase: index, First: func(wire.ShardID) wire.Seq { return 0 }})) // during a backup
-		must(t, n.call().Tidy(t.Context(), Trims{First: func(wire.ShardID) wire.Seq { return 1 }}))               // by a former leader
+		must(t, n.tidy(Trims{Erase: index, First: func(wire.ShardID) wire.Seq { return 0 }})) // during a backup
+		must(t, n.tidy(Trims{First: func(wire.ShardID) wire.Seq { return 1 }}))               // by a former leader
 		n.until("the windows are let go", func() bool { return n.layout.Load().windows[0].After == n.sealed })
 	}
 	if n.report().GetErased() != 0 || n.dirtyRuns() == 0 {

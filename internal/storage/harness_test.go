@@ -236,7 +236,7 @@ func (v *voter) settle() {
 	v.until("merging ends", func() (done bool) {
 		done = true
 		for _, n := range v.up() {
-			must(v.t, n.call().Tidy(v.t.Context(), Trims{First: v.history.first}))
+			must(v.t, n.tidy(Trims{First: v.history.first}))
 			done = done && n.merged()
 		}
 		return done
@@ -262,8 +262,21 @@ func (n *node) call() History {
 
 func (n *node) problem() string { return n.problems.first() }
 
+// tidy does a round of some jobs, or of all.
+func (n *node) tidy(trims Trims, jobs ...Job) (err error) {
+	if trims.Streams = len(n.history.streams); jobs == nil {
+		jobs = []Job{JobErase, JobMergeWindows, JobMergeRuns, JobReclaim}
+	}
+	for _, job := range jobs {
+		if failed := n.call().Tidy(n.t.Context(), n.history.at(n.sealed), job, trims); err == nil {
+			err = failed
+		}
+	}
+	return err
+}
+
 func (n *node) tryReclaim(lead bool) error {
-	return n.call().Tidy(n.t.Context(), Trims{First: n.history.first, Last: n.history.lastTrim(), Lead: lead})
+	return n.tidy(Trims{First: n.history.first, Last: n.history.lastTrim(), Lead: lead})
 }
 
 // reclaim tidies until that changes nothing.

@@ -213,8 +213,8 @@ func (h local) Export(ctx context.Context, after uint64, at At, first func(wire.
 	return h.long(ctx, at, func(ctx context.Context, s *set) error { return s.export(ctx, after, at.Index, first, add) })
 }
 
-func (h local) Tidy(ctx context.Context, trims Trims) error {
-	return h.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.tidy(ctx, trims) })
+func (h local) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
+	return h.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.tidy(ctx, sealed, job, trims) })
 }
 
 func (h local) Archive(ctx context.Context, lead bool) (change *pb.ArchiveChange, _ error) {

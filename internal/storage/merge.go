@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,50 +34,42 @@ const (
 // merges has, for each group that is due and waits for a peer, since when.
 type merges map[run.Extent]clock.Instant
 
-func (s *set) tidy(ctx context.Context, trims Trims) error {
-	s.tidying.Lock()
-	defer s.tidying.Unlock()
-	failure := s.erase(ctx, trims)
-	if trims.Last == 0 {
-		trims.First = nil
+// mergeAll merges the groups of one level that are due.
+func (r round) mergeAll(level uint8) error {
+	if r.Last == 0 {
+		r.First = nil
 	}
-	// Freeing space comes between merges, since a backlog of them may last.
-	began := s.cfg.Clock.Now()
-	merged, err := s.mergeNext(ctx, trims.First)
-	for merged && s.cfg.Clock.Now().Sub(began) < time.Second {
-		merged, err = s.mergeNext(ctx, trims.First)
+	began := r.cfg.Clock.Now()
+	merged, err := r.mergeNext(level)
+	for merged && r.cfg.Clock.Now().Sub(began) < roundLasts {
+		merged, err = r.mergeNext(level)
 	}
-	return cmp.Or(failure, s.problems.report(merging, err), s.reclaim(ctx, trims))
+	return r.problems.report(merging+activity(level), err)
 }
 
 // mergeNext merges the oldest group that is due, or copies a peer's merge of it, and reports whether it did.
-func (s *set) mergeNext(ctx context.Context, first firstKept) (merged bool, failure error) {
-	runs := s.settled()
-	var unmerged [topLevel]int
-	for _, r := range runs {
-		if r.Level < topLevel && !r.Archived {
-			unmerged[r.Level]++
+func (r round) mergeNext(level uint8) (merged bool, failure error) {
+	runs, unmerged := r.settled(), 0
+	for _, in := range runs {
+		if in.Level == level && !in.Archived {
+			unmerged++
 		}
 	}
-	waiting := merges{}
-	defer func() { s.merges = waiting }()
-	for group := range runs.Groups(s.cfg.FanIn) {
-		level := group[0].Level
-		if level >= topLevel || slices.ContainsFunc(group, func(r catalog.Run) bool { return r.Archived }) {
+	before, waiting := r.merges[level], merges{}
+	r.merges[level] = waiting
+	for group := range runs.Groups(r.cfg.FanIn) {
+		if group[0].Level != level || slices.ContainsFunc(group, func(in catalog.Run) bool { return in.Archived }) {
 			continue
 		}
-		due := s.isDue(group, unmerged[level])
-		// With too little room the runs just stay as they are. The node warns of its disk by itself.
-		if unmerged[level] -= len(group); !due || !s.hasRoom(group.Bytes()+mergeReserve) || s.anySuspect(group) {
+		due := r.isDue(group, unmerged)
+		if unmerged -= len(group); !due || r.anySuspect(group) {
 			continue
 		}
 		whole := joined(group, level+1)
-		waiting[whole] = cmp.Or(s.merges[whole], s.cfg.Clock.Now())
-		done, err := s.merge(ctx, group, whole, s.cfg.Clock.Now().Sub(waiting[whole]), first)
-		if failure = cmp.Or(failure, err); done || ctx.Err() != nil {
-			for extent, since := range s.merges {
-				waiting[extent] = since
-			}
+		waiting[whole] = cmp.Or(before[whole], r.cfg.Clock.Now())
+		done, err := r.merge(group, whole, r.cfg.Clock.Now().Sub(waiting[whole]))
+		if failure = cmp.Or(failure, err); done || r.ctx.Err() != nil {
+			maps.Copy(waiting, before)
 			return done, failure
 		}
 	}
@@ -87,15 +80,17 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 	if unmerged > maxUnmerged {
 		return true
 	}
+	// Runs that retention has emptied keep a mark for each stream, and a merge joins those.
+	cheap := group.Bytes() <= smallGroup || !slices.ContainsFunc(group, func(r catalog.Run) bool { return r.Events > 0 })
 	if s.node.archive == nil {
-		return group.Bytes() <= smallGroup
+		return cheap
 	}
 	// Runs of archiveLevel go as they are. Merging them further would only keep them here for longer.
 	if group[0].Level >= archiveLevel {
 		return false
 	}
 	h, err := s.header(group[len(group)-1])
-	return group.Bytes() <= smallGroup || err == nil && h.EndMilli <= s.serviceTime()-s.cfg.KeepLocal.Milliseconds()
+	return cheap || err == nil && h.EndMilli <= s.serviceTime()-s.cfg.KeepLocal.Milliseconds()
 }
 
 func joined(parts catalog.Runs, level uint8) run.Extent {
@@ -103,7 +98,15 @@ func joined(parts catalog.Runs, level uint8) run.Extent {
 	return run.Extent{After: first.After, Through: last.Through, Level: level, AfterDigest: first.AfterDigest, Digest: last.Digest}
 }
 
-func (s *set) merge(ctx context.Context, group catalog.Runs, whole run.Extent, waited time.Duration, first firstKept) (done bool, _ error) {
+func (r round) merge(group catalog.Runs, whole run.Extent, waited time.Duration) (done bool, _ error) {
+	s, ctx, c := r.set, r.ctx, r.claim(group)
+	if c == nil {
+		return false, nil
+	}
+	defer s.release(c)
+	if !s.hasRoomBeside(c, c.bytes+mergeReserve) {
+		return false, nil // the runs just stay as they are
+	}
 	s.mu.Lock()
 	up := s.peerViews(s.cfg.Clock.Now())
 	s.mu.Unlock()
@@ -122,7 +125,8 @@ func (s *set) merge(ctx context.Context, group catalog.Runs, whole run.Extent, w
 		}
 		// An archived one comes through the ledger. Of a wider one, this node's runs must show that it is of this history.
 		theirs := view.Runs[0]
-		if parts := s.settled().Overlap(theirs.After, theirs.Through); len(parts) == 0 || joined(parts, theirs.Level) != theirs.Extent || theirs.Archived {
+		parts := s.settled().Overlap(theirs.After, theirs.Through)
+		if len(parts) == 0 || joined(parts, theirs.Level) != theirs.Extent || theirs.Archived || !s.widen(c, parts) {
 			taken = true
 			continue
 		}
@@ -137,16 +141,11 @@ func (s *set) merge(ctx context.Context, group catalog.Runs, whole run.Extent, w
 	if taken || waited < time.Duration(before)*mergeStepIn {
 		return false, nil
 	}
-	s.noteMerging([]uint64{whole.Through})
-	defer s.noteMerging(nil)
-	_, err := s.rewrite(ctx, group, whole.Level, first)
-	return err == nil, err
-}
-
-func (s *set) noteMerging(ends []uint64) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.merging = ends
+	c.Extent, c.merging = whole, true
+	s.mu.Unlock()
+	_, err := s.rewrite(ctx, group, whole.Level, r.First)
+	return err == nil, err
 }
 
 func (s *set) anySuspect(runs catalog.Runs) bool {
@@ -186,6 +185,7 @@ func (s *set) rewrite(ctx context.Context, parts catalog.Runs, level uint8, firs
 			return err
 		}
 		written = draft.Info
+		s.erasure.passOnClean(s.layout.Load().state.GetErasure(), parts, written)
 		return s.install(draft)
 	})
 	return written, err

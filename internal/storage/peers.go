@@ -107,7 +107,12 @@ func (s *set) listNow(req *pb.ListRuns) *pb.RunList {
 		list.Files = append(list.Files, r.File())
 	}
 	s.mu.Lock()
-	list.Able, list.Merging = s.able(s.cfg.Clock.Now()), slices.Clone(s.merging)
+	list.Able = s.able(s.cfg.Clock.Now())
+	for _, c := range s.claims {
+		if c.merging {
+			list.Merging = append(list.Merging, c.Through)
+		}
+	}
 	for _, r := range s.busy {
 		if r.Kind == plan.Sort {
 			list.Sorting = append(list.Sorting, r.Run.Through)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -29,6 +30,7 @@ const (
 	archiving
 	droppingLog
 	merging
+	mergingRuns
 	erasingRuns
 	reclaiming
 	expiring
@@ -39,6 +41,7 @@ var activityNames = [activities]string{
 	logging: "store bundles", indexing: "read new history", sealing: "seal new history", abandoning: "set aside a run that the log has lost",
 	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
 	fetching: "read its archived history", archiving: "archive old history", droppingLog: "free its bundle log", merging: "merge runs",
+	mergingRuns: "merge runs further",
 	erasingRuns: "erase trimmed events", reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
 }
 
@@ -47,6 +50,8 @@ type problems struct {
 	logger *slog.Logger
 	mu     sync.Mutex
 	texts  [activities]string
+	// backlogs says since when some activities have had work waiting.
+	backlogs map[activity]clock.Instant
 }
 
 // report notes how an activity went, and returns err.

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/rpc"
 	"github.com/driftproof/driftproof/internal/varint"
@@ -27,7 +28,7 @@ const (
 	typeArchive                       // gives a pb.ArchiveChange, or nothing
 	typeTails                         // gives nothing
 
-	typeRows   // the node sends a first id, and the caller answers with tableRows rows
+	typeRows   // the node sends pairs of a first id and a count, tableRows in all at most, and the caller answers with those rows
 	typeTrims  // repeated: shard, first, end and bytes of a stretch; or with a first of 0, a trim below end
 	typeBytes  // of a run
 	typeRunEnd // its name
@@ -68,11 +69,14 @@ const tableRows = 4096
 
 func sendRows(c *rpc.Conn, request []byte, table func(wire.ShardID) row) error {
 	r := varint.Reader{Rest: request}
-	first := wire.ShardID(r.Next())
 	var rows []byte
-	for i := range wire.ShardID(tableRows) {
-		numbers := table(first + i)
-		rows = varint.Append(rows, numbers[:]...)
+	for left := uint64(tableRows); len(r.Rest) > 0 && !r.Bad; {
+		first, count := wire.ShardID(r.Next()), min(r.Next(), left)
+		for i := range wire.ShardID(count) {
+			numbers := table(first + i)
+			rows = varint.Append(rows, numbers[:]...)
+		}
+		left -= count
 	}
 	return c.Send(typeRows, rows)
 }
@@ -82,16 +86,17 @@ type table struct {
 	conn   *rpc.Conn
 	cancel context.CancelCauseFunc
 	parts  map[wire.ShardID]*[tableRows]row
+	single map[wire.ShardID]row
 }
 
 func (t *table) row(id wire.ShardID) row {
 	part := t.parts[id/tableRows]
 	if part == nil {
-		part = new([tableRows]row)
-		if err := t.fetch(id/tableRows*tableRows, part); err != nil {
-			t.cancel(err)
-			clear(part[:])
+		if numbers, ok := t.single[id]; ok {
+			return numbers
 		}
+		part = new([tableRows]row)
+		t.fetch(varint.Append(nil, uint64(id/tableRows*tableRows), tableRows), part[:])
 		t.parts[id/tableRows] = part
 	}
 	return part[id%tableRows]
@@ -99,17 +104,37 @@ func (t *table) row(id wire.ShardID) row {
 
 func (t *table) first(id wire.ShardID) wire.Seq { return wire.Seq(t.row(id)[0]) }
 
-func (t *table) fetch(first wire.ShardID, part *[tableRows]row) error {
-	if err := t.conn.Send(typeRows, varint.Append(nil, uint64(first))); err != nil {
-		return err
+// prefetch gets the rows of scattered streams, without those of their neighbours.
+func (t *table) prefetch(ids []wire.ShardID) {
+	t.single = map[wire.ShardID]row{}
+	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), tableRows) {
+		var request []byte
+		for _, id := range some {
+			request = varint.Append(request, uint64(id), 1)
+		}
+		rows := make([]row, len(some))
+		t.fetch(request, rows)
+		for i, id := range some {
+			t.single[id] = rows[i]
+		}
 	}
-	kind, body, err := t.conn.Next()
-	r := varint.Reader{Rest: body}
-	for i := range part {
-		part[i] = row{r.Next(), r.Next(), r.Next(), r.Next()}
+}
+
+func (t *table) fetch(request []byte, rows []row) {
+	var kind wire.Type
+	var r varint.Reader
+	err := t.conn.Send(typeRows, request)
+	if err == nil {
+		kind, r.Rest, err = t.conn.Next()
+	}
+	for i := range rows {
+		rows[i] = row{r.Next(), r.Next(), r.Next(), r.Next()}
 	}
 	if err == nil && (kind != typeRows || r.Bad) {
-		err = fmt.Errorf("%w: the rows of the streams from %d on", wire.ErrGarbled, first)
+		err = fmt.Errorf("%w: the rows of some streams", wire.ErrGarbled)
 	}
-	return err
+	if err != nil {
+		t.cancel(err)
+		clear(rows)
+	}
 }

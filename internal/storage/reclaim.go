@@ -2,8 +2,8 @@ package storage
 
 import (
 	"cmp"
-	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -11,113 +11,197 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// keptPerDeadWhenShort is how many bytes a disk that is too full to merge copies, to free one.
-const keptPerDeadWhenShort = 15
+const (
+	// keptPerDeadWhenShort is how many bytes a disk that is too full to merge copies, to free one.
+	keptPerDeadWhenShort = 15
+	shrinkMargin         = 64 << 20
 
-const shrinkMargin = 64 << 20
+	// So many events of each run tell how much of it is trimmed.
+	sampleSize = 64
+	// After a trim, a round looks at the samples of so many runs: the oldest, where retention works, and as many others by turns.
+	oldestPerRound = 32
+	// A run is little but marks of trimmed spans if its index has this much for each event.
+	hollowIndexBytes = 32
+)
 
 // firstKept returns a stream's first kept number.
 type firstKept = func(wire.ShardID) wire.Seq
 
-// survey is what a walk through a run's index found.
-type survey struct {
-	lastTrim uint64 // as it was then
-	// kept and dead estimate the bytes of the events in the run that are wanted and that are not.
-	kept, dead uint64
-	marks      uint64 // spans whose events have been left out
+// estimate says how much of a run is trimmed.
+type estimate struct {
+	sample     []run.Sampled
 	indexBytes int64
-	// partial says that the run was replaced meanwhile, or that trims were held back. Such a survey must not be kept.
-	partial bool
+	// dead counts the sample's trimmed events, as of the trim with the log index lastTrim, or of none if that is zero.
+	dead     int
+	lastTrim uint64
+	// turn says when the sample was last looked at.
+	turn uint64
 }
 
-// reclaim frees the space of trimmed events. It rewrites each run that is at least half trimmed, so
-// all the rewrites of a run together write less than the run had. When space is short, a sixteenth is enough.
-// Fully merged or archived runs that are left with little but the marks of trimmed spans are merged further, so that those do not pile up.
+type estimates struct {
+	byRun map[run.Info]*estimate
+	turns uint64
+}
+
+// reclaim frees the space of trimmed events. It rewrites each run that is about half trimmed, so all the rewrites
+// of a run together write about as much as the run had. When space is short, a sixteenth is enough.
 //
 // Only the node that leads rewrites archived runs.
-func (s *set) reclaim(ctx context.Context, trims Trims) error {
-	mine := func(r catalog.Run) bool { return trims.Lead || !r.Archived }
-	lastTrim := trims.Last
-	keptPerDead := uint64(1)
-	if !s.hasRoom(mergeReserve) {
+func (r round) reclaim() error {
+	if r.Last == 0 {
+		r.problems.noteBacklog(reclaiming, r.cfg.Clock, false)
+		return r.problems.report(reclaiming, nil)
+	}
+	began, short, keptPerDead := r.cfg.Clock.Now(), !r.hasRoom(mergeReserve), 1
+	if short {
 		keptPerDead = keptPerDeadWhenShort
 	}
-	surveys := map[run.Info]survey{}
-	var failure error
-	for _, r := range s.settled() {
-		v, known := s.surveys[r.Info]
-		if !mine(r) || r.Events == 0 || lastTrim == 0 {
-			continue
-		}
-		var err error
-		if !known || v.lastTrim != lastTrim {
-			v, err = s.survey(ctx, r, trims.First)
-			v.lastTrim = lastTrim
-		}
-		if err == nil {
-			if !v.partial {
-				surveys[r.Info] = v
-			}
-			if v.dead > 0 && v.dead*keptPerDead >= v.kept {
-				_, err = s.shrink(ctx, r, v, trims.First)
-			}
-		}
-		if failure = cmp.Or(failure, err); ctx.Err() != nil {
-			return ctx.Err()
-		}
-	}
-	s.surveys = surveys
-	for group := range s.settled().Groups(s.cfg.FanIn) {
-		var events, marks uint64
-		for _, r := range group {
-			events, marks = events+r.Events, marks+surveys[r.Info].marks
-		}
-		if (group[0].Level >= topLevel || group[0].Archived) && events <= marks && s.hasRoom(group.Bytes()+mergeReserve) &&
-			!slices.ContainsFunc(group, func(r catalog.Run) bool { return !mine(r) }) {
-			_, err := s.rewrite(ctx, group, group[0].Level+1, trims.First)
+	runs := slices.DeleteFunc(slices.Clone(r.settled()), func(in catalog.Run) bool { return !r.mayRewrite(in) || in.Events == 0 })
+	failure := r.estimate(runs, short)
+	dead := func(in catalog.Run) int { return r.estimates.byRun[in.Info].dead }
+	due := slices.DeleteFunc(runs, func(in catalog.Run) bool {
+		return dead(in) == 0 || dead(in)*keptPerDead < len(r.estimates.byRun[in.Info].sample)-dead(in)
+	})
+	// Those that keep the least free space the soonest, and need the least for it.
+	slices.SortStableFunc(due, func(a, b catalog.Run) int { return cmp.Compare(dead(b), dead(a)) })
+	for ; len(due) > 0 && r.ctx.Err() == nil && r.cfg.Clock.Now().Sub(began) < roundLasts; due = due[1:] {
+		if c := r.claim(due[:1]); c != nil {
+			_, err := r.shrink(c, due[0], r.First)
+			r.release(c)
 			failure = cmp.Or(failure, err)
 		}
+		r.problems.noteBacklog(reclaiming, r.cfg.Clock, true)
 	}
-	return s.problems.report(reclaiming, failure)
+	r.problems.noteBacklog(reclaiming, r.cfg.Clock, len(due) > 0)
+	return r.problems.report(reclaiming, cmp.Or(r.ctx.Err(), failure, r.mergeHollow()))
 }
 
-func (s *set) shrink(ctx context.Context, r catalog.Run, v survey, first firstKept) (run.Info, error) {
-	kept := int64(float64(r.Bytes-v.indexBytes) * float64(v.kept) / float64(v.kept+v.dead))
-	// A margin stays free for the log. But this is the way out of a full disk, so a run that keeps next to nothing needs less.
-	need, margin := v.indexBytes+kept, min(16*kept, shrinkMargin)
-	if !s.hasRoom(need + margin) {
-		return run.Info{}, fmt.Errorf("the disk has no room for the %d MiB that run %s keeps: trim more, or add space", need>>20+1, r.Name())
+func (r round) mayRewrite(in catalog.Run) bool { return r.Lead || !in.Archived }
+
+// estimate gives each of the runs an estimate, and brings some or all of those up to date. A run is read only for its first.
+func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
+	known := &r.estimates
+	if known.turns++; known.byRun == nil {
+		known.byRun = map[run.Info]*estimate{}
 	}
-	return s.rewrite(ctx, catalog.Runs{r}, r.Level, first)
+	var stale catalog.Runs
+	for _, in := range runs {
+		if known.byRun[in.Info] == nil {
+			known.byRun[in.Info] = new(estimate)
+		}
+		if known.byRun[in.Info].lastTrim != r.Last {
+			stale = append(stale, in)
+		}
+	}
+	if len(known.byRun) > len(runs) {
+		maps.DeleteFunc(known.byRun, func(info run.Info, _ *estimate) bool { in, _ := runs.Next(info.After); return in.Info != info })
+	}
+	if !all && len(stale) > 2*oldestPerRound {
+		slices.SortStableFunc(stale[oldestPerRound:], func(a, b catalog.Run) int { return cmp.Compare(known.byRun[a.Info].turn, known.byRun[b.Info].turn) })
+		stale = stale[:2*oldestPerRound]
+	}
+	var ids []wire.ShardID
+	for _, in := range stale {
+		e := known.byRun[in.Info]
+		if e.turn = known.turns; e.sample == nil && r.ctx.Err() == nil {
+			failure = cmp.Or(failure, r.drawSample(in, e))
+		}
+		for _, event := range e.sample {
+			ids = append(ids, event.Shard)
+		}
+	}
+	if r.prefetch != nil {
+		r.prefetch(ids)
+	}
+	for _, in := range stale {
+		known.byRun[in.Info].count(r.Trims)
+	}
+	return failure
 }
 
-func (s *set) survey(ctx context.Context, r catalog.Run, firstOf firstKept) (v survey, _ error) {
-	err := s.attempt(ctx, func(*layout) error {
-		if v = (survey{partial: !s.catalog.Has(r)}); v.partial {
-			return nil
-		}
-		c, err := s.seek(ctx, r, 0, 0)
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		v.indexBytes = r.Bytes - c.handle.IndexOffset()
-		var shard wire.ShardID
-		for first := wire.Seq(0); c.Next(); {
-			span := c.Span()
-			if span.Trimmed {
-				v.marks++
-				continue
-			}
-			if first == 0 || span.Shard != shard {
-				shard, first = span.Shard, firstOf(span.Shard)
-				v.partial = v.partial || first == 0
-			}
-			count, gone := uint64(span.End-span.First), uint64(min(max(first, span.First), span.End)-span.First)
-			size := span.Bytes/count + eventCost
-			v.kept, v.dead = v.kept+(count-gone)*size, v.dead+gone*size
-		}
-		return c.Err()
+func (r round) drawSample(in catalog.Run, e *estimate) error {
+	return r.withIndex(r.ctx, in, func(h *catalog.Handle) (err error) {
+		e.indexBytes = in.Bytes - h.IndexOffset()
+		e.sample, err = h.Sample(sampleSize)
+		return err
 	})
-	return v, err
+}
+
+func (e *estimate) count(trims Trims) {
+	if e.dead, e.lastTrim = 0, trims.Last; e.sample == nil {
+		e.lastTrim = 0 // the run was replaced before it could be read
+	}
+	for _, event := range e.sample {
+		if first := trims.First(event.Shard); first == 0 {
+			e.lastTrim = 0 // trims are held back
+		} else if event.Seq < first {
+			e.dead++
+		}
+	}
+}
+
+// mergeHollow merges fully merged or archived runs further once they are little but marks, so that those do not pile up.
+func (r round) mergeHollow() (failure error) {
+	for group := range r.settled().Groups(r.cfg.FanIn) {
+		if group[0].Level < topLevel && !group[0].Archived || !r.isHollow(group) {
+			continue
+		}
+		if c := r.claim(group); c != nil {
+			if r.hasRoomBeside(c, c.bytes+mergeReserve) {
+				_, err := r.rewrite(r.ctx, group, group[0].Level+1, r.First)
+				failure = cmp.Or(failure, err)
+			}
+			r.release(c)
+		}
+	}
+	return failure
+}
+
+func (r round) isHollow(group catalog.Runs) bool {
+	var events, indexBytes int64
+	for _, in := range group {
+		if !r.mayRewrite(in) {
+			return false
+		} else if e := r.estimates.byRun[in.Info]; e != nil {
+			indexBytes += e.indexBytes
+		}
+		events += int64(in.Events)
+	}
+	return events*hollowIndexBytes <= indexBytes
+}
+
+// shrink rewrites a claimed run without its trimmed events, if the disk has room for what it keeps.
+func (r round) shrink(c *claim, in catalog.Run, first firstKept) (run.Info, error) {
+	if !r.hasRoomBeside(c, in.Bytes+shrinkMargin) {
+		var kept, need int64
+		if err := r.withIndex(r.ctx, in, func(h *catalog.Handle) (err error) {
+			kept, err = keptBytes(h, first)
+			need = kept + in.Bytes - h.IndexOffset()
+			return err
+		}); err != nil {
+			return run.Info{}, err
+		}
+		// A margin stays free for the log. But this is the way out of a full disk, so a run that keeps next to nothing needs less.
+		if margin := min(16*kept, shrinkMargin); !r.hasRoom(need + margin) {
+			return run.Info{}, fmt.Errorf("the disk has no room for the %d MiB that run %s keeps: trim more, or add space", need>>20+1, in.Name())
+		} else if margin == shrinkMargin && !r.hasRoomBeside(c, need+margin) {
+			return run.Info{}, nil // there is room once the other jobs have ended
+		}
+	}
+	return r.rewrite(r.ctx, catalog.Runs{in}, in.Level, first)
+}
+
+// keptBytes reads a run's whole index, and returns about how much of its blocks a rewrite would keep.
+func keptBytes(h *catalog.Handle, firstOf firstKept) (int64, error) {
+	c := h.Seek(nil, 0, 0)
+	defer c.Close()
+	var kept, all uint64
+	for c.Next() {
+		if span := c.Span(); !span.Trimmed {
+			count := uint64(span.End - span.First)
+			size := span.Bytes/count + eventCost
+			kept, all = kept+uint64(span.End-min(max(firstOf(span.Shard), span.First), span.End))*size, all+count*size
+		}
+	}
+	return int64(float64(h.IndexOffset()) * float64(kept) / float64(max(all, 1))), c.Err()
 }

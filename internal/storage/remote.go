@@ -243,7 +243,7 @@ func (h remote) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.
 }
 
 func (h remote) Expire(ctx context.Context, at At, rules Retention) error {
-	_, err := h.call(ctx, typeExpire, at, &pb.HistoryCall{Now: int64(rules.Now), MinAge: int64(rules.MinAge), BySize: rules.BySize},
+	_, err := h.call(ctx, typeExpire, at, &pb.HistoryCall{Now: int64(rules.Now), Since: int64(rules.Since), Streams: uint32(rules.Streams)},
 		func(id wire.ShardID) row {
 			limit := rules.Limit(id)
 			numbers := row{uint64(rules.First(id)), uint64(limit.Age), limit.Bytes}
@@ -311,8 +311,9 @@ func (h remote) Export(ctx context.Context, after uint64, at At, first func(wire
 	return failure
 }
 
-func (h remote) Tidy(ctx context.Context, trims Trims) error {
-	_, err := h.call(ctx, typeTidy, At{}, &pb.HistoryCall{Index: trims.Last, Erase: trims.Erase, Lead: trims.Lead}, firstRows(trims.First), nil)
+func (h remote) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
+	_, err := h.call(ctx, typeTidy, sealed,
+		&pb.HistoryCall{Job: uint32(job), Index: trims.Last, Erase: trims.Erase, Lead: trims.Lead, Streams: uint32(trims.Streams)}, firstRows(trims.First), nil)
 	return err
 }
 

@@ -2,82 +2,147 @@ package storage
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// ageSlack: a run that spans less than this part of a stream's age limit expires whole, when its
-// last event does. That spares reading its blocks.
-const ageSlack = 16
+// An event may be kept for a sixteenth longer than its age limit, which is spent in two halves. The time up to which events
+// expire moves in steps of an ageSteps-th of the limit, so most sweeps have nothing to do. And a run that spans
+// less than one step expires whole, when its last event does, which spares reading its blocks.
+const ageSteps = 32
+
+// never is before any event's time.
+const never = math.MinInt64
+
+// cutoff returns the service time, in milliseconds, through which events are past an age limit.
+func cutoff(age, now time.Duration) int64 {
+	if now < age {
+		return never
+	}
+	return (now - age).Truncate(age / ageSteps).Milliseconds()
+}
+
+// Due reports whether more events are past an age limit than were at the last sweep.
+func (r Retention) Due(age time.Duration) bool {
+	return age > 0 && cutoff(age, r.Now) > cutoff(age, r.Since)
+}
 
 // expire works out what is past its limits. It changes nothing, and remembers nothing between calls.
-// It reads the runs' indexes from the newest back, and blocks only where a limit falls inside one.
-func (s *set) expire(ctx context.Context, through uint64, rules Retention) error {
-	if rules.MinAge == 0 && !rules.BySize {
-		return s.problems.report(expiring, nil)
+// It makes one pass for the streams of each age limit, and one for those with a size limit.
+func (s *set) expire(ctx context.Context, through uint64, rules Retention) (err error) {
+	byAge := map[time.Duration][]wire.ShardID{}
+	var bySize []wire.ShardID
+	for id := range wire.ShardID(rules.Streams) {
+		limit := rules.Limit(id)
+		if rules.Due(limit.Age) {
+			byAge[limit.Age] = append(byAge[limit.Age], id)
+		}
+		if limit.Bytes > 0 {
+			bySize = append(bySize, id)
+		}
 	}
-	var e expiry
-	err := s.attempt(ctx, func(l *layout) error {
-		e = expiry{set: s, Retention: rules, ctx: ctx, through: through, held: map[wire.ShardID][]run.Span{}}
-		ss, err := l.sources(catalog.Origin, through)
-		if err != nil {
-			return err
+	if len(byAge)+len(bySize) > 0 {
+		s.problems.noteBacklog(expiring, s.cfg.Clock, true)
+		defer s.problems.noteBacklog(expiring, s.cfg.Clock, false)
+	}
+	pass := expiry{set: s, Retention: rules, ctx: ctx, through: through}
+	for _, age := range slices.Sorted(maps.Keys(byAge)) {
+		if err == nil {
+			err = pass.run(age, byAge[age])
 		}
-		defer ss.release()
-		e.nowMilli = rules.Now.Milliseconds()
-		if !rules.BySize {
-			if err := e.dropYoung(ss); err != nil {
-				return err
-			}
-		}
-		for ; len(ss.list) > 0; ss.releaseLast() {
-			if last := ss.list[len(ss.list)-1]; last.window != nil || last.run.Events > 0 {
-				if err := e.walk(ss); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-	// A merge may have made the walk begin again. A trim can be repeated, but bytes must be told of once.
-	for _, stretches := range e.held {
-		for i := 0; i < len(stretches) && err == nil; i++ {
-			err = rules.Holds(stretches[i].Shard, stretches[i].First, stretches[i].End, stretches[i].Bytes)
-		}
+	}
+	if err == nil && len(bySize) > 0 {
+		err = pass.run(0, bySize)
 	}
 	return s.problems.report(expiring, err)
 }
 
+// expiry is one pass. It reads the runs' indexes from the newest back, only where they may hold its streams,
+// and blocks only where a limit falls inside one.
 type expiry struct {
 	*set
 	Retention
-	ctx      context.Context
-	nowMilli int64
+	ctx context.Context
 	// through is as far as the caller's log goes. What a run holds beyond it may be of entries that the log has lost.
 	through uint64
+	// age is the limit, or zero in a pass by size. Events through the time `to` are past it, and those through `from` were before.
+	age      time.Duration
+	from, to int64
+
+	// pending has the streams that older sources may still matter to, and done those that are about to leave it. Both ascend.
+	pending, done []wire.ShardID
+	newer         []uint64 // by stream: its bytes in the sources walked so far
 	// held has the stretches of each Moved stream, newest first.
-	held  map[wire.ShardID][]run.Span
-	newer []uint64 // by stream: its bytes in the sources walked so far
+	held map[wire.ShardID][]run.Span
 	// stretches are those of the stream being judged. Between them its events went to other sets.
 	stretches []run.Span
 }
 
-// dropYoung drops the sources that are too new for any age limit.
-func (e *expiry) dropYoung(ss *sources) (err error) {
-	old, _ := slices.BinarySearchFunc(ss.list, e.nowMilli-e.MinAge.Milliseconds(), func(s source, cutoff int64) int {
-		var h run.Header
-		if s.window != nil {
-			if h = s.window.Header(); h.Through == h.After {
-				return 1
-			}
-		} else if err == nil {
-			h, err = e.header(s.run)
+// run makes a pass for some streams.
+func (e expiry) run(age time.Duration, ids []wire.ShardID) error {
+	fresh := e
+	err := e.attempt(e.ctx, func(l *layout) error {
+		e = fresh
+		if e.age, e.pending, e.from, e.to = age, slices.Clone(ids), never, never; age > 0 {
+			e.from, e.to = cutoff(age, e.Since), cutoff(age, e.Now)
+		} else {
+			e.newer, e.held = make([]uint64, ids[len(ids)-1]+1), map[wire.ShardID][]run.Span{}
 		}
-		if h.StartMilli <= cutoff {
+		return e.walkAll(l)
+	})
+	// A merge may have made the walk begin again. A trim can be repeated, but bytes must be told of once.
+	for _, stretches := range e.held {
+		for i := 0; i < len(stretches) && err == nil; i++ {
+			err = e.Holds(stretches[i].Shard, stretches[i].First, stretches[i].End, stretches[i].Bytes)
+		}
+	}
+	return err
+}
+
+func (e *expiry) walkAll(l *layout) error {
+	ss, err := l.sources(catalog.Origin, e.through)
+	if err != nil {
+		return err
+	}
+	defer ss.release()
+	ss.list = slices.DeleteFunc(ss.list, func(s source) bool { return s.window == nil && s.run.Events == 0 })
+	if e.age > 0 {
+		err = e.dropYoung(ss)
+	}
+	for ; err == nil && len(ss.list) > 0 && len(e.pending) > 0; ss.releaseLast() {
+		var h run.Header
+		switch h, err = e.headerOf(ss.list[len(ss.list)-1]); {
+		case err != nil:
+		case e.age > 0 && h.EndMilli <= e.from:
+			return nil // an earlier sweep has seen to the rest
+		case e.age == 0 || h.EndMilli <= e.to || h.EndMilli-h.StartMilli > e.age.Milliseconds()/ageSteps:
+			err = e.walk(ss)
+		}
+	}
+	return err
+}
+
+func (e *expiry) headerOf(s source) (run.Header, error) {
+	if s.window != nil {
+		return s.window.Header(), nil
+	}
+	return e.header(s.run)
+}
+
+// dropYoung drops the sources that are too new for the age limit.
+func (e *expiry) dropYoung(ss *sources) (err error) {
+	old, _ := slices.BinarySearchFunc(ss.list, e.to, func(s source, to int64) int {
+		h, failed := e.headerOf(s)
+		if failed != nil {
+			err = failed
+		}
+		if h.Through > h.After && h.StartMilli <= to {
 			return -1
 		}
 		return 1
@@ -91,20 +156,23 @@ func (e *expiry) dropYoung(ss *sources) (err error) {
 // walk goes through the newest source. One cursor adds up each stream, and a second one follows it
 // to find the event at which a limit falls.
 func (e *expiry) walk(ss *sources) error {
-	source, err := e.open(e.ctx, ss, len(ss.list)-1, 0, 0)
+	last := len(ss.list) - 1
+	source, err := e.open(e.ctx, ss, last, 0, 0)
 	if err != nil {
 		return err
 	}
-	ahead := spansThrough{source.Spans, e.through}
-	defer ahead.Close()
+	defer source.Spans.Close()
 	// Both must read the same file. In a rewritten one, the bytes that the first has counted may be gone.
-	var behind run.Cursor
+	var ahead, behind run.Cursor
 	if c, ok := source.Spans.(runCursor); ok {
-		behind = c.handle.Seek(c.blocks, 0, 0)
+		ahead, behind = c.handle.SeekStreams(nil, e.pending), c.handle.SeekStreams(c.blocks, e.pending)
 	} else {
-		behind = ss.list[len(ss.list)-1].sorted.Seek(0, 0)
+		ahead, behind = ss.list[last].sorted.Seek(0, 0), ss.list[last].sorted.Seek(0, 0)
 	}
+	defer ahead.Close()
 	defer behind.Close()
+	defer e.dropDone()
+	ahead = spansThrough{ahead, e.through}
 	for more := ahead.Next(); more && e.ctx.Err() == nil; {
 		stream := ahead.Span()
 		e.stretches = append(e.stretches[:0], stream)
@@ -116,6 +184,11 @@ func (e *expiry) walk(ss *sources) error {
 				e.stretches = append(e.stretches, ahead.Span())
 			}
 		}
+		if ss.list[last].window != nil { // its cursors give all streams
+			if _, pending := slices.BinarySearch(e.pending, stream.Shard); !pending {
+				continue
+			}
+		}
 		if err := e.judge(source.Header, stream, behind); err != nil {
 			return err
 		}
@@ -124,6 +197,18 @@ func (e *expiry) walk(ss *sources) error {
 		return ahead.Err()
 	}
 	return e.ctx.Err()
+}
+
+func (e *expiry) dropDone() {
+	if done := e.done; len(done) > 0 {
+		e.pending, e.done = slices.DeleteFunc(e.pending, func(id wire.ShardID) bool {
+			found := len(done) > 0 && done[0] == id
+			if found {
+				done = done[1:]
+			}
+			return found
+		}), e.done[:0]
+	}
 }
 
 // spansThrough passes over the spans that end after a log index.
@@ -151,41 +236,33 @@ func (e *expiry) hold(s run.Span) {
 	}
 }
 
-// judge trims what a source holds of one stream, as far as its limits ask.
+// judge trims what a source holds of one stream, as far as the limit asks. A trim covers all older sources too.
 func (e *expiry) judge(h run.Header, stream run.Span, spans run.Cursor) (err error) {
-	limit := e.Limit(stream.Shard)
-	if limit == (Limit{}) {
-		return nil
-	}
 	first := e.First(stream.Shard)
-	if stream.End <= first {
-		return nil
-	}
-	for _, s := range slices.Backward(e.stretches) {
-		if limit.Moved && s.End > first {
-			e.hold(s)
-		}
-	}
 	var excess uint64
-	if limit.Bytes > 0 {
-		if need := int(stream.Shard) + 1; need > len(e.newer) {
-			e.newer = slices.Grow(e.newer, need-len(e.newer))[:need]
+	if e.age == 0 && stream.End > first {
+		limit := e.Limit(stream.Shard)
+		for _, s := range slices.Backward(e.stretches) {
+			if limit.Moved && s.End > first {
+				e.hold(s)
+			}
 		}
-		e.newer[stream.Shard] += stream.Bytes
-		excess = max(e.newer[stream.Shard], limit.Bytes) - limit.Bytes
+		if e.newer[stream.Shard] += stream.Bytes; limit.Bytes > 0 { // or else the rule has just been lifted
+			excess = max(e.newer[stream.Shard], limit.Bytes) - limit.Bytes
+		}
 	}
-	cutoff := int64(math.MinInt64)
-	if age := limit.Age.Milliseconds(); age > 0 && (h.EndMilli <= e.nowMilli-age || h.EndMilli-h.StartMilli > age/ageSlack) {
-		cutoff = e.nowMilli - age
-	}
-	before := first
+	var before wire.Seq
 	switch {
-	case excess > stream.Bytes || h.EndMilli <= cutoff:
+	case stream.End <= first:
+	case h.EndMilli <= e.to:
 		before = stream.End
-	case excess > 0 || h.StartMilli <= cutoff:
-		if before, err = firstWithin(spans, stream, first, excess, cutoff); err != nil {
+	case excess > 0 || h.StartMilli <= e.to:
+		if before, err = firstWithin(spans, stream, first, excess, e.to); err != nil {
 			return err
 		}
+	}
+	if before > first || stream.First <= first {
+		e.done = append(e.done, stream.Shard)
 	}
 	if before <= first {
 		return nil

@@ -15,10 +15,11 @@ func TestAMergeDuringASweepMakesItCountNoByteTwice(t *testing.T) {
 	n.seal()
 	var merge sync.Once
 	held, before := make([]uint64, len(h.streams)), len(n.runs())
-	must(t, n.node.Set(0).Expire(t.Context(), n.latest(), Retention{First: h.first, Now: h.now, BySize: true,
-		Limit: func(wire.ShardID) Limit {
+	must(t, n.node.Set(0).Expire(t.Context(), n.latest(), Retention{Streams: len(h.streams),
+		Limit: func(wire.ShardID) Limit { return Limit{Bytes: 1 << 40, Moved: true} },
+		First: func(id wire.ShardID) wire.Seq {
 			merge.Do(n.mergeAlone)
-			return Limit{Bytes: 1 << 40, Moved: true}
+			return h.first(id)
 		},
 		Holds: func(id wire.ShardID, _, _ wire.Seq, bytes uint64) error {
 			held[id] += bytes
@@ -48,7 +49,7 @@ func TestASweepCountsNothingBeyondItsCallersLog(t *testing.T) {
 	}
 	h.grow(300)
 	n.settle()
-	must(t, n.call().Expire(t.Context(), at, Retention{First: h.first, BySize: true, Limit: func(wire.ShardID) Limit { return limit },
+	must(t, n.call().Expire(t.Context(), at, Retention{First: h.first, Streams: len(h.streams), Limit: func(wire.ShardID) Limit { return limit },
 		Trim: func(id wire.ShardID, before wire.Seq) error {
 			if before > most[id] {
 				t.Errorf("stream %d is trimmed before %d, though its events from %d on fit", id, before, most[id])
@@ -78,7 +79,7 @@ func TestASweepTrimsNoEventThatItHasNotSeen(t *testing.T) {
 	n.seal()
 	for _, limit := range []Limit{{Age: h.now / 2}, {Bytes: 50}} {
 		trims := map[wire.ShardID]wire.Seq{}
-		must(t, n.call().Expire(t.Context(), n.latest(), Retention{First: h.first, Now: h.now, MinAge: limit.Age, BySize: limit.Bytes > 0,
+		must(t, n.call().Expire(t.Context(), n.latest(), Retention{First: h.first, Now: h.now, Streams: len(h.streams),
 			Limit: func(wire.ShardID) Limit { return limit },
 			Trim: func(id wire.ShardID, before wire.Seq) error {
 				trims[id] = before

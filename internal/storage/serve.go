@@ -65,7 +65,7 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t > typePage {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		call.table = table{c, cancel, map[wire.ShardID]*[tableRows]row{}}
+		call.table = table{conn: c, cancel: cancel, parts: map[wire.ShardID]*[tableRows]row{}}
 		if t == typeTails {
 			return nil, n.TellTails(ctx, wire.SetID(args.GetSet()), args.GetIndex(), call.table.tail)
 		}
@@ -185,7 +185,8 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 			return c.conn.Send(typeRunEnd, []byte(info.Name()))
 		})
 	case typeTidy:
-		return c.Tidy(ctx, Trims{First: c.table.first, Last: c.args.GetIndex(), Erase: c.args.GetErase(), Lead: c.args.GetLead()})
+		return c.Tidy(ctx, c.at, Job(min(c.args.GetJob(), uint32(Jobs))), Trims{First: c.table.first, Last: c.args.GetIndex(), Erase: c.args.GetErase(),
+			Lead: c.args.GetLead(), Streams: int(c.args.GetStreams()), prefetch: c.table.prefetch})
 	case typeArchive:
 		change, err := c.Archive(ctx, c.args.GetLead())
 		c.result = wire.AppendMessage(nil, change)
@@ -213,7 +214,7 @@ func (c *historyCall) expire(ctx context.Context) error {
 		}
 		return err
 	}
-	err := c.Expire(ctx, c.at, Retention{Now: time.Duration(c.args.GetNow()), MinAge: time.Duration(c.args.GetMinAge()), BySize: c.args.GetBySize(),
+	err := c.Expire(ctx, c.at, Retention{Now: time.Duration(c.args.GetNow()), Since: time.Duration(c.args.GetSince()), Streams: int(c.args.GetStreams()),
 		First: c.table.first,
 		Limit: func(id wire.ShardID) Limit {
 			numbers := c.table.row(id)

@@ -14,7 +14,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
-	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/wake"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -37,6 +36,7 @@ type set struct {
 	mu sync.Mutex
 	ledger
 	work
+	upkeep
 
 	// layout is what reads see. It is replaced under mu.
 	layout atomic.Pointer[layout]
@@ -56,11 +56,9 @@ type set struct {
 	repairs   repairs
 	unread    unreadObjects
 	erasure   erasure
-	merges    merges              // belongs to the caller of Tidy
-	surveys   map[run.Info]survey // likewise
-	collector collector           // belongs to the caller of Archive
-	// tidying and archiving keep a former leader's call from overlapping the present one's.
-	tidying, archiving sync.Mutex
+	collector collector // belongs to the caller of Archive
+	// archiving keeps a former leader's call from overlapping the present one's.
+	archiving sync.Mutex
 }
 
 // layout says where the events are. It never changes.
@@ -165,7 +163,7 @@ func (s *set) report() *pb.SetReport {
 	}
 	s.mu.Unlock()
 	l := s.layout.Load()
-	r.Runs, r.LogBytes, r.Problem = uint64(len(l.runs)), uint64(s.log.Bytes()), s.problems.first()
+	r.Runs, r.LogBytes, r.Problem = uint64(len(l.runs)), uint64(s.log.Bytes()), cmp.Or(s.problems.first(), s.behind(l))
 	for _, in := range l.runs {
 		r.RunBytes, r.RunEvents = r.RunBytes+uint64(in.Bytes), r.RunEvents+in.Events
 		if in.Archived {

@@ -62,6 +62,21 @@ func (s *set) header(r catalog.Run) (run.Header, error) {
 	return h.Header(), nil
 }
 
+// withIndex calls read with a run's open file, unless the run has been replaced. It may call it again after a failure.
+func (s *set) withIndex(ctx context.Context, r catalog.Run, read func(*catalog.Handle) error) error {
+	return s.attempt(ctx, func(*layout) error {
+		if !s.catalog.Has(r) {
+			return nil
+		}
+		h, err := s.catalog.Hold(r)
+		if err != nil {
+			return err
+		}
+		defer h.Release()
+		return read(h)
+	})
+}
+
 // source is a stretch of history: a run, or else a window.
 type source struct {
 	run    catalog.Run

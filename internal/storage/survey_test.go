@@ -49,7 +49,9 @@ func TestASweepDuringWhichTrimsWereHeldBackIsRepeated(t *testing.T) {
 	}
 }
 
-func (n *node) reclaimOnce(trims Trims) error { return n.set.reclaim(n.t.Context(), trims) }
+func (n *node) reclaimOnce(trims Trims) error {
+	return n.set.tidy(n.t.Context(), n.history.at(n.sealed), JobReclaim, trims)
+}
 
 func (n *node) mustHave(match func(catalog.Run) bool) {
 	n.t.Helper()

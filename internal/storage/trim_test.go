@@ -71,11 +71,12 @@ func TestExpireFindsWhatIsPastEachLimit(t *testing.T) {
 			}
 			return limit
 		}
+		var since time.Duration
 		for range 6 {
 			h.grow(250)
 			n.settle()
 			found := map[wire.ShardID]wire.Seq{}
-			must(t, n.call().Expire(t.Context(), n.latest(), Retention{First: h.first, Now: h.now, Limit: limitOf, MinAge: 2 * time.Second, BySize: bySize,
+			must(t, n.call().Expire(t.Context(), n.latest(), Retention{First: h.first, Now: h.now, Limit: limitOf, Streams: len(h.streams), Since: since,
 				Trim: func(id wire.ShardID, before wire.Seq) error {
 					found[id] = max(found[id], before)
 					return nil
@@ -83,11 +84,12 @@ func TestExpireFindsWhatIsPastEachLimit(t *testing.T) {
 			for id := range wire.ShardID(len(h.streams)) {
 				limit := limitOf(id)
 				got, most := max(found[id], h.stream(id).first), h.within(id, limit)
-				limit.Age += limit.Age / ageSlack
+				limit.Age += limit.Age / 16
 				if least := h.within(id, limit); got < least || got > most {
 					t.Fatalf("stream %d would keep events from %d, not from between %d and %d", id, got, least, most)
 				}
 			}
+			since = h.now
 			for id, before := range found {
 				h.trim(id, before)
 			}

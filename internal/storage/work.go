@@ -36,8 +36,6 @@ type work struct {
 	wrong, checked []run.Info
 	watched        map[uint64]*watch
 	lostSince      clock.Instant
-	// merging has the ends of the runs that are being made by merging.
-	merging []uint64
 
 	// behindSince is when the indexer took up its present verdict, or zero.
 	behindSince  atomic.Int64

@@ -1,0 +1,127 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// The jobs that rewrite sealed runs go on side by side, so that a long one holds up no other. Each claims the runs
+// that it is about to replace, and passes over those that another has claimed. See journal/upkeep.md.
+
+// A round begins no more work after this long, so that the next one has newer trims.
+const roundLasts = 5 * time.Second
+
+// upkeep is the state of a set's jobs.
+type upkeep struct {
+	// jobs keep a former leader's call from overlapping the present one's. Each guards its job's state below.
+	jobs      [Jobs]sync.Mutex
+	merges    [topLevel]merges
+	estimates estimates
+
+	claims []*claim // need the set's lock
+}
+
+// claim is a stretch of the log whose runs a job is replacing.
+type claim struct {
+	run.Extent
+	// bytes is the most that the job may write.
+	bytes int64
+	// ending is the set's erasure.ending when the job began.
+	ending uint64
+	// merging says that the node is making a merged run itself, so that its peers need not.
+	merging bool
+}
+
+// round is one call of Tidy.
+type round struct {
+	*set
+	Trims
+	ctx context.Context
+	// The caller's log agrees with the ledger through this cut, for as long as the node has this incarnation.
+	through, incarnation uint64
+}
+
+func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
+	if job >= Jobs {
+		return fmt.Errorf("there is no job %d", job)
+	}
+	s.jobs[job].Lock()
+	defer s.jobs[job].Unlock()
+	r := round{set: s, Trims: trims, ctx: ctx, through: sealed.Index, incarnation: s.node.incarnation.Load()}
+	if !s.hasCut(sealed) {
+		return errNotAllowed
+	}
+	switch job {
+	case JobErase:
+		return r.erase()
+	case JobReclaim:
+		return r.reclaim()
+	}
+	return r.mergeAll(uint8(job - JobMergeWindows))
+}
+
+// hasCut reports whether the ledger has a cut, with the same history before it.
+func (s *set) hasCut(at At) bool {
+	if r, ok := s.runs().Next(at.Index - 1); ok && r.Through == at.Index {
+		return r.Digest == at.Digest
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	digest, known := s.chain.Digest(at.Index)
+	return known && digest == at.Digest
+}
+
+// settled returns the runs to which the round's trims apply. In another history, a stream's numbers are those of other events.
+func (r round) settled() catalog.Runs {
+	runs := r.set.settled()
+	if r.node.incarnation.Load() != r.incarnation {
+		return nil
+	}
+	return runs[:len(runs)-len(runs.From(r.through))]
+}
+
+// claim reserves consecutive runs for one job. It returns nil if another job has any of them.
+func (s *set) claim(parts catalog.Runs) *claim {
+	if c := (&claim{ending: s.erasure.ending.Load()}); s.widen(c, parts) {
+		return c
+	}
+	return nil
+}
+
+// widen makes a claim be for some runs, unless another job has any of them.
+func (s *set) widen(c *claim, parts catalog.Runs) bool {
+	extent := joined(parts, 0)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.claims, func(o *claim) bool { return o != c && o.After < extent.Through && extent.After < o.Through }) {
+		return false
+	}
+	if c.Extent, c.bytes = extent, parts.Bytes(); !slices.Contains(s.claims, c) {
+		s.claims = append(s.claims, c)
+	}
+	return true
+}
+
+func (s *set) release(c *claim) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.claims = slices.DeleteFunc(s.claims, func(o *claim) bool { return o == c })
+}
+
+// hasRoomBeside reports whether the disk has room for some bytes, and for all that other jobs than a claim's may write.
+func (s *set) hasRoomBeside(c *claim, bytes int64) bool {
+	s.mu.Lock()
+	for _, o := range s.claims {
+		if o != c {
+			bytes += o.bytes
+		}
+	}
+	s.mu.Unlock()
+	return s.hasRoom(bytes)
+}
