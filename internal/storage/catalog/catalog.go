@@ -36,6 +36,8 @@ type Catalog struct {
 
 	installing sync.Mutex
 	runs       atomic.Pointer[Runs] // a published slice never changes
+	// retiring are the replaced runs whose files are yet to go. They need installing.
+	retiring Runs
 }
 
 // Open lists the runs, and removes what a crash left behind. It opens only the runs whose installation was cut short.
@@ -174,6 +176,12 @@ func (c *Catalog) Install(drafts ...*Draft) error {
 			err = errors.Join(err, c.retire(r, ends))
 		}
 	}
+	c.installing.Lock()
+	defer c.installing.Unlock()
+	for _, r := range replaced {
+		i := slices.Index(c.retiring, r)
+		c.retiring = slices.Delete(c.retiring, i, i+1)
+	}
 	return err
 }
 
@@ -191,6 +199,10 @@ func (c *Catalog) publish(drafts []*Draft) (replaced Runs, _ error) {
 			return nil, errOverlap(r.Info, drafts[0].Info)
 		}
 	}
+	// Its file would go with the one that it replaces, and leave neither.
+	if i := slices.IndexFunc(drafts, func(d *Draft) bool { return slices.Contains(c.retiring, d.Run) }); i >= 0 {
+		return nil, fmt.Errorf("an earlier copy of %s is still being removed", drafts[i].Name())
+	}
 	runs := slices.Clone(old[:len(old)-len(old.From(extent.After))])
 	for _, d := range drafts {
 		if err := c.fs.Rename(d.name, path.Join(Dir, d.File())); err != nil {
@@ -203,6 +215,7 @@ func (c *Catalog) publish(drafts []*Draft) (replaced Runs, _ error) {
 	}
 	runs = append(runs, old.From(extent.Through)...)
 	c.runs.Store(&runs)
+	c.retiring = append(c.retiring, replaced...)
 	return replaced, nil
 }
 

@@ -1,6 +1,11 @@
 package plan
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
 
 func TestANodeKeepsSealedWindowsWhoseRunsItLacks(t *testing.T) {
 	for _, c := range []struct {
@@ -26,6 +31,22 @@ func TestANodeKeepsSealedWindowsWhoseRunsItLacks(t *testing.T) {
 		}
 		if kept := c.sealed - Decide(&v).Forget; kept != c.kept {
 			t.Errorf("%s: it keeps %d of %d, want %d", c.name, kept, c.sealed, c.kept)
+		}
+	}
+}
+
+// A set that cannot seal has thousands of small windows. The planner decides many times a second, under the set's lock.
+func BenchmarkDecideWithManyUnsealedWindows(b *testing.B) {
+	v := View{Chain: Chain{Cuts: map[uint64]uint64{}, Sealed: catalog.Origin, Current: true}, Self: 1, Members: []uint64{1, 2, 3}}
+	for after := uint64(catalog.Origin); after <= 4000; after++ {
+		extent := run.Extent{After: after, Through: after + 1, AfterDigest: after - 1, Digest: after}
+		v.Windows, v.Runs = append(v.Windows, Window{Extent: extent, Indexed: true}), append(v.Runs, catalog.Run{Info: run.Info{Extent: extent}})
+		v.Cuts[extent.Through], v.Known = extent.Digest, extent.Through
+	}
+	v.Peers = []Peer{{ID: 2, Able: true, Runs: v.Runs}}
+	for b.Loop() {
+		if p := Decide(&v); p.Sealable.Index != v.Known {
+			b.Fatalf("it stands for %d of %d", p.Sealable.Index, v.Known)
 		}
 	}
 }

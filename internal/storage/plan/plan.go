@@ -19,6 +19,8 @@ const (
 	coresPerSort, minSorting, maxSorting = 8, 1, 4
 	// Checks have the bound of copies, since most of their time is the fetch.
 	maxCopying = 4
+	// A node works toward the runs of so many windows at most, which is more than a set of five has at work.
+	lookAhead = 64
 	// A node that cannot copy the runs of sealed windows keeps only so many of them.
 	maxSealedWindows = 8
 	// Small ones may be sealed by the dozen, faster than their runs can be synced. While there is room, they have a bound of their own.
@@ -117,17 +119,22 @@ type planner struct {
 	Plan
 	trusted catalog.Runs
 	offers  []Task // a Copy for each run of this history that a peer has
+	// offersOf has them by extent. A set that cannot seal may have thousands of small windows, and as many offers.
+	offersOf map[run.Extent][]Task
 }
 
 // Decide says what to do next. It may be called at any time.
 func Decide(v *View) Plan {
-	p := planner{View: v}
+	p := planner{View: v, offersOf: map[run.Extent][]Task{}}
 	var refuted catalog.Runs
 	p.trusted, refuted = v.Judge(v.Runs)
 	for _, peer := range v.Peers {
 		theirs, _ := v.Judge(peer.Runs)
 		for _, r := range theirs {
 			p.offers = append(p.offers, Task{Copy, r, peer.ID})
+			if r.Through > v.Sealed {
+				p.offersOf[r.Extent] = append(p.offersOf[r.Extent], Task{Copy, r, peer.ID})
+			}
 		}
 	}
 	refuted = append(refuted, p.learn()...)
@@ -195,16 +202,19 @@ func (p *planner) most(kind Kind) int {
 
 // seal works toward a run for each unsealed window, and finds how far the node has them.
 func (p *planner) seal() {
-	number, sealable := p.SealedWindows, true
+	number, sealable, lacking := p.SealedWindows, true, 0
 	for _, w := range p.Windows {
 		if w.Through <= p.Sealed {
 			continue
+		} else if lacking == lookAhead {
+			return
 		}
 		own, ok := p.trusted.Next(w.After)
 		if ok {
 			ok = !p.disputed(w, own)
 		} else if w.Indexed && len(p.Runs.Overlap(w.After, w.Through)) == 0 {
 			p.obtain(w, number)
+			lacking++
 		}
 		if sealable = sealable && ok; sealable {
 			p.Sealable = run.Cut{Index: w.Through, Digest: w.Digest}
@@ -216,9 +226,9 @@ func (p *planner) seal() {
 // disputed reports whether the node must not stand for its run yet. Sorting gives the same bytes on every node.
 // So if a peer has others, each checks its own, and one that has found the peer's wrong waits until that is gone.
 func (p *planner) disputed(w Window, own catalog.Run) (disputed bool) {
-	for _, o := range p.offers {
+	for _, o := range p.offersOf[w.Extent] {
 		switch {
-		case o.Run.Extent != w.Extent || own.Extent != w.Extent || o.Run.Info == own.Info:
+		case own.Extent != w.Extent || o.Run.Info == own.Info:
 		case slices.Contains(p.Wrong, o.Run.Info):
 			disputed = disputed || w.Waited < disputeFor
 		case w.Digest != 0 && !slices.Contains(p.Checked, own.Info):
@@ -237,9 +247,9 @@ func (p *planner) obtain(w Window, number uint64) {
 	late := w.Waited >= time.Duration(before)*stepIn
 	// The cuts of a log of version 1 may differ between nodes, so each sorts those windows by itself.
 	alone, offered := w.Digest == 0, false
-	for _, o := range p.offers {
-		if o.Run.Extent != w.Extent || alone {
-			continue
+	for _, o := range p.offersOf[w.Extent] {
+		if alone {
+			break
 		}
 		if o.Kind = Check; slices.Contains(p.Wrong, o.Run.Info) || slices.Contains(p.Resting, o) {
 			continue
