@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +26,8 @@ const (
 
 	// A node merges by itself after this long for each able node whose turn comes first, unless one is at it.
 	mergeStepIn = 10 * time.Second
+	// What the peers have said of their runs is used for this long.
+	listLasts = 500 * time.Millisecond
 	// A merge must leave this much of the disk free. Finding that out by writing would take the last of it from the log.
 	mergeReserve = 512 << 20
 )
@@ -34,46 +35,85 @@ const (
 // merges has, for each group that is due and waits for a peer, since when.
 type merges map[run.Extent]clock.Instant
 
-// mergeAll merges the groups of one level that are due.
-func (r round) mergeAll(level uint8) error {
+// merger is a round of merging at one level.
+type merger struct {
+	round
+	level uint8
+	began clock.Instant
+	// lists are those of the peers that are up, from the oldest group that is due on, as of listedAt.
+	lists    []peerList
+	listedAt *clock.Instant
+}
+
+type peerList struct {
+	plan.Peer
+	member  *pb.Member
+	merging []uint64
+}
+
+// mergeAll merges the groups of one level that are due, oldest first, or copies the peers' merges of them.
+func (r round) mergeAll(level uint8) (failure error) {
 	if r.Last == 0 {
 		r.First = nil
 	}
-	began := r.cfg.Clock.Now()
-	merged, err := r.mergeNext(level)
-	for merged && r.cfg.Clock.Now().Sub(began) < roundLasts {
-		merged, err = r.mergeNext(level)
+	m := merger{round: r, level: level, began: r.cfg.Clock.Now()}
+	for merged := true; merged && m.hasTime(); {
+		m.listedAt = nil
+		merged, failure = m.pass()
 	}
-	return r.problems.report(merging+activity(level), err)
+	return r.problems.report(merging+activity(level), cmp.Or(failure, r.ctx.Err()))
 }
 
-// mergeNext merges the oldest group that is due, or copies a peer's merge of it, and reports whether it did.
-func (r round) mergeNext(level uint8) (merged bool, failure error) {
-	runs, unmerged := r.settled(), 0
+func (m *merger) hasTime() bool {
+	return m.ctx.Err() == nil && m.cfg.Clock.Now().Sub(m.began) < roundLasts
+}
+
+// pass goes through the groups once, and reports whether it merged any.
+func (m *merger) pass() (merged bool, failure error) {
+	runs, unmerged := m.settled(), 0
 	for _, in := range runs {
-		if in.Level == level && !in.Archived {
+		if in.Level == m.level && !in.Archived {
 			unmerged++
 		}
 	}
-	before, waiting := r.merges[level], merges{}
-	r.merges[level] = waiting
-	for group := range runs.Groups(r.cfg.FanIn) {
-		if group[0].Level != level || slices.ContainsFunc(group, func(in catalog.Run) bool { return in.Archived }) {
+	before, waiting := m.merges[m.level], merges{}
+	m.merges[m.level] = waiting
+	for group := range runs.Groups(m.cfg.FanIn) {
+		if group[0].Level != m.level || slices.ContainsFunc(group, func(in catalog.Run) bool { return in.Archived }) {
 			continue
 		}
-		due := r.isDue(group, unmerged)
-		if unmerged -= len(group); !due || r.anySuspect(group) {
+		due := m.isDue(group, unmerged)
+		if unmerged -= len(group); !due || m.anySuspect(group) {
 			continue
 		}
-		whole := joined(group, level+1)
-		waiting[whole] = cmp.Or(before[whole], r.cfg.Clock.Now())
-		done, err := r.merge(group, whole, r.cfg.Clock.Now().Sub(waiting[whole]))
-		if failure = cmp.Or(failure, err); done || r.ctx.Err() != nil {
-			maps.Copy(waiting, before)
-			return done, failure
+		whole := joined(group, m.level+1)
+		if waiting[whole] = cmp.Or(before[whole], m.cfg.Clock.Now()); m.hasTime() {
+			done, err := m.merge(group, whole, m.cfg.Clock.Now().Sub(waiting[whole]))
+			merged, failure = merged || done, cmp.Or(failure, err)
 		}
 	}
-	return false, failure
+	return merged, failure
+}
+
+// peerLists says what the peers have and are merging. One answer serves for many small merges.
+func (m *merger) peerLists(after uint64) []peerList {
+	if m.listedAt != nil && m.cfg.Clock.Now().Sub(*m.listedAt) < listLasts {
+		return m.lists
+	}
+	m.mu.Lock()
+	up := m.peerViews(m.cfg.Clock.Now())
+	m.mu.Unlock()
+	m.lists = nil
+	for _, peer := range m.peers() {
+		if !slices.ContainsFunc(up, func(p plan.Peer) bool { return p.ID == peer.GetId() }) {
+			continue
+		}
+		if view, list, err := m.ask(m.ctx, peer, &pb.ListRuns{After: after, Through: m.through}); err == nil {
+			m.lists = append(m.lists, peerList{view, peer, list.GetMerging()})
+		}
+	}
+	m.listedAt = new(m.cfg.Clock.Now())
+	return m.lists
 }
 
 func (s *set) isDue(group catalog.Runs, unmerged int) bool {
@@ -98,53 +138,45 @@ func joined(parts catalog.Runs, level uint8) run.Extent {
 	return run.Extent{After: first.After, Through: last.Through, Level: level, AfterDigest: first.AfterDigest, Digest: last.Digest}
 }
 
-func (r round) merge(group catalog.Runs, whole run.Extent, waited time.Duration) (done bool, _ error) {
-	s, ctx, c := r.set, r.ctx, r.claim(group)
+func (m *merger) merge(group catalog.Runs, whole run.Extent, waited time.Duration) (done bool, _ error) {
+	c := m.claim(group)
 	if c == nil {
 		return false, nil
 	}
-	defer s.release(c)
-	if !s.hasRoomBeside(c, c.bytes+mergeReserve) {
-		return false, nil // the runs just stay as they are
+	defer m.release(c)
+	// With too little room the runs just stay as they are.
+	if !m.catalog.Has(group[0]) || !m.hasRoomBeside(c, c.bytes+mergeReserve) {
+		return false, nil
 	}
-	s.mu.Lock()
-	up := s.peerViews(s.cfg.Clock.Now())
-	s.mu.Unlock()
+	var up []plan.Peer
 	taken := false
-	for _, peer := range s.peers() {
-		if !slices.ContainsFunc(up, func(p plan.Peer) bool { return p.ID == peer.GetId() }) {
-			continue
-		}
-		view, list, err := s.ask(ctx, peer, &pb.ListRuns{After: whole.After, Through: whole.Through})
-		if err != nil {
-			continue
-		}
-		taken = taken || view.Able && slices.Contains(list.GetMerging(), whole.Through)
-		if len(view.Runs) != 1 || !view.Runs[0].Covers(whole) {
+	for _, peer := range m.peerLists(whole.After) {
+		up, taken = append(up, peer.Peer), taken || peer.Able && slices.Contains(peer.merging, whole.Through)
+		theirs, _ := peer.Runs.Next(whole.After)
+		if !theirs.Covers(whole) {
 			continue
 		}
 		// An archived one comes through the ledger. Of a wider one, this node's runs must show that it is of this history.
-		theirs := view.Runs[0]
-		parts := s.settled().Overlap(theirs.After, theirs.Through)
-		if len(parts) == 0 || joined(parts, theirs.Level) != theirs.Extent || theirs.Archived || !s.widen(c, parts) {
+		parts := m.set.settled().Overlap(theirs.After, theirs.Through)
+		if len(parts) == 0 || joined(parts, theirs.Level) != theirs.Extent || theirs.Archived || !m.widen(c, parts) {
 			taken = true
 			continue
 		}
-		j := job{set: s, ctx: ctx, from: peer, progressed: func() {}}
-		if j.fetch(theirs, func(d *catalog.Draft) error { return d.Verify(ctx) }) == nil {
+		j := job{set: m.set, ctx: m.ctx, from: peer.member, progressed: func() {}}
+		if j.fetch(theirs, func(d *catalog.Draft) error { return d.Verify(m.ctx) }) == nil {
 			return true, nil
 		}
 	}
-	state := s.layout.Load().state
+	state := m.layout.Load().state
 	members, joining := nodesOf(state)
-	before := plan.Before(s.cfg.ID, plan.Turns(members, joining, state.GetSpared(), hash(whole.Through)), up)
+	before := plan.Before(m.cfg.ID, plan.Turns(members, joining, state.GetSpared(), hash(whole.Through)), up)
 	if taken || waited < time.Duration(before)*mergeStepIn {
 		return false, nil
 	}
-	s.mu.Lock()
+	m.mu.Lock()
 	c.Extent, c.merging = whole, true
-	s.mu.Unlock()
-	_, err := s.rewrite(ctx, group, whole.Level, r.First)
+	m.mu.Unlock()
+	_, err := m.rewrite(m.ctx, group, whole.Level, m.First)
 	return err == nil, err
 }
 
