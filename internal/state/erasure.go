@@ -54,6 +54,9 @@ func (m *Machine) takeErasureSteps(steps *pb.SetSteps) {
 	case e.Sealed == 0:
 		if !slices.ContainsFunc(m.ledgers, unsealed) {
 			m.editErasure(func(e *pb.ErasureState) { e.Sealed = m.index })
+			if m.LogNeededAfter() < m.index { // servers now drop their logs through here, which takes later events out too
+				m.verdict(m.ledgers[0]).Cut = true
+			}
 		}
 	case e.Disks != e.Index:
 		if steps.GetErasedDisks() == e.Index {
