@@ -78,6 +78,7 @@ func (s *storageSets) onTopology(t *pb.Topology) {
 	s.layout.Store(next)
 	for id, set := range t.GetLayout().GetSets() {
 		next.lanes[id].setView(set, slices.Contains(t.GetFullSets(), uint32(id)))
+		next.lanes[id].setBacklog(set.GetBacklog())
 		next.lanes[id].setClosed(slices.Contains(next.stopped, uint32(id)) || len(next.Owners) > 0 && !slices.Contains(next.Owners, wire.SetID(id)))
 	}
 	for id, n := range old.nodes {

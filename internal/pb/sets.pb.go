@@ -952,7 +952,9 @@ type Layout_Set struct {
 	// The number of the open window.
 	Window uint64 `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
 	// Its slack: see SetRecord.Window.
-	Slack         uint64 `protobuf:"varint,4,opt,name=slack,proto3" json:"slack,omitempty"`
+	Slack uint64 `protobuf:"varint,4,opt,name=slack,proto3" json:"slack,omitempty"`
+	// How much is unsealed, as a part of the amount at which the set's bundles are refused.
+	Backlog       float32 `protobuf:"fixed32,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,6 +1013,13 @@ func (x *Layout_Set) GetWindow() uint64 {
 func (x *Layout_Set) GetSlack() uint64 {
 	if x != nil {
 		return x.Slack
+	}
+	return 0
+}
+
+func (x *Layout_Set) GetBacklog() float32 {
+	if x != nil {
+		return x.Backlog
 	}
 	return 0
 }
@@ -1174,16 +1183,17 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x0eReleasedWindow\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\x04R\aentries\"\xc6\x03\n" +
+	"\aentries\x18\x03 \x01(\x04R\aentries\"\xe0\x03\n" +
 	"\x06Layout\x123\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1f.driftproof.internal.Layout.SetR\x04sets\x12\x16\n" +
 	"\x06owners\x18\x02 \x01(\fR\x06owners\x12<\n" +
-	"\aextents\x18\x03 \x03(\v2\".driftproof.internal.Layout.ExtentR\aextents\x1a\xa1\x01\n" +
+	"\aextents\x18\x03 \x03(\v2\".driftproof.internal.Layout.ExtentR\aextents\x1a\xbb\x01\n" +
 	"\x03Set\x128\n" +
 	"\amembers\x18\x01 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x122\n" +
 	"\x04next\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x04next\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\x04R\x06window\x12\x14\n" +
-	"\x05slack\x18\x04 \x01(\x04R\x05slack\x1a\x8c\x01\n" +
+	"\x05slack\x18\x04 \x01(\x04R\x05slack\x12\x18\n" +
+	"\abacklog\x18( \x01(\x02R\abacklog\x1a\x8c\x01\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +

@@ -112,11 +112,21 @@ func (l *ledger) after(index uint64) []*pb.Verdict {
 
 // hasRoom bounds what a set that cannot seal costs the voters.
 func (l *ledger) hasRoom() bool {
-	var weight, riding uint64
+	weight, riding := l.unsealed()
+	return weight < unsealedWindows*defaultWindowWeight && riding < unsealedRiding*windowRiding
+}
+
+// backlog returns how much of that room is taken. Doors slow down as it nears 1.
+func (l *ledger) backlog() float32 {
+	weight, riding := l.unsealed()
+	return max(float32(weight)/(unsealedWindows*defaultWindowWeight), float32(riding)/(unsealedRiding*windowRiding))
+}
+
+func (l *ledger) unsealed() (weight, riding uint64) {
 	for _, w := range l.Windows {
 		weight, riding = weight+w.Weight, riding+w.Riding
 	}
-	return weight < unsealedWindows*defaultWindowWeight && riding < unsealedRiding*windowRiding
+	return weight, riding
 }
 
 // verdict returns what the entry being applied does to a set.

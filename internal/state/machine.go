@@ -57,7 +57,7 @@ type Machine struct {
 	rules   []*pb.RetentionRule // sorted by compareRules; the messages are immutable
 	archive []*pb.ArchivedRun   // sorted by name; the messages are immutable
 	stamps  stampBook
-	// rulesVersion is the stamp of the last change to the rules.
+	// rulesVersion changes whenever the rules do.
 	rulesVersion uint64
 
 	lastTrim  uint64        // snapshots leave it out: see LastTrim

@@ -97,6 +97,9 @@ func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate b
 	default:
 		m.rules = slices.Replace(m.rules, i, i+one(found), rule)
 	}
+	if m.version >= 3 { // one stamp may serve the commands about several rules
+		stamp = m.rulesVersion + 1
+	}
 	m.rulesVersion = stamp
 	return nil
 }

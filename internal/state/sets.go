@@ -252,7 +252,8 @@ func (m *Machine) Sets() []sets.View {
 func (m *Machine) Layout() *pb.Layout {
 	layout := &pb.Layout{Owners: m.slotOwners()}
 	for _, l := range m.ledgers {
-		layout.Sets = append(layout.Sets, &pb.Layout_Set{Members: l.State.Members, Next: l.State.Next, Window: l.window().Number, Slack: l.window().Slack})
+		layout.Sets = append(layout.Sets, &pb.Layout_Set{Members: l.State.Members, Next: l.State.Next, Window: l.window().Number, Slack: l.window().Slack,
+			Backlog: l.backlog()})
 	}
 	for i := 0; i < len(m.extents) && len(m.owners) > 0; i++ {
 		e := m.extents[i].placed()

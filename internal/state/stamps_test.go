@@ -74,3 +74,17 @@ func TestAnAppendInAVersion1EntryHasNoBinding(t *testing.T) {
 		t.Errorf("in version 1 it is %v", r.out.Statuses[0])
 	}
 }
+
+func TestTrimsFromARuleThatWasRemovedWithAnotherRulesStampAreRefused(t *testing.T) {
+	s := tell(t, "open a lease=10s\nacquire a s\nappend a s token=1 seq=1 count=5\n")
+	s.do(s.stamped(&pb.RetentionRule{Name: "s", MaxBytes: 1}))
+	other, removal := s.stamped(&pb.RetentionRule{Name: "other", MaxBytes: 1}), request(&pb.RetentionRule{Name: "s"})
+	s.do(other)
+	_, version := s.m.Rules()
+	removal.Stamp = other.GetStamp()
+	s.do(removal)
+	s.do(request(&pb.TrimMany{ShardIds: []uint32{0}, Before: []uint64{4}, RulesVersion: &version}))
+	if first, _ := s.m.Bounds(0); first != 1 || len(s.m.rules) != 1 {
+		t.Errorf("the stream starts at %d, under the rules %v", first, s.m.rules)
+	}
+}
