@@ -68,13 +68,13 @@ whose design has been replaced since, in that change or another.
 | [client-api](client-api.md) | The Go client's API and core | |
 | [client-trust](client-trust.md) | Which cluster a client talks to, and where it sends its key | |
 | [choosing-a-door](choosing-a-door.md) | When a client leaves its door | In part, by [reconnecting-alone](reconnecting-alone.md): the pace of reconnecting |
-| [reconnecting-alone](reconnecting-alone.md) | Reconnecting with one client in each process | |
+| [reconnecting-alone](reconnecting-alone.md) | Reconnecting with one client in each process | In part, by [delay-creates-no-work](delay-creates-no-work.md): the gaps between handshakes |
 | [other-languages](other-languages.md) | HTTP/JSON and gRPC | In part, by [python-client](python-client.md): Python as an example to copy |
 | [many-appends](many-appends.md) | Many appends in one HTTP or gRPC call | |
 | [python-client](python-client.md) | The Python client, and one conformance suite for all clients | |
 | [typescript-client](typescript-client.md) | The TypeScript client | |
 | [blocks-in-other-languages](blocks-in-other-languages.md) | Saves, blocks and consumer groups in Python and TypeScript | |
-| [stopped-sets-and-clients](stopped-sets-and-clients.md) | Keeping a stopped set from holding up a client's other shards | |
+| [stopped-sets-and-clients](stopped-sets-and-clients.md) | Keeping a stopped set from holding up a client's other shards | For Go, by [credit](credit.md) |
 | **Operating** | | |
 | [command-line](command-line.md) | The `driftproof` command | In part, by [run-guard](run-guard.md): how `run` ends processes |
 | [run-guard](run-guard.md) | Keeping every process of `run` within the lease | |
@@ -84,7 +84,10 @@ whose design has been replaced since, in that change or another.
 | [fresh-reports](fresh-reports.md) | Making "healthy", "ready" and "can be stopped" true | |
 | **Overload** | | |
 | [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing | |
-| [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | |
+| [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |
+| [delay-creates-no-work](delay-creates-no-work.md) | One measured delay and one gate in the client, and a leader that withstands late renewals | |
+| [credit](credit.md) | Credit for each storage set, in place of refusals and parking | |
+| [slow-doors](slow-doors.md) | Who decides that a door is slow, and how its clients leave | |
 | [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |
 | **Speed** | | |
 | [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md): bundles in the Raft log |

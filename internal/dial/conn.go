@@ -13,9 +13,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// outboxLimit is far above what a client keeps in flight. Only copies for a door that has stopped
+// outboxLimit is above what a client keeps in flight to the most sets that a cluster can have. Only copies for a door that has stopped
 // reading can reach it, and then closing the connection is right.
-const outboxLimit = 64 << 20
+const outboxLimit = 64 * wire.MostCredit
 
 // Conn is a connection that a door has welcomed.
 type Conn struct {

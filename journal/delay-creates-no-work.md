@@ -1,0 +1,60 @@
+# Delay creates no work
+
+## Problem
+
+At 3835a9c a fleet with TLS that lost a gateway for 3 s never recovered, though the load had not changed. Clients dialled 18,600 times a second and completed no move,
+and renewals and datagrams rose from 13,600 to 79,000 a second. Every back-off had a ceiling of a few seconds and was forgotten when its search ended. Late renewals queued at the leader without bound.
+
+The small case has 16,000 workers and 20,000 events/s on 8 cores, of which five nodes share two. The VMs were slow and unlike each other, so compare only large differences.
+
+## What was built, and what each step gained
+
+| Step | 16,000 workers: events/s over 30 s | 18,500 workers |
+| --- | --- | --- |
+| 3835a9c | 3,170 and 4,090, with most events never confirmed | not run |
+| One delay, one gate, [credit](credit.md), and only the latest renewal at the leader (7de492f) | 19,630, 19,952, 19,486, 18,349, and once 3,099 | 1,853 to 6,710 in nine runs, with most events never confirmed in eight |
+| And the loops of a starved leader cut (1be16c2) | 19,502 and 19,721, with no suspension | 14,076 to 19,549 in four runs, with every event confirmed |
+
+The parts of a step were not measured one by one.
+
+- **One delay** (`holder/delay.go`) replaces strain, the probes' slowness and the last answer's queue. It jumps up with any slow answer or late timer, and only quick answers wear it down.
+- **One gate** (`dial/gate.go`) replaces the hedge, the stay after a flight, the gap of an unhurried move and the rule against moving with a backlog.
+- **The leader** holds renewals back while 256 KiB of them are unapplied, and then logs each session's latest (`lanes/renewals.go`). The superseded get its answer. An error would have made a
+  released client take its door for stuck whenever a datagram overtook its connection.
+- **A strained voter** rests seven times as long as each handshake took. Always resting would slow the failover of a fleet that has lost its gateways.
+
+## The second collapse
+
+With 18,500 workers nothing was confirmed for 6 to 10 s at a time. Profiles showed only handshakes again. Counters in every process showed the cause:
+
+| Seen | Cause | Cut |
+| --- | --- | --- |
+| A gateway's link went down every 4 s, and entries waited 15 to 30 s at the leader | The door's probe waited behind 4 MiB of renewals. It took 3 s of that for silence, dialled again and resent them. The answers went to the old link | The server says so while it makes progress, and the door holds renewals beyond 128 KiB, where later ones supersede them |
+| 15,000 datagrams a second | Quick answers to probes wore the delay down, though nothing else was answered | A probe can only raise it, and copies slow down as their renewal ages |
+| 2,500 searches a second for a door that was not stuck | Each new door had a leader, and was stuck 4 s later | Leaving such a door doubles the delay |
+
+The leader also spent as long decoding renewals to compare them as applying them, under the lock that apply needs. It now scans them.
+
+## Failover
+
+A prototype of the delay and the gate made failover two to three times slower. Four things undid that: a wait through an election is no sample, the first two gaps are both 0.5 s,
+a prompt answer shortens the gap, and it fades in seconds. With 1,000 calm workers and a fault every 6 s, one run each:
+
+| Paused for 3.5 s | Longest wait at 3835a9c, ms | Now |
+| --- | --- | --- |
+| The leader | 279 | 275 |
+| One gateway of three | 766 | 642 |
+| Two gateways of three | 1,164 | 1,037 |
+
+The last row was 3,500 in three attempts. Letting a slow handshake lengthen the gap was wrong, since a door that was paused looks slow when it wakes. But the main cause was the move back
+from a server, which tried both paused gateways in quick turn and shut the gate just before the next fault. A move by choice now gives each door 4 s.
+
+Patience costs most where calm waits are long: on separate machines, a client that had seen 0.9 s took 4 s to leave a gateway that was cut off. A swamped door's kernel still acknowledges packets
+and a lost machine's does not, so the client asks TCP. `TCP_USER_TIMEOUT` would be simpler, but it also ends a connection whose door has only stopped reading.
+
+## Left
+
+Most handshakes in a storm are still wasted: 35,000 were begun for some 9,000 clients that needed one. A door serves them oldest first, by which time their clients are trying a second door.
+
+With 14,000 workers in 50 processes on 4 slow cores, offered 2 to 10 times what those can carry, leases were still lost: 309, 2,213 and 13,426, against 76,011 and 91,871 at 3835a9c. The leader's apply was prompt in the
+run that we traced. The workers' own processes had 1,000 to 2,000 runnable goroutines each, and renewed late. The confirmed rate no longer fell with the offer: 52,000 to 78,000 events/s at 400,000, and 64,000 at a million.
