@@ -37,6 +37,9 @@ half a second before the faults ended. A dial in that moment is repeated only af
 The false answer was then the first one. A node was held only to the verdicts that were 1 s old, so it was called healthy while it lacked newer ones. A longer grace would only hide more.
 Now a node must show every verdict from before the question. One that is otherwise well is asked again until it does, for up to 1 s. So a node may be as far behind as before, but "healthy" waits for it.
 
+That may not be the only cause. Seed 20600524 failed the same way just before this change, on a server with slow reads that had been emptied 3 s earlier, and passed 15 times after it.
+A bundle counts only once the node has indexed it, so a node whose indexing is more than 1 s behind is still said to be copying events that its disk has.
+
 ## The end of a change
 
 A majority is enough for safety. But a removal is followed by deleting three or five disks at once, so it now waits for every server. Until then the old nodes stay
