@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/datagram"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/wake"
@@ -47,7 +49,7 @@ func (r *Replica) KeepPassSecret(secret []byte) {
 }
 
 // loadPassSecrets reads the secrets of earlier starts, and saves a new one before any pass can come from it.
-// No failure stops the server: passes then last only as long as some door does.
+// No failure stops the server: passes then last only as long as some door does, until a save succeeds.
 func (r *Replica) loadPassSecrets() {
 	p := &r.passes
 	p.own, p.changed = datagram.NewSecret(), wake.NewBell()
@@ -60,22 +62,27 @@ func (r *Replica) loadPassSecrets() {
 	}
 	r.KeepPassSecret(p.own)
 	<-p.changed
-	r.savePassSecrets()
+	if err := r.savePassSecrets(); err != nil {
+		p.changed.Ring()
+	}
 }
 
-func (r *Replica) savePassSecrets() {
-	err := disk.Replace(r.cfg.FS, passesFile, func(w io.Writer) error {
+func (r *Replica) savePassSecrets() error {
+	return disk.Replace(r.cfg.FS, passesFile, func(w io.Writer) error {
 		_, err := w.Write(bytes.Join(slices.Insert(r.passes.all(), 0, []byte(passesHead)), []byte("\n")))
 		return err
 	})
-	if err != nil {
-		r.cfg.Logger.Warn("cannot save the secrets of clients' passes", "error", err)
-	}
 }
 
 // keepSavingPassSecrets spares the door's links from waiting for the disk.
 func (r *Replica) keepSavingPassSecrets() {
 	for r.passes.changed.Wait(r.ctx) {
-		r.savePassSecrets()
+		err := r.savePassSecrets()
+		if err != nil {
+			r.cfg.Logger.Warn("cannot save the secrets of clients' passes; trying again", "error", err)
+		}
+		for err != nil && clock.Sleep(r.ctx, r.cfg.Clock, time.Second) == nil {
+			err = r.savePassSecrets()
+		}
 	}
 }
