@@ -112,7 +112,11 @@ func (c *cluster) monitor(ctx context.Context) {
 		if ok {
 			w.locked(func() { c.status, c.askedAt = status, asked })
 		}
-		short, cancel := clock.WithTimeout(ctx, w.observer, 3*time.Second)
+		limit := 3 * time.Second
+		if w.stormy.Err() != nil {
+			limit = patience // nothing will interrupt it, and a long history takes its time
+		}
+		short, cancel := clock.WithTimeout(ctx, w.observer, limit)
 		if harmed && status.Health == driftproof.Healthy && c.verify(short, client) == nil {
 			w.locked(func() {
 				if c.harms == harms {

@@ -113,7 +113,9 @@ func newSetup(d dice) setup {
 	if name := pick(d, slices.Sorted(maps.Keys(hardships))...); d.chance(0.4) && s.LargeBytes != floodBytes && (name != "slow door" || !s.Sheltered) {
 		s.Hardship = name
 	}
-	s.BacksUp = d.chance(0.3)
+	if s.BacksUp = d.chance(0.3); s.LargeBytes == floodBytes {
+		s.Read = 0 // or the disks could not keep up with the flood
+	}
 	return s
 }
 
