@@ -73,6 +73,9 @@ three=(N=3 TERMS=3 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0)
 expect unsafe unsure RULE=TRUSTING "${three[@]}"
 expect unsafe unsure RULE=PLUS_ONE "${three[@]}" ONLY_LEADERS
 expect safe unsure RULE=CHOSEN "${three[@]}"
+late=(RULE=CHOSEN LATE_SYNC N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0)
+expect safe unsure "${late[@]}"
+expect unsafe unsure "${late[@]}" SELF_COUNT
 
 # Two wipes among five. Up to symmetry they hit the two candidates (3), one of them and another
 # server (5), or two others (12).
@@ -84,6 +87,8 @@ expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=3
 if [ "${1:-}" = --large ]; then
   expect safe incarnation FLAW=NONE SERIALS=3 REBOOTS=3
   expect safe storage FLAW=NONE APPENDS=1 CUTS=2 RESTARTS=1 CHANGES=2
+  expect safe unsure RULE=CHOSEN "${three[@]}" LATE_SYNC
+  expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=3 LATE_SYNC
   expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=5
   expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=12
   expect safe unsure RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=1 REBOOTS=1 IN_ORDER

@@ -17,6 +17,8 @@
  * -DNO_NONCE   leave out rule 2
  * -DNO_CENSUS  leave out rule 3
  * -DIN_ORDER   a census hears the members from the last to the first, which saves many states
+ * -DLATE_SYNC  a leader syncs its entries at any later time or never, and the others may commit without it
+ * -DSELF_COUNT with LATE_SYNC, a rejected rule: the leader counts itself before it has synced
  * -DONLY_LEADERS  check only that no term has two leaders
  */
 #define CHOSEN    0 /* two rounds of every member; a leader does not answer */
@@ -33,6 +35,7 @@
 
 #define QUORUM   (N / 2 + 1)
 #define TERM(l)  ((l) / 4)
+#define NOBODY   32 /* an entry that waits for acks, and has none */
 #define BIT(i)   (1 << (i))
 #define COUNT(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
@@ -101,13 +104,20 @@ inline checkCommits() {
 }
 
 inline append(i) {
-	last[term[i]]++; log[i] = last[term[i]];
-	acks[i * 4 + log[i] % 4] = BIT(i)
+	last[term[i]]++;
+#ifndef LATE_SYNC
+	log[i] = last[term[i]];
+#endif
+#if defined(LATE_SYNC) && !defined(SELF_COUNT)
+	acks[i * 4 + last[term[i]] % 4] = NOBODY
+#else
+	acks[i * 4 + last[term[i]] % 4] = BIT(i)
+#endif
 }
 
-/* j takes the log of term t's leader. It counts toward a commit only if it is sure. */
-inline replicate(j, t) {
-	adopt(j, t); stepDown(j); log[j] = last[t];
+/* j syncs the log of term t's leader. It counts toward a commit only if it is sure. */
+inline sync(j, t) {
+	log[j] = last[t];
 	floor[j] = (log[j] >= floor[j] -> 0 : floor[j]);
 	for (k : 0 .. CANDIDATES * 4 - 1) {
 		if
@@ -122,6 +132,8 @@ inline replicate(j, t) {
 	}
 	checkCommits()
 }
+
+inline replicate(j, t) { adopt(j, t); stepDown(j); sync(j, t) }
 
 #define me _pid
 #define SURE(i) (!(unsure & BIT(i)))
@@ -152,8 +164,8 @@ inline hear(o) {
 	fi
 }
 
-#define PROPOSES(c) (c < CANDIDATES && LEADS(c) && !SURE(me) && TERM(nonce[me]) < term[c] && log[c] % 4 < 3)
-inline propose(c) { append(c % CANDIDATES); nonce[me] = log[c] }
+#define PROPOSES(c) (c < CANDIDATES && LEADS(c) && !SURE(me) && TERM(nonce[me]) < term[c] && last[term[c]] % 4 < 3)
+inline propose(c) { append(c % CANDIDATES); nonce[me] = last[term[c]] }
 
 active [N] proctype server() {
 end:	do
@@ -169,6 +181,7 @@ end:	do
 		votes[me] = 0; leading = leading | BIT(me);
 		base[term[me]] = log[me]; last[term[me]] = term[me] * 4; append(me);
 		checkCommits() }
+	:: d_step { LEADS(me) && log[me] < last[term[me]] -> sync(me, term[me]) }
 	:: d_step { TAKES(1) -> replicate(me, 1) }
 	:: d_step { TAKES(2) -> replicate(me, 2) }
 	:: d_step { TAKES(3) -> replicate(me, 3 % (TERMS + 1)) }

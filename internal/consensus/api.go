@@ -76,6 +76,9 @@ type Applier interface {
 	Apply([]Entry)
 	// Restore replaces the state by a snapshot. It is called on the apply goroutine, or by Start.
 	Restore(index uint64, state io.Reader) error
+	// Settled says how far the log is both committed and synced here. A leader applies past that, since
+	// a majority may have synced before it. It is called on the apply goroutine, before and between the others.
+	Settled(index uint64)
 }
 
 // App is the replicated application.

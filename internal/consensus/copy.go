@@ -34,7 +34,7 @@ func (n *Node) CopySnapshot(ctx context.Context) error {
 	}
 	// The follower may have saved a later one since, and the state must not be restored from it.
 	p, usable := position{job.received.Index, job.received.Term}, false
-	n.run(func(clock.Instant) { usable = err == nil && n.core.log.holds(p) && p.index <= n.core.applier.applied })
+	n.run(func(clock.Instant) { usable = err == nil && n.core.log.holds(p) && p.index <= n.core.appliedAndSynced() })
 	if !usable {
 		return errors.Join(errNoCopy, err, job.received.Discard())
 	}
@@ -52,7 +52,7 @@ func (c *Core) newerSnapshot() (job *Fetch) {
 		if m.Id == c.id || !c.present(m.Id) {
 			continue
 		}
-		if index := c.peer(m.Id).snapshot; index > newest && index <= c.applier.applied {
+		if index := c.peer(m.Id).snapshot; index > newest && index <= c.appliedAndSynced() {
 			job, newest = &Fetch{From: m, AtLeast: index}, index
 		}
 	}

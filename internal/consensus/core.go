@@ -35,7 +35,7 @@ type Core struct {
 	state  wal.State
 	role   raft.StateType
 	leader uint64
-	// settled is the last index that is both committed and synced here. Entries are applied up to
+	// settled is the last index that is both committed and synced here. A follower applies up to
 	// it, and members is the membership there. It never goes down.
 	settled uint64
 	members *pb.Membership

@@ -116,9 +116,10 @@ func (d *Disk) load(entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
 
 // Apply does an Apply.
 func (d *Disk) Apply(job *Apply, app Applier) (err error) {
-	if len(job.entries) == 0 {
+	app.Settled(job.settled)
+	if job.restore {
 		job.through, err = d.restore(app)
-	} else {
+	} else if len(job.entries) > 0 {
 		job.through, err = d.apply(job.entries, app)
 	}
 	if _, damaged := errors.AsType[*wal.Damage](err); damaged || errors.Is(err, errReplaced) {

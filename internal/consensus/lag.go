@@ -2,7 +2,7 @@ package consensus
 
 import "time"
 
-// A server applies only what it has synced itself, and the others commit without it. So one slow
+// A server stores and serves only what it has synced itself, and the others commit without it. So one slow
 // sync costs appends nothing, and holds up every read at that server.
 const (
 	lagAfter = 30 * time.Millisecond

@@ -272,6 +272,8 @@ func (a *testApp) Apply(entries []Entry) {
 	}
 }
 
+func (*testApp) Settled(uint64) {}
+
 func (a *testApp) Restore(index uint64, state io.Reader) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -130,10 +130,10 @@ func (s *snapshots) installed(c *Core, index uint64) {
 }
 
 // DescribeSnapshot returns what Disk.SaveSnapshot needs for the state after an applied entry. It
-// reports false if there is a snapshot as new already. Afterward, call SnapshotSaved.
+// reports false if there is a snapshot as new already, or the entry is not synced here. Afterward, call SnapshotSaved.
 func (c *Core) DescribeSnapshot(index uint64) (wal.Snapshot, bool) {
 	m := c.log.membershipAt(index)
-	if index <= c.snapshot.index || index < c.log.base.index || index > c.state.Commit || m == nil {
+	if index <= c.snapshot.index || index < c.log.base.index || index > c.settled || m == nil {
 		return wal.Snapshot{}, false
 	}
 	meta := &pb.Membership{Index: m.Index, Term: c.state.Term, Members: m.Members}

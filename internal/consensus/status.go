@@ -20,7 +20,7 @@ func (c *Core) View() View {
 }
 
 func (c *Core) publishView() {
-	c.lag.measure(c.applier.applied, c.state.Commit, c.time.age)
+	c.lag.measure(c.appliedAndSynced(), c.state.Commit, c.time.age)
 	c.catchUp.measure(c.applier.applied)
 	v, old := c.View(), c.view
 	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure ||

@@ -77,6 +77,7 @@ type server struct {
 	apply                     *Apply // waits for applyTime
 	writeAt, fetchAt, applyAt time.Duration
 	applied, snapshot         uint64
+	settled                   uint64
 	digest                    uint32
 	wanted                    int
 	reads                     map[uint64]uint64 // by round: what was committed when it was last joined
@@ -366,7 +367,7 @@ func (s *server) start() {
 		}
 		return a
 	}}))
-	s.applied, s.digest, s.err, s.reads, s.lastRead = 0, 0, nil, map[uint64]uint64{}, ReadResult{}
+	s.applied, s.settled, s.digest, s.err, s.reads, s.lastRead = 0, 0, 0, nil, map[uint64]uint64{}, ReadResult{}
 	var err error
 	s.core, s.disk, err = Open(CoreConfig{
 		ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Nonce: w.rand.Uint64() | 1,
@@ -475,6 +476,13 @@ func (s *server) checkHistory() {
 }
 
 func (s *server) save(to io.Writer) error { return binary.Write(to, le, s.digest) }
+
+func (s *server) Settled(index uint64) {
+	if index < s.settled {
+		s.w.t.Fatalf("server %d had settled entry %d, and now only %d", s.id, s.settled, index)
+	}
+	s.settled = index
+}
 
 func (s *server) Restore(index uint64, state io.Reader) error {
 	if index < s.applied {

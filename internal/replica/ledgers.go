@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -12,6 +13,15 @@ import (
 type feeder struct {
 	mu   sync.Mutex
 	sets []fedSet
+	// The server's own node reads events from the Raft log, and what it has counts as synced. So its
+	// updates are held, oldest first, until the log is settled through the state that they came from.
+	held    []heldUpdates
+	settled uint64
+}
+
+type heldUpdates struct {
+	index   uint64
+	updates []*pb.LedgerUpdate
 }
 
 // fedSet is zero if the next update must start afresh.
@@ -41,6 +51,9 @@ func (r *Replica) feedNode(n *storageNode, beat bool) {
 	defer f.mu.Unlock()
 	updates := make([]*pb.LedgerUpdate, 0, 4)
 	r.mu.RLock()
+	if last := len(f.held) - 1; last >= 0 && f.held[last].index == r.index {
+		beat = false // or behind a hung disk, beats would pile up without end
+	}
 	for set := 0; r.machine != nil && set < r.machine.SetCount(); set++ {
 		if set == len(f.sets) {
 			f.sets = append(f.sets, fedSet{})
@@ -49,12 +62,36 @@ func (r *Replica) feedNode(n *storageNode, beat bool) {
 			updates = append(updates, u)
 		}
 	}
+	index := r.index
 	r.mu.RUnlock()
+	switch {
+	case n != r.nodes.own || index <= f.settled:
+		n.feed(updates)
+	case len(updates) > 0:
+		f.held = append(f.held, heldUpdates{index, updates})
+	}
+}
+
+// feed needs the feeder's lock.
+func (n *storageNode) feed(updates []*pb.LedgerUpdate) {
 	for _, u := range updates {
 		if !n.Feed(u) {
-			f.sets[u.Set] = fedSet{refused: true}
+			n.feeder.sets[u.Set] = fedSet{refused: true}
 		}
 	}
+}
+
+// Settled implements consensus.App.
+func (a app) Settled(index uint64) {
+	own := a.nodes.own
+	f := &own.feeder
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	due := 0
+	for f.settled = index; due < len(f.held) && f.held[due].index <= index; due++ {
+		own.feed(f.held[due].updates)
+	}
+	f.held = slices.Delete(f.held, 0, due)
 }
 
 // nextUpdate returns nil if there is nothing to tell. A node that a set does not list hears only of its members.
