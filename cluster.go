@@ -58,6 +58,9 @@ type Status struct {
 	Health  Health
 	// Reasons say why the cluster is not healthy.
 	Reasons []string
+	// Slow names the nodes that are much slower than their peers, such as "server 2". Work has moved
+	// away from them, and they do not make the cluster degraded.
+	Slow []string
 	// Leader is a member's id, or 0 if there is none.
 	Leader, Term             uint64
 	Members                  []MemberStatus
@@ -78,7 +81,7 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 	status := Status{
 		Cluster: s.GetCluster(), Health: Health(s.GetHealth()), Reasons: s.GetReasons(), Leader: s.GetLeader(), Term: s.GetTerm(),
 		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(),
-		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()),
+		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()), Slow: s.GetSlow(),
 	}
 	for _, ms := range s.GetMembers() {
 		m := ms.GetMember()

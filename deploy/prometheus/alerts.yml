@@ -97,6 +97,14 @@ groups:
           summary: "The slowest 1% of appends wait over 250 ms."
           runbook: docs/runbook.md#driftproofslowappends
 
+      - alert: DriftproofSlowNode
+        expr: max by (job, instance) (avg_over_time(driftproof_slow[10m]) > 0.5 or avg_over_time(driftproof_door_slow[10m]) > 0.5)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers."
+          runbook: docs/runbook.md#driftproofslownode
+
       - alert: DriftproofSlowDisk
         expr: >-
           histogram_quantile(0.99, sum by (job, instance, le) (rate(driftproof_log_sync_seconds_bucket[5m]))) > 0.05

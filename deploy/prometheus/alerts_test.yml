@@ -243,6 +243,27 @@ tests:
               summary: "The slowest 1% of appends wait over 250 ms."
               runbook: docs/runbook.md#driftproofslowappends
 
+  - name: SlowNode
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_slow{job="driftproof",instance="a"}', values: '0x29 1x60'}
+      - {series: 'driftproof_door_slow{job="driftproof",instance="a"}', values: '0x29 1x60'}
+      - {series: 'driftproof_door_slow{job="driftproof",instance="b"}', values: '0x29 1x60'}
+      - {series: 'driftproof_slow{job="driftproof",instance="c"}', values: '0x37 1x2 0x50'}
+    alert_rule_test:
+      - {alertname: DriftproofSlowNode, eval_time: 29m}
+      - alertname: DriftproofSlowNode
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {job: driftproof, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "a is much slower than its peers."
+              runbook: docs/runbook.md#driftproofslownode
+          - exp_labels: {job: driftproof, instance: b, severity: ticket}
+            exp_annotations:
+              summary: "b is much slower than its peers."
+              runbook: docs/runbook.md#driftproofslownode
+
   - name: SlowDisk
     interval: 1m
     input_series:

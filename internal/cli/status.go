@@ -82,6 +82,9 @@ func printStatus(out *output, s driftproof.Status) error {
 	for _, reason := range s.Reasons {
 		out.printf("  - %s\n", reason)
 	}
+	if len(s.Slow) > 0 {
+		out.printf("Much slower than their peers: %s\n", strings.Join(s.Slow, ", "))
+	}
 	totals := fmt.Sprintf("Sessions: %d. Shards: %d. Events: %d.", s.Sessions, s.Shards, s.Events)
 	switch s.Totals {
 	case driftproof.TotalsUnknown:
@@ -105,6 +108,7 @@ type statusView struct {
 	Cluster       string            `json:"cluster"`
 	Health        driftproof.Health `json:"health"`
 	Reasons       []string          `json:"reasons"`
+	Slow          []string          `json:"slow"`
 	Leader        uint64            `json:"leader"`
 	Term          uint64            `json:"term"`
 	Members       []memberView      `json:"members"`
@@ -122,6 +126,7 @@ func viewStatus(s driftproof.Status) statusView {
 	v := statusView{
 		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
 		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals, Sets: []setView{},
+		Slow: append([]string{}, s.Slow...),
 	}
 	if s.Totals != driftproof.TotalsUnknown {
 		v.Sessions, v.Shards, v.Events, v.ServiceTimeMs = &s.Sessions, &s.Shards, &s.Events, new(s.ServiceTime.Milliseconds())

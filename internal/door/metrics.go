@@ -24,6 +24,7 @@ func (d *Door) Metrics() metrics.Collector {
 		d.mu.Unlock()
 
 		m.Flag("door_in_touch", "1 if the door has lately heard from a leader.", d.InTouch())
+		m.Flag("door_slow", "1 if the door is much slower than its peers, and tells its clients to leave.", d.LeaveWithinMs() > 0)
 		m.Gauge("door_connections", "Clients' connections.", float64(conns))
 		m.Gauge("door_connections_limit", "The most connections that the door takes.", float64(d.maxConns))
 		m.Gauge("door_unanswered_bytes", "Bytes of appends that wait for the leader's answer.", float64(unanswered))

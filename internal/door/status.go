@@ -78,6 +78,11 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	if leader != nil {
 		furthest = leader.GetAppliedIndex()
 	}
+	var slow []string
+	for _, v := range views { // each names itself, and the leader also the other kinds of node
+		slow = append(slow, v.GetSlow()...)
+	}
+	status.Slow = slow
 	fillIn(status, views)
 	if status.Members, status.Health = own, "healthy"; len(status.GetReasons()) > 0 { // the leader's, about the sets
 		status.Health = "degraded"

@@ -4947,8 +4947,11 @@ type ClusterStatus struct {
 	ServiceTimeMs uint64          `protobuf:"varint,11,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
 	// Where sessions, shards, events and service_time_ms come from. "current": the leader. "last_known":
 	// the server that has applied the most, as no leader can say. "unknown": no server can say, and they are 0.
-	Totals        string        `protobuf:"bytes,12,opt,name=totals,proto3" json:"totals,omitempty"`
-	Sets          []*StorageSet `protobuf:"bytes,13,rep,name=sets,proto3" json:"sets,omitempty"`
+	Totals string        `protobuf:"bytes,12,opt,name=totals,proto3" json:"totals,omitempty"`
+	Sets   []*StorageSet `protobuf:"bytes,13,rep,name=sets,proto3" json:"sets,omitempty"`
+	// The nodes that are much slower than their peers, such as "server 2". Work has moved away from them,
+	// and they do not make the cluster degraded.
+	Slow          []string `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5070,6 +5073,13 @@ func (x *ClusterStatus) GetTotals() string {
 func (x *ClusterStatus) GetSets() []*StorageSet {
 	if x != nil {
 		return x.Sets
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetSlow() []string {
+	if x != nil {
+		return x.Slow
 	}
 	return nil
 }
@@ -5743,7 +5753,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\t \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\x95\x03\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\xa9\x03\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -5758,7 +5768,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	" \x01(\x04R\x06events\x12&\n" +
 	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs\x12\x16\n" +
 	"\x06totals\x18\f \x01(\tR\x06totals\x12-\n" +
-	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\x0e\n" +
+	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\x12\x12\n" +
+	"\x04slow\x18\x0e \x03(\tR\x04slow\"\x0e\n" +
 	"\fEraseRequest\"\x13\n" +
 	"\x11GetErasureRequest\"M\n" +
 	"\aErasure\x12\x14\n" +

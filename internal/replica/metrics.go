@@ -81,6 +81,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("has_leader", "1 if the server knows of a leader.", node.Leader != 0)
 		m.Flag("sure", "1 if the server trusts its disk, and so votes.", node.Sure)
 		m.Flag("problem", problemHelp, node.Problem != "" || stored.problem != "")
+		m.Flag("slow", slowHelp, node.Slow)
 		m.Counter("terms_total", "The Raft term, which rises with each election.", node.Term)
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
 		m.Gauge("unapplied_entries", "Entries that are committed and wait to be applied.", float64(node.Commit-min(node.Applied, node.Commit)))

@@ -39,12 +39,13 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	if node.Leading && !health.judged {
 		health.reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
+	slow := r.describeSlow(node.View)
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
 		Reasons: health.reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
-		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.sets,
+		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.sets, Slow: slow,
 	}}}
 }
 

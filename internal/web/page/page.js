@@ -7,7 +7,7 @@
  * @typedef {{id: number, state: string, slots: number, nodes: {node: {id: string, peerAddr: string}, role: string,
  *   sealedBytes: string, diskFreeBytes: string, problem: string}[]}} StorageSet
  * @typedef {{cluster: string, health: string, reasons: string[], term: string, leader: string, members: MemberStatus[],
- *   gateways: string[], sessions: string, shards: string, events: string, totals: string, sets: StorageSet[]}} Status
+ *   slow: string[], gateways: string[], sessions: string, shards: string, events: string, totals: string, sets: StorageSet[]}} Status
  * @typedef {{hotShards: {shard: string, share: number}[], oddClocks: {worker: string, rate: number}[],
  *   waitBoundsMs: number[], waitCounts: string[], pools: Pool[]}} Activity
  * @typedef {{spec: {name: string, shards: number, group?: {prefix: string} | null}, state: string, held: number, workers: number,
@@ -80,7 +80,7 @@ function showHealth(health, reasons) {
 
 /** @param {Status} status */
 function showStatus(status) {
-  showHealth(status.health, status.reasons);
+  showHealth(status.health, [...status.reasons, ...status.slow.map((node) => `${node} is much slower than its peers`)]);
   show("cluster", `cluster ${status.cluster}, term ${status.term}`);
   show("gateways", `and ${status.gateways.length || "no"} gateway${status.gateways.length === 1 ? "" : "s"}`);
   fill("members", status.members.map((m) => m.role === "unreachable"
