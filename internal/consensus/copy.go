@@ -34,7 +34,9 @@ func (n *Node) CopySnapshot(ctx context.Context) error {
 	}
 	// The follower may have saved a later one since, and the state must not be restored from it.
 	p, usable := position{job.received.Index, job.received.Term}, false
-	n.run(func(clock.Instant) { usable = err == nil && n.core.log.holds(p) && p.index <= n.core.appliedAndSynced() })
+	n.run(func(clock.Instant) {
+		usable = err == nil && n.core.log.holds(p) && p.index <= n.core.appliedAndSynced()
+	})
 	if !usable {
 		return errors.Join(errNoCopy, err, job.received.Discard())
 	}
