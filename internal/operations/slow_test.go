@@ -41,3 +41,20 @@ func TestASlowLeaderIsNamedAndHandsOver(t *testing.T) {
 	faults[old].SetNetwork(fault.Network{})
 	c.namesSlow(name, false)
 }
+
+func TestASlowStorageNodeIsNamed(t *testing.T) {
+	c := open(t, local.Config{Servers: 1, StorageSets: 1})
+	slow := c.Storage[0]
+	faults := faultsOf(t, slow)
+	check(t, c.Start(deadline(t)))
+	c.healthy()
+	shard := spreadShards(t, c.client(), 2)[1]
+	c.addSet(c.Storage)
+	c.healthy()
+	busy, name := c.load(1, shard), fmt.Sprint("storage node ", slow.ID)
+	faults.SetSyncDelay(150 * time.Millisecond)
+	c.namesSlow(name, true)
+	busy.advance(10)
+	faults.SetSyncDelay(0)
+	c.namesSlow(name, false)
+}

@@ -455,7 +455,9 @@ type LedgerUpdate struct {
 	// The service time at `through`.
 	ServiceMs int64 `protobuf:"varint,6,opt,name=service_ms,json=serviceMs,proto3" json:"service_ms,omitempty"`
 	// The term of a leader that feeds another process. It should have applied an entry of that term.
-	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	// The receiver is much slower than its peers.
+	Slow          bool `protobuf:"varint,8,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,13 @@ func (x *LedgerUpdate) GetTerm() uint64 {
 	return 0
 }
 
+func (x *LedgerUpdate) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 // NodeReport is a storage node's account of itself.
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +558,11 @@ type NodeReport struct {
 	// Receipts, reads or background work are failing for this reason.
 	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The index of the latest erasure that has ended in a server's Raft log and snapshots.
-	LogErased     uint64 `protobuf:"varint,20,opt,name=log_erased,json=logErased,proto3" json:"log_erased,omitempty"`
+	LogErased uint64 `protobuf:"varint,20,opt,name=log_erased,json=logErased,proto3" json:"log_erased,omitempty"`
+	// How long the latest write to a bundle log took, or 0 if there was none lately.
+	WriteMicros int64 `protobuf:"varint,30,opt,name=write_micros,json=writeMicros,proto3" json:"write_micros,omitempty"`
+	// It has been told that it is much slower than its peers.
+	Slow          bool `protobuf:"varint,31,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +630,20 @@ func (x *NodeReport) GetLogErased() uint64 {
 		return x.LogErased
 	}
 	return 0
+}
+
+func (x *NodeReport) GetWriteMicros() int64 {
+	if x != nil {
+		return x.WriteMicros
+	}
+	return 0
+}
+
+func (x *NodeReport) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 // SetReport is what a storage node has of one set.
@@ -1284,7 +1311,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x03cut\x18\x03 \x01(\x04R\x03cut\x12\x14\n" +
 	"\x05disks\x18\x04 \x01(\x04R\x05disks\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
-	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\"\xf2\x01\n" +
+	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\"\x86\x02\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +
@@ -1293,7 +1320,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\x04R\athrough\x12\x1d\n" +
 	"\n" +
 	"service_ms\x18\x06 \x01(\x03R\tserviceMs\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"\xc0\x01\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x12\n" +
+	"\x04slow\x18\b \x01(\bR\x04slow\"\xf7\x01\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
@@ -1302,7 +1330,9 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"free_bytes\x18\x04 \x01(\x04R\tfreeBytes\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1d\n" +
 	"\n" +
-	"log_erased\x18\x14 \x01(\x04R\tlogErasedJ\x04\b\x01\x10\x02\"\xd7\x03\n" +
+	"log_erased\x18\x14 \x01(\x04R\tlogErased\x12!\n" +
+	"\fwrite_micros\x18\x1e \x01(\x03R\vwriteMicros\x12\x12\n" +
+	"\x04slow\x18\x1f \x01(\bR\x04slowJ\x04\b\x01\x10\x02\"\xd7\x03\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +

@@ -78,6 +78,7 @@ func (c *Caretaker) Metrics(listed func() (bool, error)) metrics.Collector {
 	return func(m metrics.Sink) {
 		report, _ := c.node.Report(context.Background())
 		m.Flag("problem", problemHelp, c.Ready(listed) != nil)
+		m.Flag("slow", slowHelp, report.GetSlow())
 		sumUp(report).report(m, &c.node.Writes)
 		reportDisk(m, unclaimed(report), c.fillRate.Load())
 	}

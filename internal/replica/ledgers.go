@@ -59,6 +59,7 @@ func (r *Replica) feedNode(n *storageNode, beat bool) {
 			f.sets = append(f.sets, fedSet{})
 		}
 		if u := r.nextUpdate(n.id, wire.SetID(set), &f.sets[set], beat); u != nil {
+			u.Slow = r.isSlow(n)
 			updates = append(updates, u)
 		}
 	}

@@ -87,6 +87,7 @@ type storageNode struct {
 	questions    atomic.Int32 // unanswered
 	timedOut     atomic.Bool  // it kept the leader waiting for its last report
 	feeder       feeder
+	speed        nodeSpeed
 	watched      uint64                      // the last term in which this server began to watch it; the steward's
 	report       atomic.Pointer[sets.Report] // the latest, while it does
 }
@@ -238,15 +239,17 @@ func (r *Replica) probe(n *storageNode) {
 	}()
 }
 
-// othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on. A node that
+// othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on, and slow ones last. A node that
 // has stopped answering would otherwise soon hold every reader, until their patience ends.
 func (r *Replica) othersInTurn(set *pb.SetState) (others []*storageNode) {
 	members, turn := sets.Nodes(set), r.nodes.turn.Add(1)
 	for i := range uint64(len(members)) {
 		if m := members[(turn+i)%uint64(len(members))]; m.GetId() != r.cfg.ID {
-			others = append(others, r.storageNode(m))
+			n := r.storageNode(m)
+			r.learnSpeed(n)
+			others = append(others, n)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b *storageNode) int { return cmp.Compare(a.questions.Load(), b.questions.Load()) })
+	slices.SortStableFunc(others, func(a, b *storageNode) int { return cmp.Compare(a.burden(), b.burden()) })
 	return others
 }

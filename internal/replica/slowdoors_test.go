@@ -25,7 +25,7 @@ func TestADoorIsSlowOnlyBesideItsPeers(t *testing.T) {
 		{"a little better", [][]time.Duration{{1}, {9}, {1}}, "b", "b"},
 		{"recovered", [][]time.Duration{{1}, {50, 50, 50, 50, 50, 1}, {1}}, "b", ""},
 	} {
-		var group []doorSpeed
+		var group []peerSpeed
 		for i, ms := range c.ms {
 			var door trips
 			for k := range tripsKept {

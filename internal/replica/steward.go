@@ -77,6 +77,7 @@ func (r *Replica) tendSets(s *standing) {
 		}
 	}
 	r.nodes.fed.Store(&fed)
+	r.judgeNodes(views)
 	health := judgeSets(views, votersOf(s), reports)
 	if health.isNewsAfter(r.health.Swap(health)) {
 		r.announce()
@@ -92,6 +93,7 @@ func (r *Replica) watchNode(s *standing, n *storageNode, isServer bool) {
 	n.watched = s.Term
 	n.report.Store(nil)
 	n.timedOut.Store(false)
+	n.speed.trips.clear()
 	ctx, cancel := context.WithCancel(s.ctx)
 	stop := context.AfterFunc(n.ctx, cancel)
 	if !isServer {
@@ -125,8 +127,10 @@ func (r *Replica) poll(leading context.Context, s *standing, n *storageNode) {
 	}
 	ctx, cancel := clock.WithTimeout(leading, r.cfg.Clock, reportTimeout)
 	defer cancel()
+	asked := r.cfg.Clock.Now()
 	report.NodeReport, _ = n.Report(ctx) // status says that it does not answer
 	if leading.Err() == nil {
+		n.speed.note(report.NodeReport, r.cfg.Clock.Now().Sub(asked))
 		n.timedOut.Store(report.NodeReport == nil && ctx.Err() != nil)
 		n.report.Store(&report)
 		r.news.Ring()

@@ -169,7 +169,7 @@ func (m *merger) merge(group catalog.Runs, whole run.Extent, waited time.Duratio
 	}
 	state := m.layout.Load().state
 	members, joining := nodesOf(state)
-	before := plan.Before(m.cfg.ID, plan.Turns(members, joining, state.GetSpared(), hash(whole.Through)), up)
+	before := plan.Before(m.cfg.ID, plan.Turns(members, joining, m.spared(state), hash(whole.Through)), up)
 	if taken || waited < time.Duration(before)*mergeStepIn {
 		return false, nil
 	}

@@ -211,14 +211,14 @@ func (s *set) peerViews(now clock.Instant) (views []plan.Peer) {
 	return views
 }
 
-// peersUpFirst returns the set's other nodes, those that have answered lately first.
+// peersUpFirst returns the set's other nodes, those first that have answered lately and keep up.
 func (s *set) peersUpFirst() []*pb.Member {
 	s.mu.Lock()
 	views := s.peerViews(s.cfg.Clock.Now())
 	s.mu.Unlock()
 	var first, rest []*pb.Member
 	for _, peer := range s.peers() {
-		if slices.ContainsFunc(views, func(v plan.Peer) bool { return v.ID == peer.GetId() }) {
+		if slices.ContainsFunc(views, func(v plan.Peer) bool { return v.ID == peer.GetId() && v.Able }) {
 			first = append(first, peer)
 		} else {
 			rest = append(rest, peer)

@@ -86,7 +86,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.fs, SegmentBytes: n.cfg.SegmentBytes, Written: s.bundlesWritten,
 		Writing: func() { began = n.cfg.Clock.Now() },
 		Synced: func(err error) {
-			n.Writes.Observe(n.cfg.Clock.Now().Sub(began), 1)
+			n.noteWrite(began)
 			_ = s.problems.report(logging, err)
 		}, SyncFailed: n.drawIncarnation})
 	if err != nil {

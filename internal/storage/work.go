@@ -157,7 +157,7 @@ func nodesOf(state *pb.SetState) (members, joining []uint64) {
 }
 
 func (s *set) view(now clock.Instant, short bool) *plan.View {
-	v := &plan.View{Chain: s.chain, Self: s.cfg.ID, Spared: s.state.GetSpared(), SealedWindows: s.state.GetSealedWindows(),
+	v := &plan.View{Chain: s.chain, Self: s.cfg.ID, Spared: s.spared(s.state), SealedWindows: s.state.GetSealedWindows(),
 		Runs: s.catalog.Runs(), Peers: s.peerViews(now), Wrong: s.wrong, Checked: s.checked, Short: short, Cores: s.cfg.Cores}
 	v.Current = v.Current && s.node.current(s.chain.Known)
 	v.Members, v.Joining = nodesOf(s.state)
@@ -177,7 +177,7 @@ func (s *set) view(now clock.Instant, short bool) *plan.View {
 // able reports whether the peers may wait for this node. It needs s.mu.
 func (s *set) able(now clock.Instant) bool {
 	stalled := func(since int64) bool { return since != 0 && now.Sub(clock.Instant(since)) >= stalledAfter }
-	return s.state != nil && !stalled(s.behindSince.Load()) && !s.problems.any(logging, indexing, sealing) &&
+	return s.state != nil && !s.node.speed.slow.Load() && !stalled(s.behindSince.Load()) && !s.problems.any(logging, indexing, sealing) &&
 		!slices.ContainsFunc(s.busy, func(r *running) bool { return r.Kind != plan.Copy && stalled(r.progress.Load()) })
 }
 

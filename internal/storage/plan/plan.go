@@ -347,8 +347,11 @@ func (p *planner) fill(after, through uint64) {
 	p.giveUp(after, through)
 }
 
-// cost spreads copies over the peers, and spares the leader.
+// cost spreads copies over the peers, spares the leader, and takes from a peer that does not keep up only what no other has.
 func (p *planner) cost(t Task) (n int64) {
+	if slices.ContainsFunc(p.Peers, func(peer Peer) bool { return peer.ID == t.From && !peer.Able }) {
+		n = 4 * maxCopying
+	}
 	if t.From == p.Spared {
 		n++
 	}

@@ -25,8 +25,8 @@ type world struct {
 
 type model struct {
 	View
-	down bool
-	held int // the first window that it holds
+	down, slow bool
+	held       int // the first window that it holds
 }
 
 func newWorld(t *testing.T, seed uint64, size int) *world {
@@ -74,7 +74,7 @@ func (w *world) look(n *model) {
 	n.Peers = nil
 	for _, other := range w.nodes {
 		if other != n && !other.down {
-			peer := Peer{ID: other.Self, Able: true, Runs: slices.Clone(other.Runs)}
+			peer := Peer{ID: other.Self, Able: !other.slow, Runs: slices.Clone(other.Runs)}
 			for _, t := range other.Busy {
 				if t.Kind == Sort {
 					peer.Sorting = append(peer.Sorting, t.Run.Through)
@@ -144,6 +144,30 @@ func TestWithoutFaultsEachWindowIsSortedOnceAndNeverByTheLeader(t *testing.T) {
 		checks := len(slices.DeleteFunc(slices.Clone(w.trace), func(t Task) bool { return t.Kind != Check }))
 		if w.sorts != 20 || checks != 20*(size/2) || slices.ContainsFunc(w.trace, func(t Task) bool { return t.Kind == Check && t.From == 1 }) {
 			t.Errorf("%d nodes sorted %d and checked %d times for 20 windows", size, w.sorts, checks)
+		}
+	}
+}
+
+func TestASlowNodeOnlyCopiesAndHoldsUpNoWindow(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		w := newWorld(t, 1, size)
+		slow := w.nodes[1]
+		slow.slow, slow.Spared = true, slow.Self
+		for range 20 {
+			began := w.now
+			for w.cut(); w.sealed < len(w.windows); w.step(false) {
+				if slices.ContainsFunc(slow.Busy, func(t Task) bool { return t.Kind != Copy }) && w.now-began < 20 {
+					t.Fatalf("the slow node does %+v", slow.Busy)
+				}
+				if w.now == began+1 && !slices.ContainsFunc(w.trace, func(t Task) bool { return t.Run.Extent == w.windows[w.sealed] }) {
+					t.Fatal("nobody has begun to sort")
+				}
+			}
+			w.calm()
+		}
+		w.nodes[2].Runs, w.trace = nil, nil
+		if w.calm(); slices.ContainsFunc(w.trace, func(t Task) bool { return t.From == slow.Self }) {
+			t.Errorf("%d nodes fetched from the slow one: %+v", size, w.trace)
 		}
 	}
 }

@@ -1,0 +1,41 @@
+package storage
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// A write says something of the disk's speed for this long.
+const writeCountsFor = time.Second
+
+// speed has what a node's feeder needs to compare it with its peers, and what that has found.
+// A slow node takes its turn at all work last, and its peers do not wait for it.
+type speed struct {
+	wroteAt, writeTook atomic.Int64
+	slow               atomic.Bool
+}
+
+// noteWrite follows the sync of a write to a bundle log.
+func (n *Node) noteWrite(began clock.Instant) {
+	now := n.cfg.Clock.Now()
+	n.Writes.Observe(now.Sub(began), 1)
+	n.speed.writeTook.Store(int64(now.Sub(began)))
+	n.speed.wroteAt.Store(int64(now))
+}
+
+func (s *speed) report(to *pb.NodeReport, now clock.Instant) {
+	if to.Slow = s.slow.Load(); now.Sub(clock.Instant(s.wroteAt.Load())) < writeCountsFor {
+		to.WriteMicros = time.Duration(s.writeTook.Load()).Microseconds()
+	}
+}
+
+// spared returns the node whose turn comes last, as this one sees it.
+func (s *set) spared(state *pb.SetState) uint64 {
+	if s.node.speed.slow.Load() {
+		return s.cfg.ID
+	}
+	return state.GetSpared()
+}
