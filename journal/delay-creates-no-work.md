@@ -49,12 +49,12 @@ a prompt answer shortens the gap, and it fades in seconds. With 1,000 calm worke
 The last row was 3,500 in three attempts. Letting a slow handshake lengthen the gap was wrong, since a door that was paused looks slow when it wakes. But the main cause was the move back
 from a server, which tried both paused gateways in quick turn and shut the gate just before the next fault. A move by choice now gives each door 4 s.
 
-Patience costs most where calm waits are long: on separate machines, a client that had seen 0.9 s took 4 s to leave a gateway that was cut off. A swamped door's kernel still acknowledges packets
+Patience costs most where calm waits are long: on separate machines calm waits reach 0.9 s, which would explain the 4 s that it took to leave a gateway that was cut off. A swamped door's kernel still acknowledges packets
 and a lost machine's does not, so the client asks TCP. `TCP_USER_TIMEOUT` would be simpler, but it also ends a connection whose door has only stopped reading.
 
 ## Left
 
 Most handshakes in a storm are still wasted: 35,000 were begun for some 9,000 clients that needed one. A door serves them oldest first, by which time their clients are trying a second door.
 
-With 14,000 workers in 50 processes on 4 slow cores, offered 2 to 10 times what those can carry, leases were still lost: 309, 2,213 and 13,426, against 76,011 and 91,871 at 3835a9c. The leader's apply was prompt in the
+With 14,000 workers in 50 processes on 4 slow cores, offered 3 to 15 times what those can carry, leases were still lost: 309, 2,213 and 13,426, against 76,011 and 91,871 at 3835a9c. The leader's apply was prompt in the
 run that we traced. The workers' own processes had 1,000 to 2,000 runnable goroutines each, and renewed late. The confirmed rate no longer fell with the offer: 52,000 to 78,000 events/s at 400,000, and 64,000 at a million.

@@ -30,4 +30,4 @@ The same rule spreads load. A door whose busy connections make it slow sheds cli
 
 ## A wrong first version
 
-In a general overload one of two gateways was called slow, and 7,000 more clients went to the other, whose own trips took up to a second. Now no door is slow while its peers' trips take over 50 ms.
+In a general overload one of two gateways was called slow, and thousands of its clients began handshakes with the other, whose own trips took up to a second. None completed a move. Now no door is slow while its peers' trips take over 50 ms.

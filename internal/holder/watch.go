@@ -156,10 +156,10 @@ func (c *Core) checkDoor() {
 		c.probe()
 	}
 
-	quietSince := max(w.probedAt, w.heardAt)
-	silentAt := quietSince.Add(silentAfter + slack)
+	silentAt := max(w.probedAt, w.heardAt).Add(silentAfter + slack)
+	unreachableAt := max(w.overdueSince.Add(-c.overdueAfter()), w.heardAt).Add(unreachableAfter)
 	switch {
-	case w.probing && (c.now >= silentAt || c.now.Sub(quietSince) >= unreachableAfter && c.host.Unreachable()):
+	case w.probing && (c.now >= silentAt || c.now >= unreachableAt && c.host.Unreachable()):
 		w.verdict = DoorSilent
 	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2+slack,
 		c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuckAfter+slack:
@@ -170,6 +170,8 @@ func (c *Core) checkDoor() {
 	switch {
 	case !w.probing:
 		c.set(&w.timer, w.probedAt.Add(every))
+	case c.now < min(silentAt, unreachableAt):
+		c.set(&w.timer, min(silentAt, unreachableAt))
 	case c.now < silentAt:
 		c.set(&w.timer, min(silentAt, c.now.Add(unreachableAfter)))
 	default:

@@ -144,7 +144,7 @@ func TestAPatientClientStillLeavesAMachineThatAcknowledgesNothing(t *testing.T) 
 		h.roundTrip(l, delay)
 		h.unreachable = unreachable
 		h.send(l, 1)
-		h.pass(overdueAfter + delay + unreachableAfter)
+		h.pass(overdueAfter + delay)
 		h.want("silent only if it is unreachable", (h.core.Door() == DoorSilent) == unreachable, unreachable)
 	}
 }

@@ -65,6 +65,7 @@ func TestOnlyASessionsLatestWaitingRenewalIsLoggedAndAllAreAnswered(t *testing.T
 	l.Answer(wire.KindRenewals, first, nil)
 	next := l.Next(clock.Instant(TickEvery), false)[1:]
 	// One that comes after its session's has entered the log must not get that one's answer.
+	add(l, wire.KindRenewals, renewalWindow)
 	l.Add(wire.KindRenewals, wire.CommandsEntry(wire.KindRenewals, 9, renewal(1, 1, 2)))
 	for i, e := range entries {
 		header, _ := wire.ParseEntry(next[i])
@@ -72,7 +73,9 @@ func TestOnlyASessionsLatestWaitingRenewalIsLoggedAndAllAreAnswered(t *testing.T
 			t.Errorf("entry %d logs %v and answers %v", header.Number, logged, answered)
 		}
 	}
-	if logged, _ := apply(t, l, l.Next(clock.Instant(TickEvery), false)[0]); !slices.Equal(logged, []uint64{102}) || l.Unapplied() != 0 {
+	next = l.Next(clock.Instant(TickEvery), false)
+	l.Answer(wire.KindRenewals, next[0], nil)
+	if logged, _ := apply(t, l, next[1]); !slices.Equal(logged, []uint64{102}) || l.Unapplied() != 0 {
 		t.Errorf("the late one logs %v, and %d bytes are left", logged, l.Unapplied())
 	}
 }
