@@ -64,7 +64,9 @@ type speed struct {
 	periodAt, applying time.Duration // when the period began, and how much of it apply has worked
 	applyOut           bool          // a job was out at the end of the last Advance
 	// busy says that apply worked for over half of the last period, which leaves no room for a leader's work.
-	busy bool
+	busy     bool
+	weight   uint64 // of the log when the period began
+	handicap handicap
 	// verdict is that of most other voters on this server.
 	verdict Verdict
 }
@@ -137,7 +139,9 @@ func (s *speed) takeAnswer(c *Core, m *Message) {
 
 func (s *speed) endPeriod(c *Core) {
 	s.busy = 2*s.applying > s.elapsed-s.periodAt
-	s.periodAt, s.applying = s.elapsed, 0
+	weight := c.log.end(c.log.last().index)
+	rate := float64(weight-min(s.weight, weight)) / (s.elapsed - s.periodAt).Seconds()
+	s.periodAt, s.applying, s.weight = s.elapsed, 0, weight
 	others := c.otherVoters()
 	var means []time.Duration
 	for _, id := range others {
@@ -150,10 +154,19 @@ func (s *speed) endPeriod(c *Core) {
 	needed := (len(others) + 1) / 2
 	for _, id := range others {
 		p := &c.peer(id).speed
-		p.judge(len(means) > needed && !c.behind() && p.mean > lateFactor*means[needed-1]+lateMargin)
+		switch {
+		case len(means) <= needed || p.mean == 0 || c.behind():
+			p.judge(false)
+		case id == c.leader:
+			p.judge(!s.handicap.excuses(p.mean, means[needed-1], rate, p.ours.Slow))
+		default:
+			p.judge(late(p.mean, means[needed-1]))
+		}
 	}
 	s.count(c)
 }
+
+func late(mean, peers time.Duration) bool { return mean > lateFactor*peers+lateMargin }
 
 // endPeriod reports whether the peer was measured.
 func (p *peerSpeed) endPeriod(elapsed time.Duration) bool {
@@ -169,29 +182,29 @@ func (p *peerSpeed) endPeriod(elapsed time.Duration) bool {
 	return p.mean != 0
 }
 
-func (p *peerSpeed) judge(late bool) {
-	if p.ours.Late = late; late == p.ours.Slow {
+func (p *peerSpeed) judge(isLate bool) {
+	if p.ours.Late = isLate; isLate == p.ours.Slow {
 		p.contrary = 0
 	} else if p.contrary++; p.contrary == verdictPeriods {
-		p.ours.Slow, p.contrary = late, 0
+		p.ours.Slow, p.contrary = isLate, 0
 	}
 }
 
 // count sums up the other voters' verdicts on this server. One peer alone may only have a bad link to it.
 func (s *speed) count(c *Core) {
 	others := c.otherVoters()
-	var late, slow int
+	var findLate, findSlow int
 	for _, id := range others {
 		theirs := c.peer(id).speed.theirs
 		if theirs.Late {
-			late++
+			findLate++
 		}
 		if theirs.Slow {
-			slow++
+			findSlow++
 		}
 	}
 	was := s.verdict.Slow
-	s.verdict = Verdict{Late: 2*late > len(others), Slow: 2*slow > len(others)}
+	s.verdict = Verdict{Late: 2*findLate > len(others), Slow: 2*findSlow > len(others)}
 	switch {
 	case s.verdict.Slow && !was:
 		c.logger.Warn("this server is much slower than its peers: check its disk, network and CPU")

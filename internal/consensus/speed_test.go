@@ -192,3 +192,21 @@ func TestAnIdleClusterSendsNoProbes(t *testing.T) {
 	}
 	w.run(3 * time.Second)
 }
+
+func TestALeadersOwnWorkDoesNotMakeItSlow(t *testing.T) {
+	w := newLightWorld(t, 5)
+	for _, s := range w.all() {
+		s.delay = ms
+	}
+	w.run(shortestRest)
+	leader := w.leader()
+	w.entryBytes, leader.delay = 1000, 12*ms // the load arrives, and fills the leader's link
+	if n := w.electionsIn(func() { w.run(30 * time.Second) }); n != 0 {
+		t.Fatalf("the load caused %d handovers", n)
+	}
+	w.expectSlow(nil)
+	leader.delay = 50 * ms
+	if w.run(3 * time.Second); w.leader() == leader {
+		t.Error("a fault under that load caused no handover")
+	}
+}
