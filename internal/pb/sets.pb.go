@@ -809,8 +809,8 @@ type SetRecord_Window struct {
 	// The index of its cut, or 0 while it is open.
 	Cut    uint64 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
 	Weight uint64 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	// The size of the bundles that rode with their heads.
-	Riding uint64 `protobuf:"varint,3,opt,name=riding,proto3" json:"riding,omitempty"`
+	// The bytes of its verdicts that voters keep in memory, apart from the fixed size of each.
+	MemoryBytes uint64 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Some bundle went to the bundle log.
 	Stored bool `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
 	// A bundle counts in this window if it is named for it, for the one before, or for one of so many more before that.
@@ -863,9 +863,9 @@ func (x *SetRecord_Window) GetWeight() uint64 {
 	return 0
 }
 
-func (x *SetRecord_Window) GetRiding() uint64 {
+func (x *SetRecord_Window) GetMemoryBytes() uint64 {
 	if x != nil {
-		return x.Riding
+		return x.MemoryBytes
 	}
 	return 0
 }
@@ -1145,7 +1145,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\aReached\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xd1\x04\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xdd\x04\n" +
 	"\tSetRecord\x123\n" +
 	"\x05state\x18\x01 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12?\n" +
 	"\awindows\x18\x02 \x03(\v2%.driftproof.internal.SetRecord.WindowR\awindows\x12#\n" +
@@ -1161,11 +1161,11 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x1a\n" +
 	"\bverdicts\x18\n" +
 	" \x01(\x04R\bverdicts\x12\x1c\n" +
-	"\trestarted\x18\v \x01(\x04R\trestarted\x1ax\n" +
+	"\trestarted\x18\v \x01(\x04R\trestarted\x1a\x83\x01\n" +
 	"\x06Window\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12\x16\n" +
-	"\x06riding\x18\x03 \x01(\x04R\x06riding\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12!\n" +
+	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x16\n" +
 	"\x06stored\x18\x04 \x01(\bR\x06stored\x12\x14\n" +
 	"\x05slack\x18\x05 \x01(\x04R\x05slack\"N\n" +
 	"\n" +

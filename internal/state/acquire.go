@@ -22,6 +22,13 @@ type waiter struct {
 
 func byTicket(a, b waiter) int { return cmp.Compare(a.ticket, b.ticket) }
 
+// waitLists has the queue of sessions for each shard that some wait for.
+type waitLists struct {
+	queues  map[wire.ShardID][]waiter
+	waiters int
+	tickets uint64 // the last place given in any queue
+}
+
 func errTooManyShards(n int) error {
 	return invalid("a request names at most %d shards, and this one has %d", wire.MaxShardsPerCall, n)
 }
@@ -94,13 +101,13 @@ func (m *Machine) enqueue(s *session, id wire.ShardID) error {
 	return nil
 }
 
-func (m *Machine) addWaiter(s *session, id wire.ShardID, ticket uint64) {
+func (wl *waitLists) addWaiter(s *session, id wire.ShardID, ticket uint64) {
 	if s.waiting == nil {
 		s.waiting = map[wire.ShardID]uint64{}
 	}
 	s.waiting[id] = ticket
-	m.queues[id] = append(m.queues[id], waiter{ticket, s.slot})
-	m.waiters++
+	wl.queues[id] = append(wl.queues[id], waiter{ticket, s.slot})
+	wl.waiters++
 }
 
 func (m *Machine) dequeue(s *session, id wire.ShardID) {

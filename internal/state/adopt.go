@@ -97,7 +97,7 @@ func (m *Machine) raiseBlockTokens(p *pool) {
 }
 
 // adopted says whether a pool's shard was a stream before the pool was created.
-func (m *Machine) adopted(id wire.ShardID) bool { return m.extentOf(id).adopted != 0 }
+func (ps *poolTable) adopted(id wire.ShardID) bool { return ps.extentOf(id).adopted != 0 }
 
 // A stream's cursor says nothing about where its block's partition should be read from, and a block that was dealt
 // with no cursor would store the source's retained items again. So such a pool starts paused, and stays so until the operator has set them.
@@ -137,9 +137,9 @@ func (m *Machine) checkBlockCursors(p *pool) error {
 }
 
 // GrantedAs returns the shard that a token of a stream was granted for. That is its block, if it had one then.
-func (m *Machine) GrantedAs(id wire.ShardID, token wire.Token) wire.ShardID {
-	if p, _ := m.poolOf(id); p != nil && token <= p.adoptedToken && m.adopted(id) {
+func (ps *poolTable) GrantedAs(id wire.ShardID, token wire.Token) wire.ShardID {
+	if p, _ := ps.poolOf(id); p != nil && token <= p.adoptedToken && ps.adopted(id) {
 		return id
 	}
-	return m.LeaseOf(id)
+	return ps.LeaseOf(id)
 }

@@ -21,16 +21,16 @@ func (p *pool) named() *pool { return cmp.Or(p.outer, p) }
 func (p *pool) setInner(inner *pool) { p.inner, inner.outer = inner, p }
 
 // blockAt returns the pool of which a shard is a block, and the block's number. The pool is nil for any other shard.
-func (m *Machine) blockAt(id wire.ShardID) (*pool, uint32) {
-	if p, index := m.poolOf(id); p != nil {
+func (ps *poolTable) blockAt(id wire.ShardID) (*pool, uint32) {
+	if p, index := ps.poolOf(id); p != nil {
 		return p.outer, index
 	}
 	return nil, 0
 }
 
 // LeaseOf returns the shard whose lease covers a stream: its block in a pool with partitions, or else itself.
-func (m *Machine) LeaseOf(id wire.ShardID) wire.ShardID {
-	if p, index := m.poolOf(id); p != nil && p.inner != nil {
+func (ps *poolTable) LeaseOf(id wire.ShardID) wire.ShardID {
+	if p, index := ps.poolOf(id); p != nil && p.inner != nil {
 		return p.inner.id(index / p.block)
 	}
 	return id
@@ -123,8 +123,8 @@ func (p *pool) partitionedInfo() *pb.PoolInfo {
 }
 
 // checkBlocks follows the loading of a snapshot's pools.
-func (m *Machine) checkBlocks(d *decoder) {
-	for _, p := range m.pools {
+func (ps *poolTable) checkBlocks(d *decoder) {
+	for _, p := range ps.pools {
 		d.require(p.inner == nil && p.block <= maxBlock || p.inner != nil && p.outer == nil && p.inner.block == 1 &&
 			uint64(p.inner.size)*uint64(p.block) == uint64(p.size), "a pool's blocks are not valid")
 	}

@@ -105,9 +105,9 @@ func (s *session) notice() wire.Notice {
 
 // Unacked returns a notice for each session with changes that its worker has not acknowledged. A new
 // leader sends these, since the old one's may have been lost.
-func (m *Machine) Unacked() []wire.Notice {
+func (ss *sessionTable) Unacked() []wire.Notice {
 	var notices []wire.Notice
-	for _, s := range m.sessions {
+	for _, s := range ss.sessions {
 		if s != nil && len(s.log.changes) > 0 {
 			notices = append(notices, s.notice())
 		}

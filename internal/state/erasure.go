@@ -68,12 +68,12 @@ func (m *Machine) takeErasureSteps(steps *pb.SetSteps) {
 }
 
 // Erasure returns how far the latest erasure has come, or nil if there never was one. The caller must not change it.
-func (m *Machine) Erasure() *pb.ErasureState { return m.erasure }
+func (ts *setTable) Erasure() *pb.ErasureState { return ts.erasure }
 
 // ErasureOf is Erasure, but nil for a set that was added after the request.
-func (m *Machine) ErasureOf(set wire.SetID) *pb.ErasureState {
-	if m.ledgers[set].Added >= m.erasure.GetIndex() {
+func (ts *setTable) ErasureOf(set wire.SetID) *pb.ErasureState {
+	if ts.ledgers[set].Added >= ts.erasure.GetIndex() {
 		return nil
 	}
-	return m.erasure
+	return ts.erasure
 }

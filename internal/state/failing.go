@@ -32,9 +32,9 @@ func (m *Machine) heldFor(sh *shard) time.Duration {
 }
 
 // storedNothing says whether a shard's latest grant has stored neither an event nor a cursor.
-func (m *Machine) storedNothing(id wire.ShardID) bool {
-	sh := m.shard(id)
-	return sh.last == sh.before && m.Saves(id, sh.token) == 0
+func (st *streams) storedNothing(id wire.ShardID) bool {
+	sh := st.shard(id)
+	return sh.last == sh.before && st.Saves(id, sh.token) == 0
 }
 
 // fruitless says whether a shard has come back unasked, and its latest grant has stored nothing. Before version 3, time alone forgave that.

@@ -49,9 +49,9 @@ func (m *Machine) Share(group string, index uint32) Share {
 }
 
 // WidestRange returns the longest stretch of ids that one pool had under a group's prefix when the group was created. It never changes.
-func (m *Machine) WidestRange(name string) (first wire.ShardID, count uint32) {
-	p := m.poolsBy[name]
-	for _, e := range m.extents {
+func (ps *poolTable) WidestRange(name string) (first wire.ShardID, count uint32) {
+	p := ps.poolsBy[name]
+	for _, e := range ps.extents {
 		if e.id < p.id(0) && e.adopted < p.group.Index && e.count > count && e.pool.outer == nil && e.pool.group == nil && prefix.Covers(prefix.Parse(p.group.Prefix), e.pool.name+"/") {
 			first, count = e.id, e.count
 		}
@@ -105,8 +105,8 @@ func (m *Machine) Group(key uint64, name string) (Group, error) {
 }
 
 // GroupNamed returns a consumer group, which the caller must not change, or nil if there is none of that name.
-func (m *Machine) GroupNamed(name string) *Group {
-	if p := m.poolsBy[name]; p != nil {
+func (ps *poolTable) GroupNamed(name string) *Group {
+	if p := ps.poolsBy[name]; p != nil {
 		return p.group
 	}
 	return nil
@@ -123,8 +123,8 @@ func (m *Machine) Positions(name string) iter.Seq[[]byte] {
 }
 
 // holdsNoEvents says whether a shard is a block or a share.
-func (m *Machine) holdsNoEvents(id wire.ShardID) bool {
-	p, _ := m.poolOf(id)
+func (ps *poolTable) holdsNoEvents(id wire.ShardID) bool {
+	p, _ := ps.poolOf(id)
 	return p != nil && (p.outer != nil || p.group != nil)
 }
 

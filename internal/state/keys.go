@@ -15,31 +15,31 @@ const maxKeys = 1 << 16
 // keyring holds every key that was ever created. A revoked key keeps its place with no role, so that a
 // late copy of the request that created it revives nothing.
 type keyring struct {
-	all    []*pb.Key // by id, from 1; the messages are immutable
-	byHash map[string]uint64
+	keys   []*pb.Key         // by id, from 1; the messages are immutable
+	keyIDs map[string]uint64 // by hash
 }
 
 // anyone is the key of every caller in a cluster that has none.
 var anyone = &pb.Key{Role: pb.Role_ROLE_ADMIN}
 
-func (r *keyring) required() bool { return len(r.all) > 0 }
+func (kr *keyring) needsKeys() bool { return len(kr.keys) > 0 }
 
-// get returns nil if the key is unknown or revoked.
-func (r *keyring) get(id uint64) *pb.Key {
-	if !r.required() {
+// key returns nil if the key is unknown or revoked.
+func (kr *keyring) key(id uint64) *pb.Key {
+	if !kr.needsKeys() {
 		return anyone
 	}
-	if id == 0 || id > uint64(len(r.all)) || r.all[id-1].GetRole() == pb.Role_ROLE_UNSPECIFIED {
+	if id == 0 || id > uint64(len(kr.keys)) || kr.keys[id-1].GetRole() == pb.Role_ROLE_UNSPECIFIED {
 		return nil
 	}
-	return r.all[id-1]
+	return kr.keys[id-1]
 }
 
-func (r *keyring) valid(id uint64) bool { return r.get(id) != nil }
+func (kr *keyring) keyIsValid(id uint64) bool { return kr.key(id) != nil }
 
-// use returns the key if it has at least that role.
-func (r *keyring) use(id uint64, role pb.Role) (*pb.Key, error) {
-	k := r.get(id)
+// useKey returns the key if it has at least that role.
+func (kr *keyring) useKey(id uint64, role pb.Role) (*pb.Key, error) {
+	k := kr.key(id)
 	if k == nil {
 		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "this cluster needs an API key, and the one given is missing, unknown or revoked")
 	}
@@ -49,14 +49,14 @@ func (r *keyring) use(id uint64, role pb.Role) (*pb.Key, error) {
 	return k, nil
 }
 
-func (r *keyring) add(k *pb.Key) *pb.Key {
-	k = &pb.Key{Id: uint64(len(r.all) + 1), Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix(), Hash: bytes.Clone(k.GetHash())}
-	r.all, r.byHash[string(k.Hash)] = append(r.all, k), k.Id
+func (kr *keyring) addKey(k *pb.Key) *pb.Key {
+	k = &pb.Key{Id: uint64(len(kr.keys) + 1), Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix(), Hash: bytes.Clone(k.GetHash())}
+	kr.keys, kr.keyIDs[string(k.Hash)] = append(kr.keys, k), k.Id
 	return k
 }
 
-func (r *keyring) revoke(k *pb.Key) {
-	r.all[k.GetId()-1] = &pb.Key{Id: k.GetId(), Name: k.GetName(), Prefix: k.GetPrefix(), Hash: k.GetHash()}
+func (kr *keyring) markRevoked(k *pb.Key) {
+	kr.keys[k.GetId()-1] = &pb.Key{Id: k.GetId(), Name: k.GetName(), Prefix: k.GetPrefix(), Hash: k.GetHash()}
 }
 
 func roleName(r pb.Role) string { return strings.ToLower(strings.TrimPrefix(r.String(), "ROLE_")) }
@@ -74,13 +74,13 @@ func keyResponse(k *pb.Key) *pb.Response {
 
 // Authorize says why a key may not act in a role on a name. The empty name stands for the whole cluster. With
 // ROLE_UNSPECIFIED any key that is not revoked passes. In a cluster that never had a key, everyone does.
-func (m *Machine) Authorize(keyID uint64, role pb.Role, name string) error {
-	return m.AuthorizePrefix(keyID, role, prefix.Prefix{Stem: name, Whole: true})
+func (kr *keyring) Authorize(keyID uint64, role pb.Role, name string) error {
+	return kr.AuthorizePrefix(keyID, role, prefix.Prefix{Stem: name, Whole: true})
 }
 
 // AuthorizePrefix is Authorize for all the names under a prefix.
-func (m *Machine) AuthorizePrefix(keyID uint64, role pb.Role, names prefix.Prefix) error {
-	k, err := m.keys.use(keyID, role)
+func (kr *keyring) AuthorizePrefix(keyID uint64, role pb.Role, names prefix.Prefix) error {
+	k, err := kr.useKey(keyID, role)
 	switch reach := reachOf(k); {
 	case err != nil || role == pb.Role_ROLE_UNSPECIFIED || reach.Includes(names):
 		return err
@@ -93,16 +93,16 @@ func (m *Machine) AuthorizePrefix(keyID uint64, role pb.Role, names prefix.Prefi
 
 // Barred says why a key will never be good again. Unlike Authorize, it is right even if the state is
 // behind the cluster's, since it does not judge a key that it has yet to hear of.
-func (m *Machine) Barred(keyID uint64) error {
-	if keyID > uint64(len(m.keys.all)) {
+func (kr *keyring) Barred(keyID uint64) error {
+	if keyID > uint64(len(kr.keys)) {
 		return nil
 	}
-	return m.Authorize(keyID, pb.Role_ROLE_UNSPECIFIED, "")
+	return kr.Authorize(keyID, pb.Role_ROLE_UNSPECIFIED, "")
 }
 
 // checkAccess is Authorize for a name that must also be well formed.
-func (m *Machine) checkAccess(key uint64, role pb.Role, name string) error {
-	if err := m.Authorize(key, role, name); err != nil {
+func (kr *keyring) checkAccess(key uint64, role pb.Role, name string) error {
+	if err := kr.Authorize(key, role, name); err != nil {
 		return err
 	}
 	return checkName(name)
@@ -111,10 +111,10 @@ func (m *Machine) checkAccess(key uint64, role pb.Role, name string) error {
 func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 	// A repeat is answered whoever sends it, since the first key locks out the caller who made it. Only
 	// one who has the key's secret can know its hash.
-	id, known := m.keys.byHash[string(k.GetHash())]
+	id, known := m.keyIDs[string(k.GetHash())]
 	reach := m.prefixOf(k.GetPrefix())
 	k = &pb.Key{Name: k.GetName(), Role: k.GetRole(), Prefix: reach.String(), Hash: k.GetHash()}
-	if old := m.keys.get(id); known && old != nil && old.GetName() == k.GetName() && old.GetRole() == k.GetRole() && reachOf(old).Stem == reach.Stem {
+	if old := m.key(id); known && old != nil && old.GetName() == k.GetName() && old.GetRole() == k.GetRole() && reachOf(old).Stem == reach.Stem {
 		return keyResponse(old), nil
 	}
 	for _, err := range []error{m.AuthorizePrefix(by, pb.Role_ROLE_ADMIN, reach), checkName(k.GetName()), checkPrefix(reach)} {
@@ -125,7 +125,7 @@ func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 	if known {
 		return nil, pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "this secret belongs to another key, or to a revoked one: make a new secret")
 	}
-	first := !m.keys.required()
+	first := !m.needsKeys()
 	switch {
 	case k.GetRole() < pb.Role_ROLE_READ && (k.GetRole() != pb.Role_ROLE_MONITOR || m.version < 3) || k.GetRole() > pb.Role_ROLE_ADMIN:
 		return nil, invalid("a key's role is monitor, read, write or admin")
@@ -133,10 +133,10 @@ func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 		return nil, invalid("a key's hash is the %d bytes of a SHA-256, and this one has %d", sha256.Size, len(k.GetHash()))
 	case first && !isRoot(k):
 		return nil, invalid("the first key locks the cluster, so it must be an admin key with no prefix")
-	case len(m.keys.all) >= maxKeys:
+	case len(m.keys) >= maxKeys:
 		return nil, invalid("the cluster has created its limit of %d keys", maxKeys)
 	}
-	k = m.keys.add(k)
+	k = m.addKey(k)
 	if first {
 		m.barSessions(0)
 	}
@@ -147,24 +147,24 @@ func (m *Machine) revokeKey(by, id uint64) error {
 	if by == id && id != 0 && m.Barred(id) != nil {
 		return nil // a key has revoked itself, and this is a repeat
 	}
-	if _, err := m.keys.use(by, pb.Role_ROLE_ADMIN); err != nil {
+	if _, err := m.useKey(by, pb.Role_ROLE_ADMIN); err != nil {
 		return err
 	}
-	if id == 0 || id > uint64(len(m.keys.all)) {
+	if id == 0 || id > uint64(len(m.keys)) {
 		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no key with the id %d", id)
 	}
-	k := m.keys.all[id-1]
+	k := m.keys[id-1]
 	if err := m.AuthorizePrefix(by, pb.Role_ROLE_ADMIN, reachOf(k)); err != nil {
 		return err
 	}
 	roots := 0
-	for _, other := range m.keys.all {
+	for _, other := range m.keys {
 		roots += one(isRoot(other))
 	}
 	if isRoot(k) && roots == 1 {
 		return invalid("%q is the last admin key with no prefix: create another before revoking it", k.GetName())
 	}
-	m.keys.revoke(k)
+	m.markRevoked(k)
 	m.barSessions(id)
 	return nil
 }
@@ -181,22 +181,22 @@ func (m *Machine) barSessions(key uint64) {
 	}
 }
 
-func (m *Machine) authenticate(hash []byte) (*pb.Response, error) {
-	k, err := m.keys.use(m.keys.byHash[string(hash)], pb.Role_ROLE_MONITOR)
+func (kr *keyring) authenticate(hash []byte) (*pb.Response, error) {
+	k, err := kr.useKey(kr.keyIDs[string(hash)], pb.Role_ROLE_MONITOR)
 	return keyResponse(k), err
 }
 
-func (m *Machine) listKeys(by uint64, r *pb.ListKeysRequest) (*pb.Response, error) {
-	caller, err := m.keys.use(by, pb.Role_ROLE_ADMIN)
+func (kr *keyring) listKeys(by uint64, r *pb.ListKeysRequest) (*pb.Response, error) {
+	caller, err := kr.useKey(by, pb.Role_ROLE_ADMIN)
 	if err != nil {
 		return nil, err
 	}
 	list := &pb.ListKeysResponse{}
-	for _, k := range m.keys.all[min(r.GetAfterId(), uint64(len(m.keys.all))):] {
+	for _, k := range kr.keys[min(r.GetAfterId(), uint64(len(kr.keys))):] {
 		if r.GetLimit() > 0 && len(list.Keys) == int(r.GetLimit()) {
 			break
 		}
-		if m.keys.valid(k.GetId()) && reachOf(caller).Includes(reachOf(k)) {
+		if kr.keyIsValid(k.GetId()) && reachOf(caller).Includes(reachOf(k)) {
 			list.Keys = append(list.Keys, withoutHash(k))
 		}
 	}

@@ -24,11 +24,11 @@ const (
 	// A window is cut at this weight: its coded events, and what sorting needs for each event, ended range and verdict.
 	defaultWindowWeight                     = 256 << 20
 	eventWeight, endedWeight, verdictWeight = 32, 128, 2 << 10
-	// It is also cut once what voters keep of it is this large: the bundles that rode with their heads, the numbers of parts, and the places of skipped appends.
-	windowRiding = 16 << 20
+	// It is also cut once its verdicts take this much of the voters' memory: the numbers of parts, the places of skipped appends, and before version 3 the events.
+	windowMemory = 16 << 20
 	// A set's bundles are refused while it has this many times either amount unsealed. Sealing takes a few
 	// seconds, so the first also bounds how many windows a set fills in that time.
-	unsealedWindows, unsealedRiding = 24, 8
+	unsealedWindows, unsealedMemory = 24, 8
 
 	// A window is cut at this age. If it has some weight, a pause is enough, so that a full disk gets its space back.
 	windowAge, windowPause = 10 * time.Minute, 5 * time.Second
@@ -38,7 +38,7 @@ const (
 	releasedWindowBytes, releasedWindowEntries = 64 << 20, 500_000
 
 	// The rule on windows needs two to be open to bundles, while one more is sorted and one checked.
-	_, _ = uint(unsealedWindows - 4), uint(unsealedRiding - 4)
+	_, _ = uint(unsealedWindows - 4), uint(unsealedMemory - 4)
 )
 
 // dueAfter is how long a node in good health may take to have a verdict's bundle.
@@ -112,21 +112,21 @@ func (l *ledger) after(index uint64) []*pb.Verdict {
 
 // hasRoom bounds what a set that cannot seal costs the voters.
 func (l *ledger) hasRoom() bool {
-	weight, riding := l.unsealed()
-	return weight < unsealedWindows*defaultWindowWeight && riding < unsealedRiding*windowRiding
+	weight, inMemory := l.unsealed()
+	return weight < unsealedWindows*defaultWindowWeight && inMemory < unsealedMemory*windowMemory
 }
 
 // backlog returns how much of that room is taken. Doors slow down as it nears 1.
 func (l *ledger) backlog() float32 {
-	weight, riding := l.unsealed()
-	return max(float32(weight)/(unsealedWindows*defaultWindowWeight), float32(riding)/(unsealedRiding*windowRiding))
+	weight, inMemory := l.unsealed()
+	return max(float32(weight)/(unsealedWindows*defaultWindowWeight), float32(inMemory)/(unsealedMemory*windowMemory))
 }
 
-func (l *ledger) unsealed() (weight, riding uint64) {
+func (l *ledger) unsealed() (weight, inMemory uint64) {
 	for _, w := range l.Windows {
-		weight, riding = weight+w.Weight, riding+w.Riding
+		weight, inMemory = weight+w.Weight, inMemory+w.MemoryBytes
 	}
-	return weight, riding
+	return weight, inMemory
 }
 
 // verdict returns what the entry being applied does to a set.
@@ -241,8 +241,8 @@ func (m *Machine) weigh(l *ledger, v *pb.Verdict) {
 		l.OpenedMs = v.ServiceMs
 	}
 	w.Weight += uint64(m.out.Weight + len(v.Ended)/4*endedWeight + verdictWeight)
-	w.Riding, w.Stored = w.Riding+uint64(len(v.Body)+len(v.Parts)+4*len(v.Skipped)), w.Stored || len(v.Name) > 0
-	if w.Weight >= m.windowWeight || w.Riding >= windowRiding {
+	w.MemoryBytes, w.Stored = w.MemoryBytes+uint64(len(v.Body)+len(v.Parts)+4*len(v.Skipped)), w.Stored || len(v.Name) > 0
+	if w.Weight >= m.windowWeight || w.MemoryBytes >= windowMemory {
 		v.Cut, v.Slack = true, m.nextSlack(l)
 	}
 	if v.Cut {
@@ -292,11 +292,11 @@ func (m *Machine) seal(l *ledger, cut uint64, nodes []wire.Receipt) {
 }
 
 // Latest returns how far a node must have come to answer for a set.
-func (m *Machine) Latest(set wire.SetID) sets.Mark { return m.ledgers[set].latest() }
+func (ts *setTable) Latest(set wire.SetID) sets.Mark { return ts.ledgers[set].latest() }
 
 // Covering returns the first of a set's marks that is at or after an index, or else its latest.
-func (m *Machine) Covering(set wire.SetID, index uint64) sets.Mark {
-	l := m.ledgers[set]
+func (ts *setTable) Covering(set wire.SetID, index uint64) sets.Mark {
+	l := ts.ledgers[set]
 	if index <= l.State.Sealed {
 		return sets.Mark{Index: l.State.Sealed, Digest: l.State.SealedDigest}
 	}
@@ -307,6 +307,6 @@ func (m *Machine) Covering(set wire.SetID, index uint64) sets.Mark {
 }
 
 // Verdicts returns a set's verdicts above an index, as far as they are not sealed.
-func (m *Machine) Verdicts(set wire.SetID, after uint64) []*pb.Verdict {
-	return m.ledgers[set].after(after)
+func (ts *setTable) Verdicts(set wire.SetID, after uint64) []*pb.Verdict {
+	return ts.ledgers[set].after(after)
 }

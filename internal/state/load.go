@@ -46,7 +46,7 @@ func Load(r io.Reader) (*Machine, error) {
 func (m *Machine) loadMessages(d *decoder, n counts) {
 	for _, k := range readMessages[pb.Key](d, n.keys) {
 		k.Prefix = d.prefix(k.GetPrefix())
-		m.keys.add(k)
+		m.addKey(k)
 	}
 	m.rules = readMessages[pb.RetentionRule](d, n.rules)
 	for _, r := range m.rules {
@@ -128,8 +128,8 @@ func (m *Machine) rebuildHoldings(d *decoder) {
 	}
 }
 
-func (m *Machine) rebuildQueues(d *decoder) {
-	for _, queue := range m.queues {
+func (wl *waitLists) rebuildQueues(d *decoder) {
+	for _, queue := range wl.queues {
 		slices.SortFunc(queue, byTicket)
 		d.require(ascending(queue, byTicket), "two waiters have one ticket")
 	}

@@ -25,54 +25,26 @@ type Machine struct {
 	drift int64 // the bound on each clock's rate error, in parts per million
 	clock serviceClock
 	// floor only grows. Every grant's token is above it.
-	floor   wire.Token
-	tickets uint64 // the last place given in any queue
-	totals  Totals
+	floor  wire.Token
+	totals Totals
 
-	shardCount int
-	shards     table[shard]
-	appended   table[uint64]   // by shard: the log index of its last event. It changes only after editShard.
-	saves      table[lastSave] // likewise
-	cursors    cursorSlabs
-	names      names
-	leases     int // shards in a writable phase
-	queues     map[wire.ShardID][]waiter
-	waiters    int
+	// Each part has the methods that need no other. Machine's own are those that join several.
+	streams
+	sessionTable
+	poolTable
+	waitLists
+	keyring
+	ruleBook
+	setTable
+	names  names
+	stamps stampBook
+	leases int // shards in a writable phase
 
-	pools    []*pool // in the order of their creation
-	poolsBy  map[string]*pool
-	extents  []extent // in the order of their ids
-	nextPool int      // whose turn it is to deal
-
-	sessions  []*session // by slot; nil for a free one, and for slot 0
-	writers   []writer   // by slot
-	bySecret  map[wire.Secret]*session
-	freeSlots heap[slot]
-	agenda    heap[appointment] // sessions that have not ended, by when each next needs attention
-	ended     heap[*session]    // sessions that still have to be swept, oldest first
-	overdue   int
-	oddClocks int
-
-	keys    keyring
-	rules   []*pb.RetentionRule // sorted by compareRules; the messages are immutable
-	archive []*pb.ArchivedRun   // sorted by name; the messages are immutable
-	stamps  stampBook
-	// rulesVersion changes whenever the rules do.
-	rulesVersion uint64
-
-	lastTrim  uint64        // snapshots leave it out: see LastTrim
-	trimmedAt table[uint64] // by shard: the log index of its last trim. It changes only after editShard.
 	// upgraded is the index of the first entry of version 2, or 0. See recordedTrim.
 	upgraded uint64
 	// version is the cluster's version: the highest of any entry so far. A log is replayed by later programs,
 	// so a rule that a release changes must apply only from that release's version on.
 	version uint8
-
-	ledgers      []*ledger        // by set
-	owners       []*pb.SlotOwners // oldest first; the messages are immutable
-	windowWeight uint64
-	erasure      *pb.ErasureState              // immutable; nil if there never was one
-	released     *pb.SetsRecord_ReleasedWindow // nil unless the log is still of version 1
 
 	snapshots []*Snapshot
 	hasWork   bool
@@ -149,27 +121,22 @@ const (
 // New returns the state of a cluster that was just founded. A drift bound above 50% is taken as 50%.
 func New(g *pb.Genesis) *Machine {
 	m := &Machine{
-		version:   wire.FirstEntryVersion,
-		drift:     defaultDriftPPM,
-		clock:     serviceClock{grace: maxGrace},
-		names:     newNames(),
-		queues:    map[wire.ShardID][]waiter{},
-		poolsBy:   map[string]*pool{},
-		sessions:  []*session{nil},
-		writers:   []writer{{}},
-		bySecret:  map[wire.Secret]*session{},
-		freeSlots: heap[slot]{less: func(a, b slot) bool { return a < b }},
-		agenda:    heap[appointment]{less: comesFirst, place: func(a appointment) *int { return &a.session.agendaAt }},
-		ended:     heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
-		keys:      keyring{byHash: map[string]uint64{}},
+		version:      wire.FirstEntryVersion,
+		drift:        defaultDriftPPM,
+		clock:        serviceClock{grace: maxGrace},
+		names:        newNames(),
+		sessionTable: newSessionTable(),
+		poolTable:    poolTable{poolsBy: map[string]*pool{}},
+		waitLists:    waitLists{queues: map[wire.ShardID][]waiter{}},
+		keyring:      keyring{keyIDs: map[string]uint64{}},
+		setTable:     setTable{ledgers: []*ledger{newLedger(Origin, nil)}, windowWeight: defaultWindowWeight},
 	}
-	m.ledgers, m.windowWeight = []*ledger{newLedger(Origin, nil)}, defaultWindowWeight
 	m.ledgers[0].OnServers = true
 	if ppm := g.GetDriftPpm(); ppm != 0 {
 		m.drift = int64(min(ppm, maxDriftPPM))
 	}
 	for _, k := range g.GetKeys() {
-		m.keys.add(k)
+		m.addKey(k)
 	}
 	return m
 }

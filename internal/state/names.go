@@ -100,7 +100,7 @@ type extent struct {
 }
 
 // extentOf returns the extent that holds a shard, or nil if it is not in a pool.
-func (m *Machine) extentOf(id wire.ShardID) *extent { return findExtent(m.extents, id) }
+func (ps *poolTable) extentOf(id wire.ShardID) *extent { return findExtent(ps.extents, id) }
 
 func findExtent(extents []extent, id wire.ShardID) *extent {
 	i := sort.Search(len(extents), func(i int) bool { return extents[i].id > id }) - 1
@@ -111,17 +111,17 @@ func findExtent(extents []extent, id wire.ShardID) *extent {
 }
 
 // poolOf returns a shard's pool, if it has one, and its index there.
-func (m *Machine) poolOf(id wire.ShardID) (*pool, uint32) {
-	if e := m.extentOf(id); e != nil {
+func (ps *poolTable) poolOf(id wire.ShardID) (*pool, uint32) {
+	if e := ps.extentOf(id); e != nil {
 		return e.pool, e.index + uint32(id-e.id)
 	}
 	return nil, 0
 }
 
 // poolNamed returns the pool that a shard's name is reserved for, if any. The index may lie past its end.
-func (m *Machine) poolNamed(name string) (*pool, uint32) {
+func (ps *poolTable) poolNamed(name string) (*pool, uint32) {
 	if stem, index, ok := splitName(name); ok {
-		return m.poolsBy[stem], index
+		return ps.poolsBy[stem], index
 	}
 	return nil, 0
 }

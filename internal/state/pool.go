@@ -22,6 +22,14 @@ const (
 	defaultRebalanceDelay = 3 * time.Second
 )
 
+// poolTable has the pools, and says which shards are in them.
+type poolTable struct {
+	pools    []*pool // in the order of their creation
+	poolsBy  map[string]*pool
+	extents  []extent // in the order of their ids
+	nextPool int      // whose turn it is to deal
+}
+
 // pool is numbered shards that are dealt to its members, a block at a time.
 //
 // A block is dealt only while all of its shards are vacant, so they never have two holders. And while
@@ -87,28 +95,28 @@ func (l *debounce) begin(now time.Duration) { l.began = now }
 
 func (l *debounce) extend(now, quiet, bound time.Duration) { l.ends = min(now+quiet, l.began+bound) }
 
-func (m *Machine) addPool(name string, block uint32) *pool {
+func (ps *poolTable) addPool(name string, block uint32) *pool {
 	lighter := func(a, b *holding) bool {
 		return a.filed.load < b.filed.load || (a.filed.load == b.filed.load && a.session.slot < b.session.slot)
 	}
-	p := &pool{name: name, number: len(m.pools), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
+	p := &pool{name: name, number: len(ps.pools), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
 		takers:    heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.takerAt }},
 		givers:    heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.giverAt }},
 		probation: heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
 	}
-	m.pools, m.poolsBy[name] = append(m.pools, p), p
+	ps.pools, ps.poolsBy[name] = append(ps.pools, p), p
 	return p
 }
 
 // addExtent gives a pool its next shards. Unless their ids are above those of every extent, sortExtents must follow.
-func (m *Machine) addExtent(e extent) {
-	m.extents, e.pool.extents = append(m.extents, e), append(e.pool.extents, e)
+func (ps *poolTable) addExtent(e extent) {
+	ps.extents, e.pool.extents = append(ps.extents, e), append(e.pool.extents, e)
 	e.pool.size += e.count
 }
 
 // sortExtents works on a copy, since open snapshots share the old order.
-func (m *Machine) sortExtents() {
-	m.extents = slices.SortedFunc(slices.Values(m.extents), func(a, b extent) int { return cmp.Compare(a.id, b.id) })
+func (ps *poolTable) sortExtents() {
+	ps.extents = slices.SortedFunc(slices.Values(ps.extents), func(a, b extent) int { return cmp.Compare(a.id, b.id) })
 }
 
 func (p *pool) nameOf(index uint32) string { return p.name + "/" + strconv.Itoa(int(index)) }

@@ -9,11 +9,11 @@ import (
 )
 
 // checkPoolAccess lets a key with the prefix "P/" use the pool P, since it reaches all of its shards.
-func (m *Machine) checkPoolAccess(key uint64, role pb.Role, name string) error {
+func (kr *keyring) checkPoolAccess(key uint64, role pb.Role, name string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	return m.Authorize(key, role, name+"/")
+	return kr.Authorize(key, role, name+"/")
 }
 
 func (m *Machine) findPool(key uint64, role pb.Role, name string) (*pool, error) {

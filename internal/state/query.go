@@ -91,7 +91,7 @@ func (m *Machine) info(id wire.ShardID) *pb.ShardInfo {
 // listShards shows a key with a prefix the part of the list that it reaches.
 func (m *Machine) listShards(key uint64, r *pb.ListShardsRequest) (*pb.Response, error) {
 	want := prefix.Parse(r.GetPrefix())
-	if own := reachOf(m.keys.get(key)); want.Includes(own) {
+	if own := reachOf(m.key(key)); want.Includes(own) {
 		want = own
 	}
 	if err := m.AuthorizePrefix(key, pb.Role_ROLE_READ, want); err != nil {
@@ -131,7 +131,7 @@ func (m *Machine) listPools(key uint64, name string) (*pb.Response, error) {
 		}
 		return poolsResponse([]*pb.PoolInfo{m.progressOf(p)}), nil
 	}
-	if _, err := m.keys.use(key, pb.Role_ROLE_READ); err != nil {
+	if _, err := m.useKey(key, pb.Role_ROLE_READ); err != nil {
 		return nil, err
 	}
 	return poolsResponse(m.Pools(func(name string) bool { return m.checkPoolAccess(key, pb.Role_ROLE_READ, name) == nil })), nil

@@ -24,7 +24,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 	b = varint.Append(b, m.index, uint64(m.drift), uint64(m.floor), m.tickets,
 		uint64(c.now), uint64(c.grace), uint64(c.holdover), uint64(c.gap),
 		t.Grants, t.Revokes, t.Expired, t.Appends, t.Fenced, t.Events,
-		uint64(len(m.keys.all)), uint64(len(m.rules)), uint64(len(m.archive)), uint64(len(m.sessions)-1),
+		uint64(len(m.keys)), uint64(len(m.rules)), uint64(len(m.archive)), uint64(len(m.sessions)-1),
 		uint64(m.shardCount), uint64(len(m.pools)))
 	for _, p := range m.pools {
 		b = varint.Append(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
@@ -202,7 +202,7 @@ func (m *Machine) readSession(d *decoder, at slot) *session {
 		return nil
 	}
 	s, now := newSession(at), uint64(m.clock.now)
-	s.secret, s.opened, s.key = secret, d.any(), d.upTo(uint64(len(m.keys.all)))
+	s.secret, s.opened, s.key = secret, d.any(), d.upTo(uint64(len(m.keys)))
 	s.lease, s.renewed, s.number = time.Duration(d.uint32())*time.Millisecond, time.Duration(d.upTo(now)), d.any()
 	s.heard, s.deaf, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
 	overdue := d.bool()

@@ -59,36 +59,36 @@ func (m *Machine) RestorePositions(move func(cursor []byte) []byte) {
 func (m *Machine) RestoreTrim(id wire.ShardID, before wire.Seq) { m.trim(id, before) }
 
 // ValidKeys returns the keys that are not revoked, by id. The caller must not change them.
-func (m *Machine) ValidKeys() []*pb.Key {
-	return slices.DeleteFunc(slices.Clone(m.keys.all), func(k *pb.Key) bool { return !m.keys.valid(k.GetId()) })
+func (kr *keyring) ValidKeys() []*pb.Key {
+	return slices.DeleteFunc(slices.Clone(kr.keys), func(k *pb.Key) bool { return !kr.keyIsValid(k.GetId()) })
 }
 
 // HasAdmin reports whether anyone may do everything: by a key, or because the cluster needs none.
-func (m *Machine) HasAdmin() bool {
-	return !m.keys.required() || slices.ContainsFunc(m.keys.all, isRoot)
+func (kr *keyring) HasAdmin() bool {
+	return !kr.needsKeys() || slices.ContainsFunc(kr.keys, isRoot)
 }
 
 // RevokeKeysExcept revokes every key whose id is not in kept, which is sorted. Call it after Restored.
-func (m *Machine) RevokeKeysExcept(kept []uint64) {
-	for _, k := range m.ValidKeys() {
+func (kr *keyring) RevokeKeysExcept(kept []uint64) {
+	for _, k := range kr.ValidKeys() {
 		if _, keep := slices.BinarySearch(kept, k.GetId()); !keep {
-			m.keys.revoke(k)
+			kr.markRevoked(k)
 		}
 	}
 }
 
 // RestoreKey adds a key, unless the state has it. At the limit of keys, the last one must be revoked, and gives way.
-func (m *Machine) RestoreKey(k *pb.Key) error {
-	if _, known := m.keys.byHash[string(k.GetHash())]; known {
+func (kr *keyring) RestoreKey(k *pb.Key) error {
+	if _, known := kr.keyIDs[string(k.GetHash())]; known {
 		return nil
 	}
-	if n := len(m.keys.all); n >= maxKeys {
-		if m.keys.valid(uint64(n)) {
+	if n := len(kr.keys); n >= maxKeys {
+		if kr.keyIsValid(uint64(n)) {
 			return fmt.Errorf("the backup has the limit of %d keys, so a new admin key needs the place of key %d: do not keep that one", maxKeys, n)
 		}
-		delete(m.keys.byHash, string(m.keys.all[n-1].GetHash()))
-		m.keys.all = m.keys.all[:n-1]
+		delete(kr.keyIDs, string(kr.keys[n-1].GetHash()))
+		kr.keys = kr.keys[:n-1]
 	}
-	m.keys.add(k)
+	kr.addKey(k)
 	return nil
 }

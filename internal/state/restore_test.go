@@ -10,7 +10,7 @@ import (
 func TestARestoreFindsRoomForAnAdminKeyAtTheLimit(t *testing.T) {
 	m := New(nil)
 	for i := range maxKeys {
-		m.keys.add(&pb.Key{Name: "old", Role: pb.Role_ROLE_ADMIN, Hash: fmt.Append(nil, i)})
+		m.addKey(&pb.Key{Name: "old", Role: pb.Role_ROLE_ADMIN, Hash: fmt.Append(nil, i)})
 	}
 	fresh := &pb.Key{Name: "new", Role: pb.Role_ROLE_ADMIN, Hash: []byte("new")}
 	if m.RestoreKey(fresh) == nil {

@@ -62,10 +62,10 @@ func (m *Machine) loadTrim(id wire.ShardID, recorded uint64) {
 
 // LastTrim returns the log index of the last trim, or zero if there never was one. After Load it
 // may be too high: the snapshot's index stands in for it.
-func (m *Machine) LastTrim() uint64 { return m.lastTrim }
+func (st *streams) LastTrim() uint64 { return st.lastTrim }
 
 // LastTrimOf returns the log index of a stream's last trim, or zero. It may be too high only for an entry of version 1.
-func (m *Machine) LastTrimOf(id wire.ShardID) uint64 { return *m.trimmedAt.peek(uint32(id)) }
+func (st *streams) LastTrimOf(id wire.ShardID) uint64 { return *st.trimmedAt.peek(uint32(id)) }
 
 func compareRuns(a, b *pb.ArchivedRun) int {
 	return cmp.Or(cmp.Compare(a.GetSet(), b.GetSet()), strings.Compare(a.GetName(), b.GetName()))
@@ -87,4 +87,4 @@ func (m *Machine) changeArchive(c *pb.ArchiveChange) {
 }
 
 // Archived returns the runs in object storage, sorted by set and name. The caller must not change them.
-func (m *Machine) Archived() []*pb.ArchivedRun { return slices.Clone(m.archive) }
+func (ts *setTable) Archived() []*pb.ArchivedRun { return slices.Clone(ts.archive) }

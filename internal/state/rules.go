@@ -17,9 +17,15 @@ import (
 
 const maxRules = 10_000
 
+type ruleBook struct {
+	rules []*pb.RetentionRule // sorted by compareRules; the messages are immutable
+	// rulesVersion changes whenever the rules do.
+	rulesVersion uint64
+}
+
 // Rules returns the retention rules, which the caller must not change, and their version for a TrimMany.
-func (m *Machine) Rules() (rules []*pb.RetentionRule, version uint64) {
-	return slices.Clone(m.rules), m.rulesVersion
+func (rb *ruleBook) Rules() (rules []*pb.RetentionRule, version uint64) {
+	return slices.Clone(rb.rules), rb.rulesVersion
 }
 
 // scopeOf returns the names that a rule matches. For an exact name, it also has those under it, which no key tells apart.
@@ -120,8 +126,8 @@ func (m *Machine) checkReplacing(key uint64, old, rule *pb.RetentionRule) error 
 }
 
 // deletesMore says whether some stream could lose events sooner once a rule has replaced the old one, which may be nil.
-func (m *Machine) deletesMore(old, rule *pb.RetentionRule) bool {
-	wider := m.ruleAround(rule)
+func (rb *ruleBook) deletesMore(old, rule *pb.RetentionRule) bool {
+	wider := rb.ruleAround(rule)
 	if isRemoval(rule) {
 		return keepsLess(wider, old)
 	}
@@ -132,9 +138,9 @@ func (m *Machine) deletesMore(old, rule *pb.RetentionRule) bool {
 }
 
 // ruleAround returns the rule that a rule's streams would have without it, or nil.
-func (m *Machine) ruleAround(r *pb.RetentionRule) *pb.RetentionRule {
+func (rb *ruleBook) ruleAround(r *pb.RetentionRule) *pb.RetentionRule {
 	name := []byte(stemOf(r))
-	return m.prefixRule(name, len(name)-one(r.GetIsPrefix()))
+	return rb.prefixRule(name, len(name)-one(r.GetIsPrefix()))
 }
 
 // Retention returns the rule for a stream, or nil if it keeps everything. The caller must not change it.
@@ -150,14 +156,14 @@ func (m *Machine) Retention(id wire.ShardID) *pb.RetentionRule {
 	return m.prefixRule(name, len(name))
 }
 
-func (m *Machine) exactRules() int {
-	return sort.Search(len(m.rules), func(i int) bool { return m.rules[i].IsPrefix })
+func (rb *ruleBook) exactRules() int {
+	return sort.Search(len(rb.rules), func(i int) bool { return rb.rules[i].IsPrefix })
 }
 
 // prefixRule returns the rule with the longest prefix that covers a name, among those whose stems are at most so long.
-func (m *Machine) prefixRule(name []byte, longest int) *pb.RetentionRule {
+func (rb *ruleBook) prefixRule(name []byte, longest int) *pb.RetentionRule {
 	// If the last rule up to the name does not cover it, any that does lies within what the two share.
-	for rules := m.rules[m.exactRules():]; longest >= 0; {
+	for rules := rb.rules[rb.exactRules():]; longest >= 0; {
 		r := lastRuleUpTo(rules, name[:longest])
 		scope := scopeOf(r)
 		if r == nil || prefix.Covers(scope, name) {
@@ -181,7 +187,7 @@ func lastRuleUpTo(rules []*pb.RetentionRule, name []byte) *pb.RetentionRule {
 
 // listRetention returns the rules that can apply to a stream within the key's reach.
 func (m *Machine) listRetention(key uint64) (*pb.Response, error) {
-	k, err := m.keys.use(key, pb.Role_ROLE_READ)
+	k, err := m.useKey(key, pb.Role_ROLE_READ)
 	if err != nil {
 		return nil, err
 	}

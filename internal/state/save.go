@@ -15,16 +15,16 @@ type lastSave struct {
 }
 
 // Saves returns the number of a token's last save, if it is the shard's latest token, or else 0.
-func (m *Machine) Saves(id wire.ShardID, token wire.Token) uint64 {
-	if m.shard(id).token != token {
+func (st *streams) Saves(id wire.ShardID, token wire.Token) uint64 {
+	if st.shard(id).token != token {
 		return 0
 	}
-	return m.saves.peek(uint32(id)).number
+	return st.saves.peek(uint32(id)).number
 }
 
 // SavedAtEnd reports whether a save has replaced the cursor of the stream's last append.
-func (m *Machine) SavedAtEnd(id wire.ShardID) bool {
-	return m.saves.peek(uint32(id)).next == m.shard(id).last+1
+func (st *streams) SavedAtEnd(id wire.ShardID) bool {
+	return st.saves.peek(uint32(id)).next == st.shard(id).last+1
 }
 
 // save decides a save that has passed the fence, and is at a place in its bundle.

@@ -12,6 +12,29 @@ const maxSessions = 1_000_000
 // slot is a session's dense number, from 1. It is reused only once no shard or queue refers to it.
 type slot uint32
 
+// sessionTable has the sessions, and the indexes over them.
+type sessionTable struct {
+	sessions  []*session // by slot; nil for a free one, and for slot 0
+	writers   []writer   // by slot
+	bySecret  map[wire.Secret]*session
+	freeSlots heap[slot]
+	agenda    heap[appointment] // sessions that have not ended, by when each next needs attention
+	ended     heap[*session]    // sessions that still have to be swept, oldest first
+	overdue   int
+	oddClocks int
+}
+
+func newSessionTable() sessionTable {
+	return sessionTable{
+		sessions:  []*session{nil},
+		writers:   []writer{{}},
+		bySecret:  map[wire.Secret]*session{},
+		freeSlots: heap[slot]{less: func(a, b slot) bool { return a < b }},
+		agenda:    heap[appointment]{less: comesFirst, place: func(a appointment) *int { return &a.session.agendaAt }},
+		ended:     heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
+	}
+}
+
 // session is one worker's hold on all of its shards.
 type session struct {
 	slot   slot
@@ -114,7 +137,7 @@ func (m *Machine) indexSession(s *session) {
 	}
 	m.writers[s.slot] = writer{}
 	if m.mayWrite(s) {
-		m.writers[s.slot] = writer{s.secret, s.secret.Bound(wire.BindingOf(m.keys.get(s.key)))}
+		m.writers[s.slot] = writer{s.secret, s.secret.Bound(wire.BindingOf(m.key(s.key)))}
 	}
 	for _, h := range s.holdings[1:] {
 		h.pool.file(h, m.fit(s))
@@ -127,18 +150,18 @@ func (m *Machine) fit(s *session) bool {
 }
 
 // mayWrite turns false, for good, when the session ends or its key is revoked.
-func (m *Machine) mayWrite(s *session) bool { return !s.ended && m.keys.valid(s.key) }
+func (m *Machine) mayWrite(s *session) bool { return !s.ended && m.keyIsValid(s.key) }
 
 // findSession returns the live session that a request names.
 func (m *Machine) findSession(key uint64, id *pb.Session) (*session, error) {
-	if _, err := m.keys.use(key, pb.Role_ROLE_WRITE); err != nil {
+	if _, err := m.useKey(key, pb.Role_ROLE_WRITE); err != nil {
 		return nil, err
 	}
 	s := m.bySecret[wire.Secret(id.GetSecret())]
 	if s == nil || s.opened != id.GetOpened() {
 		return nil, pb.Errorf(pb.Code_CODE_SESSION_ENDED, "the session has ended, and its leases with it: open a new one")
 	}
-	if m.keys.required() && s.key != key {
+	if m.needsKeys() && s.key != key {
 		return nil, pb.Errorf(pb.Code_CODE_DENIED, "the session was opened with another key")
 	}
 	return s, nil
@@ -152,7 +175,7 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 		}
 		return m.update(s, 0, m.holdMillis(s)), nil
 	}
-	k, err := m.keys.use(key, pb.Role_ROLE_WRITE)
+	k, err := m.useKey(key, pb.Role_ROLE_WRITE)
 	switch {
 	case err != nil:
 		return nil, err
@@ -177,12 +200,12 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 
 func (s *session) id() *pb.Session { return &pb.Session{Secret: uint64(s.secret), Opened: s.opened} }
 
-func (m *Machine) takeSlot() slot {
-	if m.freeSlots.Len() > 0 {
-		return m.freeSlots.removeAt(0)
+func (ss *sessionTable) takeSlot() slot {
+	if ss.freeSlots.Len() > 0 {
+		return ss.freeSlots.removeAt(0)
 	}
-	m.sessions, m.writers = append(m.sessions, nil), append(m.writers, writer{})
-	return slot(len(m.sessions) - 1)
+	ss.sessions, ss.writers = append(ss.sessions, nil), append(ss.writers, writer{})
+	return slot(len(ss.sessions) - 1)
 }
 
 func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Response, error) {
@@ -226,8 +249,8 @@ func (s *session) hears(heard uint64, now time.Duration) bool {
 	return s.deaf < s.lease
 }
 
-func (m *Machine) setOverdue(s *session, overdue bool) {
-	m.overdue += one(overdue) - one(s.overdue)
+func (ss *sessionTable) setOverdue(s *session, overdue bool) {
+	ss.overdue += one(overdue) - one(s.overdue)
 	s.overdue = overdue
 }
 

@@ -11,6 +11,16 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// setTable has the storage sets: their ledgers, their slots and their archived runs.
+type setTable struct {
+	ledgers      []*ledger         // by set
+	owners       []*pb.SlotOwners  // oldest first; the messages are immutable
+	archive      []*pb.ArchivedRun // sorted by name; the messages are immutable
+	windowWeight uint64
+	erasure      *pb.ErasureState              // immutable; nil if there never was one
+	released     *pb.SetsRecord_ReleasedWindow // nil unless the log is still of version 1
+}
+
 // takeSteps applies what a leader made of the voters and the nodes' reports.
 func (m *Machine) takeSteps(steps *pb.SetSteps) {
 	m.windowWeight = min(cmp.Or(steps.GetWindowBytes(), m.windowWeight), defaultWindowWeight)
@@ -38,16 +48,16 @@ func (m *Machine) takeSteps(steps *pb.SetSteps) {
 	m.takeErasureSteps(steps)
 }
 
-func (m *Machine) ledger(set uint32) *ledger {
-	if int(set) >= len(m.ledgers) {
+func (ts *setTable) ledger(set uint32) *ledger {
+	if int(set) >= len(ts.ledgers) {
 		return nil
 	}
-	return m.ledgers[set]
+	return ts.ledgers[set]
 }
 
 // node returns a storage node as the sets list it, or nil. It has one incarnation in all of them.
-func (m *Machine) node(id uint64) *pb.SetMember {
-	for _, l := range m.ledgers {
+func (ts *setTable) node(id uint64) *pb.SetMember {
+	for _, l := range ts.ledgers {
 		if node := cmp.Or(sets.Find(l.State.Next, id), sets.Find(l.State.Members, id)); node != nil {
 			return node
 		}
@@ -57,8 +67,8 @@ func (m *Machine) node(id uint64) *pb.SetMember {
 
 // listedAt returns an index at or after the last listing of a node. One that leaves and returns has incarnation 0
 // again, so a report that was asked for before then may be from a process that has ended since.
-func (m *Machine) listedAt(id uint64) (index uint64) {
-	for _, l := range m.ledgers {
+func (ts *setTable) listedAt(id uint64) (index uint64) {
+	for _, l := range ts.ledgers {
 		if sets.Find(sets.Nodes(l.State), id) != nil {
 			index = max(index, l.Added, l.ChangeBegan)
 		}
@@ -85,9 +95,9 @@ func (m *Machine) restart(id, incarnation uint64) {
 }
 
 // listed returns the nodes sorted, and with the incarnations that the log has for them.
-func (m *Machine) listed(nodes []*pb.SetMember) (members []*pb.SetMember) {
+func (ts *setTable) listed(nodes []*pb.SetMember) (members []*pb.SetMember) {
 	for _, n := range nodes {
-		members = append(members, &pb.SetMember{Id: n.GetId(), PeerAddr: n.GetPeerAddr(), Incarnation: m.node(n.GetId()).GetIncarnation()})
+		members = append(members, &pb.SetMember{Id: n.GetId(), PeerAddr: n.GetPeerAddr(), Incarnation: ts.node(n.GetId()).GetIncarnation()})
 	}
 	slices.SortFunc(members, func(a, b *pb.SetMember) int { return cmp.Compare(a.Id, b.Id) })
 	return members
@@ -160,8 +170,8 @@ func (m *Machine) changeSet(key uint64, r *pb.SetRequest) error {
 	return nil
 }
 
-func (m *Machine) removing(l *ledger) bool {
-	return sets.Removing(l.OnServers, l.State, m.ledgers[0].State)
+func (ts *setTable) removing(l *ledger) bool {
+	return sets.Removing(l.OnServers, l.State, ts.ledgers[0].State)
 }
 
 func (m *Machine) addSet(existing *ledger, r *pb.SetRequest) error {
@@ -184,7 +194,7 @@ func (m *Machine) addSet(existing *ledger, r *pb.SetRequest) error {
 }
 
 // checkMembers says why the nodes cannot be the members of a set, which is nil if it is new.
-func (m *Machine) checkMembers(own *ledger, nodes []*pb.SetMember) error {
+func (ts *setTable) checkMembers(own *ledger, nodes []*pb.SetMember) error {
 	if len(nodes) != 3 && len(nodes) != 5 {
 		return invalid("a set has 3 or 5 storage nodes, not %d", len(nodes))
 	}
@@ -195,7 +205,7 @@ func (m *Machine) checkMembers(own *ledger, nodes []*pb.SetMember) error {
 		if n.GetId() == 0 || sets.Find(nodes[:i], n.GetId()) != nil {
 			return invalid("each storage node needs its own id above 0, and %d is not that", n.GetId())
 		}
-		for set, l := range m.ledgers {
+		for set, l := range ts.ledgers {
 			if known := sets.Find(sets.Nodes(l.State), n.GetId()); known != nil && (l != own || known.PeerAddr != n.GetPeerAddr()) {
 				return invalid("the id %d belongs to a node of set %d", n.GetId(), set)
 			}
@@ -205,10 +215,10 @@ func (m *Machine) checkMembers(own *ledger, nodes []*pb.SetMember) error {
 }
 
 // SetCount returns the number of sets. Their ids are the numbers below it.
-func (m *Machine) SetCount() int { return len(m.ledgers) }
+func (ts *setTable) SetCount() int { return len(ts.ledgers) }
 
 // SetState returns a set's members and how far it is sealed. The same pointer means the same state.
-func (m *Machine) SetState(set wire.SetID) *pb.SetState { return m.ledgers[set].State }
+func (ts *setTable) SetState(set wire.SetID) *pb.SetState { return ts.ledgers[set].State }
 
 // Due returns an index that a set's node in good health is complete through.
 func (m *Machine) Due(set wire.SetID) uint64 {
@@ -264,7 +274,7 @@ func (m *Machine) Layout() *pb.Layout {
 }
 
 // Incarnation returns a storage node's, or 0.
-func (m *Machine) Incarnation(node uint64) uint64 { return m.node(node).GetIncarnation() }
+func (ts *setTable) Incarnation(node uint64) uint64 { return ts.node(node).GetIncarnation() }
 
 // Added returns the index at which a set was added. It has no verdict through there.
-func (m *Machine) Added(set wire.SetID) uint64 { return m.ledgers[set].Added }
+func (ts *setTable) Added(set wire.SetID) uint64 { return ts.ledgers[set].Added }

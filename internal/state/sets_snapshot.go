@@ -11,13 +11,13 @@ import (
 )
 
 // setsMessages returns the sets' items of a snapshot. A backup's has no verdicts, since its runs hold them all.
-func (m *Machine) setsMessages(backup bool) []proto.Message {
-	all := &pb.SetsRecord{Owners: slices.Clip(m.owners), WindowBytes: m.windowWeight, Released: proto.CloneOf(m.released)}
+func (ts *setTable) setsMessages(backup bool) []proto.Message {
+	all := &pb.SetsRecord{Owners: slices.Clip(ts.owners), WindowBytes: ts.windowWeight, Released: proto.CloneOf(ts.released)}
 	if !backup {
-		all.Erasure = m.erasure
+		all.Erasure = ts.erasure
 	}
 	messages := []proto.Message{all}
-	for _, l := range m.ledgers {
+	for _, l := range ts.ledgers {
 		if backup {
 			l = l.sealedAt(l.latest())
 		}

@@ -10,6 +10,17 @@ import (
 // maxShards bounds a cluster's shards, at 4 GiB of records.
 const maxShards = 1 << 26
 
+// streams has the record of every shard, by id. An element of any of its tables changes only after editShard.
+type streams struct {
+	shardCount int
+	shards     table[shard]
+	appended   table[uint64] // the log index of its last event
+	trimmedAt  table[uint64] // that of its last trim
+	saves      table[lastSave]
+	cursors    cursorSlabs
+	lastTrim   uint64 // snapshots leave it out: see LastTrim
+}
+
 // shard is one cache line without pointers. The zero value is a shard that was never granted.
 type shard struct {
 	// token is that of the latest grant. It only grows, and only grant changes it, or for a block's shard an append.
@@ -53,7 +64,7 @@ func (p phase) writable() bool { return p == held || p == recalled }
 func (p phase) kept() bool { return p == held || p == resting }
 
 // shard returns a record for reading. An unknown id gives one that was never granted.
-func (m *Machine) shard(id wire.ShardID) *shard { return m.shards.peek(uint32(id)) }
+func (st *streams) shard(id wire.ShardID) *shard { return st.shards.peek(uint32(id)) }
 
 // editShard returns a record that may be changed.
 func (m *Machine) editShard(id wire.ShardID) *shard {
@@ -64,30 +75,30 @@ func (m *Machine) editShard(id wire.ShardID) *shard {
 }
 
 // live says whether the shard's token can still store events. Once false, it is false for that token for good.
-func (m *Machine) live(sh *shard) bool {
-	return sh.phase.writable() && m.writers[sh.holder].secret != 0
+func (ss *sessionTable) live(sh *shard) bool {
+	return sh.phase.writable() && ss.writers[sh.holder].secret != 0
 }
 
 // Shards returns the number of shards. Their ids are the numbers below it.
-func (m *Machine) Shards() int { return m.shardCount }
+func (st *streams) Shards() int { return st.shardCount }
 
 // Bounds returns the numbers that a stream holds: from first up to, not including, next.
-func (m *Machine) Bounds(id wire.ShardID) (first, next wire.Seq) {
-	sh := m.shard(id)
+func (st *streams) Bounds(id wire.ShardID) (first, next wire.Seq) {
+	sh := st.shard(id)
 	return sh.trimmed + 1, sh.last + 1
 }
 
 // Token returns a shard's latest token.
-func (m *Machine) Token(id wire.ShardID) wire.Token { return m.shard(id).token }
+func (st *streams) Token(id wire.ShardID) wire.Token { return st.shard(id).token }
 
 // TokenFirst returns the number of the first event that a shard's latest token has stored, or will.
-func (m *Machine) TokenFirst(id wire.ShardID) wire.Seq { return m.shard(id).before + 1 }
+func (st *streams) TokenFirst(id wire.ShardID) wire.Seq { return st.shard(id).before + 1 }
 
 // Cursor returns the cursor of a stream's last append. It is valid until the next entry is applied.
-func (m *Machine) Cursor(id wire.ShardID) []byte { return m.cursors.get(m.shard(id)) }
+func (st *streams) Cursor(id wire.ShardID) []byte { return st.cursors.get(st.shard(id)) }
 
 // LastAppend returns the log index of a stream's last event, or 0 if it never had one.
-func (m *Machine) LastAppend(id wire.ShardID) uint64 { return *m.appended.peek(uint32(id)) }
+func (st *streams) LastAppend(id wire.ShardID) uint64 { return *st.appended.peek(uint32(id)) }
 
 // inlineCursor is the longest cursor that fits in a shard's record.
 const inlineCursor = 16

@@ -26,23 +26,23 @@ func (m *Machine) balanceSlots() {
 }
 
 // slotOwners is nil while there has only ever been one set.
-func (m *Machine) slotOwners() []byte {
-	if len(m.owners) == 0 {
+func (ts *setTable) slotOwners() []byte {
+	if len(ts.owners) == 0 {
 		return nil
 	}
-	return m.owners[len(m.owners)-1].Sets
+	return ts.owners[len(ts.owners)-1].Sets
 }
 
 func (e *extent) placed() sets.Extent {
 	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.named().number), ShardsABlock: e.pool.block}
 }
 
-func (m *Machine) slotOf(id wire.ShardID) int { return m.slotNear(new(sets.Extent), id) }
+func (ps *poolTable) slotOf(id wire.ShardID) int { return ps.slotNear(new(sets.Extent), id) }
 
 // slotNear keeps the extent that it found in near, which spares the search for the next shard of the same one.
-func (m *Machine) slotNear(near *sets.Extent, id wire.ShardID) int {
+func (ps *poolTable) slotNear(near *sets.Extent, id wire.ShardID) int {
 	if uint32(id-near.First) >= near.Count {
-		e := m.extentOf(id)
+		e := ps.extentOf(id)
 		if e == nil {
 			return sets.NamedSlot(id)
 		}
@@ -80,8 +80,8 @@ func (m *Machine) Holders(id wire.ShardID) (holders []wire.SetID) {
 }
 
 // Moves returns the indexes at which slots moved, ascending.
-func (m *Machine) Moves() (indexes []uint64) {
-	for _, o := range m.owners {
+func (ts *setTable) Moves() (indexes []uint64) {
+	for _, o := range ts.owners {
 		indexes = append(indexes, o.Index)
 	}
 	return indexes

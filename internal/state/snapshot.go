@@ -59,7 +59,7 @@ func (m *Machine) beginSnapshot(backup bool) *Snapshot {
 	s := &Snapshot{m: m, head: m.appendHead(nil), extents: m.extents,
 		shards: m.shardCount, savedShards: make([]*savedChunk, m.shardCount/chunkSize+1),
 		slots: slot(len(m.sessions)), nextSlot: 1, savedSessions: map[slot][]byte{}}
-	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys.all), m.rules), m.archive), m.stamps.latest)
+	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys), m.rules), m.archive), m.stamps.latest)
 	s.messages = append(s.messages, m.setsMessages(backup)...)
 	m.snapshots = append(m.snapshots, s)
 	return s

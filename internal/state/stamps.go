@@ -63,7 +63,7 @@ func superseded() error {
 }
 
 func (m *Machine) takeStamp(key uint64) (*pb.Response, error) {
-	if _, err := m.keys.use(key, pb.Role_ROLE_ADMIN); err != nil {
+	if _, err := m.useKey(key, pb.Role_ROLE_ADMIN); err != nil {
 		return nil, err
 	}
 	m.stamps.issued++
@@ -87,7 +87,7 @@ type adminCommand struct {
 // inOrder runs an administrative command unless it is late or a repeat. Those of entry version 1 have no stamp.
 func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 	stamp := r.GetStamp()
-	if stamp == 0 || m.keys.get(r.GetKeyId()).GetRole() != pb.Role_ROLE_ADMIN {
+	if stamp == 0 || m.key(r.GetKeyId()).GetRole() != pb.Role_ROLE_ADMIN {
 		return c.run() // without the role it changes nothing
 	}
 	if err := m.stamps.check(stamp); err != nil {

@@ -44,9 +44,9 @@ type ClockRate struct {
 }
 
 // ClockRates returns the rate of every session that has been measured.
-func (m *Machine) ClockRates() []ClockRate {
+func (ss *sessionTable) ClockRates() []ClockRate {
 	var rates []ClockRate
-	for _, s := range m.sessions {
+	for _, s := range ss.sessions {
 		if s != nil && !s.ended && s.rate.ppm != 0 {
 			rates = append(rates, ClockRate{s.worker, float64(s.rate.ppm) / million, s.odd})
 		}

@@ -209,7 +209,7 @@ func (s *story) save(a *actor, id wire.ShardID) {
 func (s *story) boundSecret(a *actor) wire.Secret {
 	var key *pb.Key
 	if id := cmp.Or(s.number("key"), a.key); id != 0 {
-		key = s.m.keys.all[id-1]
+		key = s.m.keys[id-1]
 	}
 	return wire.Secret(a.id.Secret).Bound(wire.BindingOf(key))
 }

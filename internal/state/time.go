@@ -48,11 +48,11 @@ func (c *serviceClock) tick(d time.Duration, silent bool) {
 func (c *serviceClock) inGrace() bool { return c.holdover > 0 && c.grace > 0 }
 
 // HasSessions reports whether any session is open.
-func (m *Machine) HasSessions() bool { return len(m.bySecret) > 0 }
+func (ss *sessionTable) HasSessions() bool { return len(ss.bySecret) > 0 }
 
-func (m *Machine) fleetIsSilent() bool {
-	fleet := len(m.bySecret)
-	return fleet >= graceFleet && m.overdue*100 >= fleet*gracePercent
+func (ss *sessionTable) fleetIsSilent() bool {
+	fleet := len(ss.bySecret)
+	return fleet >= graceFleet && ss.overdue*100 >= fleet*gracePercent
 }
 
 // deadline returns the service time at which the session ends unless it is renewed.

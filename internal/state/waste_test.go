@@ -65,7 +65,7 @@ func TestTheListsOfSkippedAppendsCountTowardAWindow(t *testing.T) {
 	f.twin = nil
 	l := f.m.ledgers[0]
 	first := l.window().Number
-	for range windowRiding / (4 * skipped) {
+	for range windowMemory / (4 * skipped) {
 		var b wire.BundleBuilder
 		counted, fenced := f.nextAppend(0), f.fenced()
 		for b.Add(&counted, nil); b.Len() <= skipped; {
@@ -75,7 +75,7 @@ func TestTheListsOfSkippedAppendsCountTowardAWindow(t *testing.T) {
 		f.apply(h.AppendEntry(nil, 0))
 	}
 	if l.window().Number != first+1 {
-		t.Errorf("voters keep %d MiB of such lists, and %d windows have ended", windowRiding>>20, l.window().Number-first)
+		t.Errorf("voters keep %d MiB of such lists, and %d windows have ended", windowMemory>>20, l.window().Number-first)
 	}
 }
 
