@@ -49,7 +49,7 @@ type host struct {
 
 	client  *driftproof.Client
 	view    *observer
-	trail   *check.Trail // nil unless the scenario trims and the host has servers
+	trail   *check.Trail // nil unless the scenario deletes events and the host has servers
 	journal *journal
 	closers []io.Closer
 
@@ -136,7 +136,7 @@ func (h *host) run(ctx context.Context) (err error) {
 			h.examine(ctx, false)
 		}
 	})
-	if h.scenario.History.TrimAfter.Duration > 0 && len(h.own(serverRole)) > 0 {
+	if h.scenario.CheckAge() > 0 && len(h.own(serverRole)) > 0 {
 		if err := h.startTrail(watching); err != nil {
 			return err
 		}

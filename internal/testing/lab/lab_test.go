@@ -41,7 +41,7 @@ func wantSafe(t *testing.T, r *report.Report, faults int) {
 	if r.Offered == 0 || r.EventsChecked < r.Offered || len(r.Faults) != faults {
 		t.Errorf("%d events offered and %d checked; %d of %d faults happened", r.Offered, r.EventsChecked, len(r.Faults), faults)
 	}
-	if r.Setup.StorageNodes > 0 && r.EventsTrimmed == 0 && r.EventsCompared < r.EventsChecked {
+	if r.Setup.StorageNodes > 0 && r.EventsTrimmed == 0 && r.ErasureS == 0 && r.EventsCompared < r.EventsChecked {
 		t.Errorf("%d events were compared in every copy, of %d", r.EventsCompared, r.EventsChecked)
 	}
 	for _, f := range r.Faults {
@@ -69,6 +69,9 @@ func TestScenarios(t *testing.T) {
 			wantSafe(t, r, len(occurrences(s)))
 			if h := s.History; h.TrimAfter.Duration > 0 && r.EventsTrimmed == 0 || h.ArchiveAfter.Duration > 0 && r.Server.ArchivedMiB == 0 {
 				t.Errorf("%d events were trimmed, and %v MiB archived", r.EventsTrimmed, r.Server.ArchivedMiB)
+			}
+			if s.Expires() && (r.EventsCompared >= r.EventsChecked || r.ErasureS == 0 || r.GroupLag.Max == 0) {
+				t.Errorf("%d of %d events are left, the erasure took %v s, and the group's lag is %v", r.EventsCompared, r.EventsChecked, r.ErasureS, r.GroupLag)
 			}
 		})
 	}

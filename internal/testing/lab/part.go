@@ -55,8 +55,8 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 	if slices.ContainsFunc(earlier, func(e entry) bool { return !e.Epoch.IsZero() && !e.Epoch.Equal(part.Start) }) {
 		return fmt.Errorf("%s holds the record of a run with another --start: give each run a fresh --record", part.Record)
 	}
-	if len(earlier) > 0 && s.History.TrimAfter.Duration > 0 && slices.Contains(part.Servers, part.Self) && time.Now().After(part.Start) {
-		return errors.New("with history.trim_after, a host with servers cannot go on after a power cut, since what it had checked was in memory: start a new run")
+	if len(earlier) > 0 && s.CheckAge() > 0 && slices.Contains(part.Servers, part.Self) && time.Now().After(part.Start) {
+		return errors.New("in a run that deletes events, a host with servers cannot go on after a power cut, since what it had checked was in memory: start a new run")
 	}
 	h, err := newHost(s, o)
 	if err != nil {

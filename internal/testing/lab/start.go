@@ -43,9 +43,13 @@ func (h *host) startCluster(ctx context.Context) error {
 		if ready, err := h.addSets(ctx, status.Sets); !ready {
 			return "the sets are being added", false, err
 		}
-		err = h.client.Admin().PutPool(ctx, driftproof.Pool{Name: source.Pool, Shards: h.scenario.Fleet.Shards})
+		err = h.client.Admin().PutPool(ctx, driftproof.Pool{Name: source.Pool, Shards: h.scenario.Fleet.Shards, Partitions: h.scenario.Fleet.Partitions})
 		if age := h.scenario.History.Retention.Duration; age > 0 && err == nil {
-			err = h.client.Admin().PutRetention(ctx, driftproof.Retention{IsPrefix: true, MaxAge: age})
+			rule := driftproof.Retention{IsPrefix: true, MaxAge: age}
+			if h.scenario.Expires() {
+				rule.Name = source.Pool + "/"
+			}
+			err = h.client.Admin().PutRetention(ctx, rule)
 		}
 		return status.Gateways, err == nil && len(status.Gateways) >= len(h.with(gatewayRole)), err
 	})
@@ -92,7 +96,7 @@ func (h *host) fleetReady(ctx context.Context) (progress any, done bool, err err
 		return progress, false, nil
 	}
 	pool, err := h.client.Admin().Pool(ctx, source.Pool)
-	even := pool.Workers == want.Workers && pool.Recalling == 0 && pool.MostPerWorker-pool.LeastPerWorker <= 1
+	even := pool.Workers == want.Workers && pool.Recalling == 0 && pool.MostPerWorker-pool.LeastPerWorker <= max(pool.Block, 1)
 	return fmt.Sprintf("%s, %d workers with %d to %d each, %d grants", progress, pool.Workers, pool.LeastPerWorker, pool.MostPerWorker, pool.Grants),
 		even && pool.Held == want.Shards, err
 }

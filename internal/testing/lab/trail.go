@@ -24,6 +24,9 @@ func (h *host) startTrail(ctx context.Context) (err error) {
 	if h.shared != nil {
 		hosts = slices.Compact(slices.Sorted(slices.Values(h.shared.Servers)))
 	}
+	if h.scenario.Expires() && h.scenario.Cluster.DrainServers && len(hosts) > 1 { // all would read the same copies
+		in.Slice = check.Slice{Number: slices.Index(hosts, h.name) + 1, Of: len(hosts)}
+	}
 	h.trail = check.StartTrail(ctx, in, c, hosts, h.name)
 	return nil
 }
@@ -36,7 +39,7 @@ func (h *host) finishTrail(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	in := check.Input{Scenario: h.scenario, Servers: doorsOf(h.own(serverRole)), Trail: h.trail, TLS: secure, Key: h.access.Key}
+	in := check.Input{Scenario: h.scenario, Servers: doorsOf(h.own(serverRole)), Trail: h.trail, Slice: h.trail.Slice, TLS: secure, Key: h.access.Key}
 	if err := check.ReadBack(ctx, in, &back); err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ func (h *host) examine(ctx context.Context, final bool) {
 				h.journal.add(entry{Checkup: &checkup{p.name, final, report.Vitals{
 					UpS: time.Since(l.began).Seconds(), RSSMiB: m["process_resident_memory_bytes"] / mib, HeapGoalMiB: m["go_memstats_next_gc_bytes"] / mib,
 					Goroutines: m["go_goroutines"], OpenFiles: m["process_open_fds"], ArchivedMiB: m["driftproof_archived_bytes"] / mib,
+					Runs: m["driftproof_runs"],
 				}}})
 			}
 		})

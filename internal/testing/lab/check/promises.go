@@ -98,7 +98,7 @@ func (h *history) checkFinished(t *tally) {
 			continue
 		}
 		if p.Machine == record.Readers {
-			h.violations.add("promise 2: at %s, %d readers that follow a stream had still not got its last event", h.clock(at), p.Busy)
+			h.violations.add("promise 2: at %s, %d readers that follow a stream had still not got its last event, or the erasure had not ended", h.clock(at), p.Busy)
 		} else {
 			h.violations.add("promise 6: at %s, machine %d still had no answer for %d appends", h.clock(at), p.Machine, p.Busy)
 		}

@@ -130,7 +130,7 @@ func readServers(ctx context.Context, in Input) (*readBack, error) {
 	wrong, trimmed := new(violations), int64(0)
 	if in.Trail != nil {
 		wrong, trimmed = &in.Trail.violations, in.Trail.events()
-	} else if in.Scenario.History.TrimAfter.Duration > 0 {
+	} else if in.Scenario.CheckAge() > 0 {
 		return nil, fmt.Errorf("the run trimmed its events, so only their own hosts can read back the servers %q: merge the records that those leave", in.Servers)
 	}
 	for attempt := 1; ; attempt++ {
@@ -305,7 +305,8 @@ func (s *server) feed(ctx context.Context, i int, after func(*driftproof.FeedPag
 	}
 	defer c.Close()
 	share, shares := s.in.Slice.share(i, len(s.shares))
-	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: share, Shares: shares, Position: s.positions[i]}) {
+	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: share, Shares: shares, Position: s.positions[i],
+		BlockSplit: s.in.Scenario.Expires()}) { // which spares the nodes, whose load such a run measures
 		if err != nil {
 			return err
 		}
@@ -337,12 +338,15 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client, v *violations
 		if err != nil {
 			return err
 		}
-		if at, ok := s.source.Resume(shard, info.Cursor); !ok || at.N+1 != stream.end() || uint64(info.Next) != stream.end() {
+		at, ok := s.source.Resume(shard, info.Cursor)
+		if s.in.Scenario.Fleet.Partitions == 0 && (!ok || at.N+1 != stream.end()) || uint64(info.Next) != stream.end() {
 			v.add("cursor: %s holds %d events of %v, but gives the next number %d and the cursor %x",
 				s.server, stream.end()-1, name(shard), info.Next, info.Cursor)
 		}
 		first := uint64(1)
-		if s.mayLack != nil {
+		if s.in.Scenario.Expires() {
+			first = uint64(info.First)
+		} else if s.mayLack != nil {
 			first = max(s.mayLack[shard], 1)
 		}
 		if uint64(info.First) > first {
@@ -352,7 +356,10 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client, v *violations
 		next := first + random.Uint64N(max(stream.end()-first, 1))
 		until := min(next+sampledEvents, stream.end())
 		for e, err := range c.Read(ctx, source.Name(shard), driftproof.ReadOptions{From: driftproof.Seq(next)}) {
-			if err != nil {
+			if _, trimmed := errors.AsType[*driftproof.TrimmedError](err); trimmed && s.in.Scenario.Expires() {
+				until = next
+				break
+			} else if err != nil {
 				return err
 			}
 			if uint64(e.Seq) != next || uint64(e.Token) != stream.tokenAt(next) {

@@ -255,6 +255,8 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	r.Wait, r.HotWait, r.HealthyWait = waits(&t.wait), waits(&t.hot), waits(&t.healthy)
 	r.GeneratorLag, r.HistoryRead = waits(&t.durations[record.GeneratorLag]), waits(&t.durations[record.HistoryRead])
 	r.TailLag, r.FeedLag = waits(&t.durations[record.TailLag]), waits(&t.durations[record.FeedLag])
+	r.GroupLag, r.ErasureS = waits(&t.durations[record.GroupLag]), t.durations[record.Erasure].Max.Round(time.Millisecond).Seconds()
+	r.Growth.WaitP99Times = t.waitGrowth()
 	r.LongestGapMs = millis(t.longestGap())
 	r.HealthyLeasesLost, r.StaleWritesRefused, r.TokensChanged = t.healthyLost, t.staleWrites, t.grantsAfter
 	if !t.partial { // the pool also counts the grants that no worker lived to hear of
@@ -287,6 +289,15 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	}
 	// Confirmations after the timed part do not count here, or an overloaded service would seem to keep up.
 	r.ConfirmedPerS = math.Round(float64(during) / t.Scenario.Duration.Seconds())
+}
+
+func (t *tally) waitGrowth() float64 {
+	var first, last record.Histogram
+	for i := range len(t.seconds) / 6 {
+		first.Merge(&t.seconds[i].waits)
+		last.Merge(&t.seconds[len(t.seconds)-1-i].waits)
+	}
+	return float64(last.Quantile(0.99)) / float64(max(first.Quantile(0.99), 1))
 }
 
 func waits(h *record.Histogram) report.Waits {

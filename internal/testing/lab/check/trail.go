@@ -30,7 +30,9 @@ const (
 // and just before it is deleted. Run or ReadBack then reads only the rest.
 //
 // Each host with servers follows its own. The first of them trims, and the others publish their marks for it.
+// If an age rule deletes the events, it only reads.
 type Trail struct {
+	Slice      Slice
 	violations violations
 	servers    map[string]*server // by door
 	// No trim, from any host, goes beyond checked. One from this host that was confirmed reached trimmed.
@@ -40,11 +42,11 @@ type Trail struct {
 	running sync.WaitGroup
 }
 
-// StartTrail uses the input's Scenario, Servers, TLS and Key, and trims through the given client, which it closes.
+// StartTrail uses the input's Scenario, Servers, Slice, TLS and Key, and trims through the given client, which it closes.
 // Hosts names all that have a trail, in the same order on each, and self is this one.
 func StartTrail(ctx context.Context, in Input, c *driftproof.Client, hosts []string, self string) *Trail {
-	shards, keep := in.Scenario.Fleet.Shards, in.Scenario.History.TrimAfter.Duration
-	t := &Trail{servers: map[string]*server{}, checked: make(marks, shards), trimmed: make(marks, shards)}
+	shards, keep := in.Scenario.Fleet.Shards, in.Scenario.CheckAge()
+	t := &Trail{Slice: in.Slice, servers: map[string]*server{}, checked: make(marks, shards), trimmed: make(marks, shards)}
 	ctx, t.stop = context.WithCancel(ctx)
 	src := source.New(in.Scenario)
 	for _, addr := range in.Servers {
@@ -55,6 +57,9 @@ func StartTrail(ctx context.Context, in Input, c *driftproof.Client, hosts []str
 		}
 	}
 	round := func() {
+		if in.Scenario.Expires() {
+			return
+		}
 		// After a failure, the next round tries again.
 		if t.mark(); self == hosts[0] {
 			_ = t.trim(ctx, c, hosts[1:])
@@ -80,7 +85,7 @@ func (s *server) trail(ctx context.Context, share int, keep time.Duration) {
 	for clock.Sleep(ctx, clock.System{}, keep/trimRounds) == nil {
 		err := s.feed(ctx, share, func(page *driftproof.FeedPage) { _ = clock.Sleep(ctx, clock.System{}, keep-page.Lag) })
 		if _, lost := errors.AsType[*driftproof.TrimmedError](err); lost {
-			s.violations.add("promise 1: %s lacks events that nobody trimmed: %v", s.server, err)
+			s.violations.add("promise 1: %s lacks events that nobody trimmed, or the lab reached them after their age limit: %v", s.server, err)
 			return
 		}
 	}

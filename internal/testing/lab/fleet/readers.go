@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ import (
 
 const (
 	readersPerConnection = 100
+	// A group has a consumer, with a connection of its own, for each share, up to this many.
+	mostConsumers = 32
 	// tailNoteGap is how often a tail records where it is, for comparison with the final stream.
 	tailNoteGap = 5 * time.Second
 
@@ -33,7 +36,13 @@ func RunReaders(ctx context.Context, cfg Config) error {
 	return runProcess(ctx, cfg, record.Readers, func(ctx context.Context, p *process) {
 		r := &readers{process: p}
 		for i, block := range p.Scenario.Readers {
-			r.start(ctx, block, rand.New(rand.NewPCG(p.Scenario.Seed, uint64(i))))
+			r.start(ctx, i, block)
+		}
+		if p.Scenario.History.TrimEvery.Duration > 0 {
+			r.spawn(ctx, driftproof.Config{Worker: "trimmer"}, r.trimSteadily)
+		}
+		if p.Scenario.History.EraseAt.Duration > 0 {
+			r.spawn(ctx, driftproof.Config{}, r.erase)
 		}
 		for _, addr := range p.Addrs[:min(len(p.Addrs), freshDoors)] {
 			r.spawn(ctx, driftproof.Config{Addrs: []string{addr}, NoDiscovery: true}, r.fresh)
@@ -52,7 +61,7 @@ func RunReaders(ctx context.Context, cfg Config) error {
 type readers struct {
 	*process
 	running sync.WaitGroup
-	tails   atomic.Int64 // that have not reached their streams' last events
+	tails   atomic.Int64 // streams whose last events a tail or a group has not reached, and an erasure under way
 
 	mu        sync.Mutex
 	durations [record.Metrics]record.Histogram
@@ -76,7 +85,15 @@ func (r *readers) spawn(ctx context.Context, cfg driftproof.Config, all ...reade
 	})
 }
 
-func (r *readers) start(ctx context.Context, block scenario.Reader, random *rand.Rand) {
+func (r *readers) start(ctx context.Context, number int, block scenario.Reader) {
+	if block.Kind == scenario.Group {
+		g := r.newGroup(fmt.Sprintf("group-%d", number), block.Count)
+		for range min(block.Count, mostConsumers) {
+			r.spawn(ctx, driftproof.Config{Lease: r.Scenario.Fleet.Lease.Duration, Worker: "consumer"}, g.consume)
+		}
+		return
+	}
+	random := rand.New(rand.NewPCG(r.Scenario.Seed, uint64(number)))
 	all, perConnection := make([]reader, block.Count), readersPerConnection
 	schedule := &schedule{block: block, source: r.source, random: random}
 	var streams []reading // a feed's shares never touch the same stream
@@ -146,6 +163,14 @@ func (r *readers) accept(at *reading, e driftproof.Event, scratch *[]byte) (due 
 	return 0, false
 }
 
+func (r *readers) shardOf(e driftproof.Event) (shard uint32, ok bool) {
+	if shard, ok = source.Index(e.Shard); !ok || shard >= r.source.Shards() {
+		r.record.Violation("promise 2: the feed delivered an event of %q, which is not in the pool", e.Shard)
+		return 0, false
+	}
+	return shard, true
+}
+
 // note records a reader's place. If began is not 0, the stream must have had no more by then.
 func (r *readers) note(at *reading, began record.Time) {
 	r.record.Note(record.Now(), record.Note{Read: &record.Read{Shard: at.Shard, Began: began, Last: at.N, Token: uint64(at.token)}})
@@ -158,7 +183,7 @@ func (r *readers) read(ctx context.Context, c *driftproof.Client, at *reading, f
 again:
 	for {
 		for e, err := range c.Read(ctx, source.Name(at.Shard), driftproof.ReadOptions{From: driftproof.Seq(at.N + 1), Follow: follow}) {
-			if trimmed, ok := errors.AsType[*driftproof.TrimmedError](err); ok && r.Scenario.History.TrimAfter.Duration > 0 {
+			if trimmed, ok := errors.AsType[*driftproof.TrimmedError](err); ok && r.Scenario.CheckAge() > 0 {
 				for at.N+1 < uint64(trimmed.First) && at.Due != source.Never {
 					r.source.Advance(&at.Stream)
 				}
@@ -258,9 +283,8 @@ func (r *readers) feed(ctx context.Context, c *driftproof.Client, share, shares 
 			var at *reading
 			now := record.Now()
 			for _, e := range page.Events {
-				shard, ok := source.Index(e.Shard)
-				if !ok || shard >= r.source.Shards() {
-					r.record.Violation("promise 2: the feed delivered an event of %q, which is not in the pool", e.Shard)
+				shard, ok := r.shardOf(e)
+				if !ok {
 					return
 				}
 				if at = &streams[shard]; at.N == 0 {

@@ -94,6 +94,8 @@ const (
 	TailLag
 	FeedLag
 	HistoryRead
+	GroupLag
+	Erasure
 	Metrics // how many there are
 )
 

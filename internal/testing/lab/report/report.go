@@ -33,9 +33,11 @@ type Report struct {
 	Takeover           Takeovers   `json:"takeover_ms"`
 	StaleWritesRefused int64       `json:"stale_writes_refused"`
 
-	TailLag     Waits `json:"tail_lag_ms"`
-	FeedLag     Waits `json:"feed_lag_ms"`
-	HistoryRead Waits `json:"history_read_ms"`
+	TailLag     Waits   `json:"tail_lag_ms"`
+	FeedLag     Waits   `json:"feed_lag_ms"`
+	HistoryRead Waits   `json:"history_read_ms"`
+	GroupLag    Waits   `json:"group_lag_ms"`
+	ErasureS    float64 `json:"erasure_s"`
 
 	Setup  Setup  `json:"setup"`
 	Server Server `json:"server"`
@@ -128,6 +130,7 @@ type Vitals struct {
 	Goroutines  float64 `json:"goroutines"`
 	OpenFiles   float64 `json:"open_files"`
 	ArchivedMiB float64 `json:"archived_mib"`
+	Runs        float64 `json:"runs"`
 }
 
 // Growth is the most that any of the Nodes gained.
@@ -136,6 +139,8 @@ type Growth struct {
 	RSSMiB     float64 `json:"rss_mib"`
 	Goroutines float64 `json:"goroutines"`
 	OpenFiles  float64 `json:"open_files"`
+	// WaitP99Times is the p99 wait in the last sixth of the timed part, divided by that in the first.
+	WaitP99Times float64 `json:"wait_p99_times"`
 }
 
 // Rebuild counts the wiped servers that caught up, and describes the slowest.

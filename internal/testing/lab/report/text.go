@@ -59,7 +59,11 @@ func (r *Report) summary() (rows [][2]string) {
 	waits("generator lag", r.GeneratorLag)
 	waits("tail lag", r.TailLag)
 	waits("feed lag", r.FeedLag)
+	waits("group lag", r.GroupLag)
 	waits("history read", r.HistoryRead)
+	if r.ErasureS > 0 {
+		add("erasure", "%s s", r.ErasureS)
+	}
 	add("stalls", "longest gap %s ms, %s elections", r.LongestGapMs, float64(r.Elections))
 	add("leases", "all held after %s s, %s granted later, %s healthy ones lost, %s stale writes refused",
 		r.AcquireAllS, float64(r.TokensChanged), float64(r.HealthyLeasesLost), float64(r.StaleWritesRefused))

@@ -98,7 +98,7 @@ func decode(data []byte, withLines bool) (*Scenario, error) {
 var shorthands = map[string]string{
 	"servers": "cluster", "gateways": "cluster", "storage_sets": "cluster",
 	"machines": "fleet", "workers": "fleet", "share_connection": "fleet", "shards": "fleet", "lease": "fleet",
-	"clock_offset": "fleet", "clock_drift": "fleet",
+	"clock_offset": "fleet", "clock_drift": "fleet", "partitions": "fleet",
 	"rate": "traffic", "zipf": "traffic", "hot": "traffic", "hot_moves_every": "traffic", "group": "traffic",
 	"payload": "traffic", "incompressible": "traffic", "preload": "traffic",
 }

@@ -49,13 +49,31 @@ func (c Cluster) StorageNodes() int { return c.StorageSets * c.NodesPerSet() }
 type Storage struct {
 	// TrimAfter, if set, is the age at which the lab checks events on every server, and then trims them.
 	TrimAfter Duration `toml:"trim_after,omitempty"`
-	// Retention, if set, is the age limit of a rule on all streams. It is longer than the run, so it must delete nothing.
+	// Retention, if set, is the age limit of a rule on all streams. See Scenario.Expires.
 	Retention Duration `toml:"retention,omitempty"`
+	// TrimEvery, if set, is the time between the trims of a stream outside the pool.
+	TrimEvery Duration `toml:"trim_every,omitempty"`
+	// EraseAt, if set, is when all that has been trimmed is erased.
+	EraseAt Duration `toml:"erase_at,omitempty"`
 	// ArchiveAfter, if set, is the age at which fully merged runs move to a folder that the servers share.
 	ArchiveAfter Duration `toml:"archive_after,omitempty"`
 	// WindowBytes and FanIn, if set, make runs small, so that a short scenario takes them through every stage.
 	WindowBytes int `toml:"window_bytes,omitempty"`
 	FanIn       int `toml:"fan_in,omitempty"`
+}
+
+// Expires reports whether the age rule may delete events before they are read back. It then covers only the pool.
+func (s *Scenario) Expires() bool {
+	age := s.History.Retention.Duration
+	return age > 0 && age < s.Warmup.Duration+s.Duration.Duration+10*time.Minute
+}
+
+// CheckAge returns the age at which events are read back, or 0 if none is deleted and that can wait for the end.
+func (s *Scenario) CheckAge() time.Duration {
+	if s.Expires() {
+		return s.History.Retention.Duration / 4
+	}
+	return s.History.TrimAfter.Duration
 }
 
 // Fleet is the workers' side.
@@ -67,6 +85,8 @@ type Fleet struct {
 	Lease           Duration `toml:"lease"`
 	ClockOffset     Duration `toml:"clock_offset"`
 	ClockDrift      float64  `toml:"clock_drift"`
+	// Partitions, if set, is the number of blocks. The workers then hold those, and not single shards.
+	Partitions int `toml:"partitions,omitempty"`
 }
 
 // Traffic is the load. Rates are in events a second, and Rate includes Hot.
@@ -111,6 +131,7 @@ const (
 	Tail    ReaderKind = "tail"
 	History ReaderKind = "history"
 	Feed    ReaderKind = "feed"
+	Group   ReaderKind = "group"
 )
 
 // Pick says how a reader chooses its stream.

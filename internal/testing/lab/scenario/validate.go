@@ -43,6 +43,9 @@ func (s *Scenario) validate() error {
 		within("traffic.payload.max", traffic.Payload.Max, traffic.Payload.P99, maxPayload),
 	}
 	errs = append(errs, s.validateHistory())
+	if n := fleet.Partitions; n < 0 || n > 0 && (fleet.Shards%n != 0 || fleet.ShareConnection) {
+		errs = append(errs, fmt.Errorf("fleet.partitions is %d: it must divide fleet.shards, and does not go with fleet.share_connection", n))
+	}
 	if size := s.Cluster.NodesPerSet(); size != 3 && size != 5 {
 		errs = append(errs, fmt.Errorf("cluster.set_size is %d: it must be 3 or 5", size))
 	}
@@ -79,24 +82,29 @@ func (s *Scenario) validateHistory() error {
 	h := &s.History
 	errs := []error{
 		within("history.trim_after", cmp.Or(h.TrimAfter.Duration, time.Second), time.Second, longest),
-		within("history.retention", cmp.Or(h.Retention.Duration, longest), s.Warmup.Duration+s.Duration.Duration+10*time.Minute, longest),
+		within("history.retention", cmp.Or(h.Retention.Duration, longest), 10*time.Second, longest),
+		within("history.trim_every", h.TrimEvery.Duration, 0, longest),
+		within("history.erase_at", h.EraseAt.Duration, 0, longest),
 		within("history.archive_after", h.ArchiveAfter.Duration, 0, longest),
 		within("history.window_bytes", cmp.Or(h.WindowBytes, 64<<20), 16<<10, 64<<20),
 		within("history.fan_in", cmp.Or(h.FanIn, 2), 2, 16),
 	}
-	if h.TrimAfter.Duration > 0 {
+	if h.TrimAfter.Duration > 0 && (s.Expires() || slices.ContainsFunc(s.Readers, func(r Reader) bool { return r.Kind == Group })) {
+		errs = append(errs, errors.New("history.trim_after does not go with a group, or with a history.retention that is less than ten minutes longer than the run"))
+	}
+	if s.CheckAge() > 0 {
 		if slices.ContainsFunc(s.Readers, func(r Reader) bool { return r.Kind == Feed }) {
-			errs = append(errs, errors.New("history.trim_after does not go with a feed reader: it follows each server's feed itself"))
+			errs = append(errs, errors.New("history.trim_after, or a retention that deletes events, does not go with a feed reader: the lab follows each server's feed itself"))
 		}
 		if slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Do == AddServer || f.Do == RemoveServer || f.Do == ReplaceServer }) {
-			errs = append(errs, errors.New("history.trim_after does not go with a fault that changes the members"))
+			errs = append(errs, errors.New("history.trim_after, or a retention that deletes events, does not go with a fault that changes the members"))
 		}
 	}
 	return errors.Join(errs...)
 }
 
 func (s *Scenario) validateReader(r Reader) error {
-	kinds, picks := []ReaderKind{Tail, History, Feed}, []Pick{PickTraffic, PickEven, PickHot}
+	kinds, picks := []ReaderKind{Tail, History, Feed, Group}, []Pick{PickTraffic, PickEven, PickHot}
 	switch {
 	case !slices.Contains(kinds, r.Kind):
 		return unknown("kind", r.Kind, kinds)
@@ -108,6 +116,8 @@ func (s *Scenario) validateReader(r Reader) error {
 		return errors.Join(within("rate", r.Rate, 0.001, maxRate), within("count", r.Count, 1, 1_000_000))
 	case r.Rate != 0:
 		return fmt.Errorf("the key rate does not go with kind = %q", r.Kind)
+	case r.Kind == Group:
+		return within("count", r.Count, 1, 1024)
 	}
 	return within("count", r.Count, 1, 1_000_000)
 }
@@ -118,6 +128,8 @@ func (s *Scenario) validateTarget(t Target) error {
 		return fmt.Errorf("the target %q is more than fleet.machines", t)
 	case t.Kind == Shards && t.Count(s.Fleet.Shards) > s.Fleet.Shards:
 		return fmt.Errorf("the target %q is more than fleet.shards", t)
+	case t.Kind == Shards && s.Fleet.Partitions > 0:
+		return fmt.Errorf("the target %q does not go with fleet.partitions", t)
 	case t.Kind == HotOwner && len(s.Traffic.Hot) == 0:
 		return fmt.Errorf("the target %q needs an entry in traffic.hot", t)
 	case t.Kind == Gateways && t.Count(s.Gateways()) > s.Gateways():
