@@ -205,6 +205,8 @@ type Request struct {
 	Caller uint64 `protobuf:"varint,90,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Asks for a smaller page of a read or the feed than the usual one.
 	PageBytes uint32 `protobuf:"varint,91,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
+	// Asks for the events of a page of the feed in Response.packed, and not in its streams.
+	Packed bool `protobuf:"varint,92,opt,name=packed,proto3" json:"packed,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_OpenSession
@@ -333,6 +335,13 @@ func (x *Request) GetPageBytes() uint32 {
 		return x.PageBytes
 	}
 	return 0
+}
+
+func (x *Request) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -1035,7 +1044,8 @@ type Response struct {
 	//	*Response_Compared
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// A door adds this to its answer to an open or a renewal, if the client lacks the latest.
-	Pass          *Pass `protobuf:"bytes,70,opt,name=pass,proto3" json:"pass,omitempty"`
+	Pass          *Pass         `protobuf:"bytes,70,opt,name=pass,proto3" json:"pass,omitempty"`
+	Packed        *PackedEvents `protobuf:"bytes,92,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1265,13 @@ func (x *Response) GetPass() *Pass {
 	return nil
 }
 
+func (x *Response) GetPacked() *PackedEvents {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1373,6 +1390,59 @@ func (*Response_Erasure) isResponse_Body() {}
 
 func (*Response_Compared) isResponse_Body() {}
 
+// PackedEvents are the events of a page of the feed, compressed. wire/packed.go has the layout.
+type PackedEvents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Heads         []byte                 `protobuf:"bytes,1,opt,name=heads,proto3" json:"heads,omitempty"`
+	Payloads      [][]byte               `protobuf:"bytes,2,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedEvents) Reset() {
+	*x = PackedEvents{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedEvents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedEvents) ProtoMessage() {}
+
+func (x *PackedEvents) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedEvents.ProtoReflect.Descriptor instead.
+func (*PackedEvents) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PackedEvents) GetHeads() []byte {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+func (x *PackedEvents) GetPayloads() [][]byte {
+	if x != nil {
+		return x.Payloads
+	}
+	return nil
+}
+
 // Pass lets a client send renewals to any door as datagrams, with no handshake. See internal/datagram.
 type Pass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1385,7 +1455,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1467,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1480,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{4}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pass) GetTicket() []byte {
@@ -1437,7 +1507,7 @@ type Commands struct {
 
 func (x *Commands) Reset() {
 	*x = Commands{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1519,7 @@ func (x *Commands) String() string {
 func (*Commands) ProtoMessage() {}
 
 func (x *Commands) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1532,7 @@ func (x *Commands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commands.ProtoReflect.Descriptor instead.
 func (*Commands) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Commands) GetRequests() []*Request {
@@ -1482,7 +1552,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1564,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1577,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -1527,7 +1597,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1609,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1622,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuthenticateRequest) GetHash() []byte {
@@ -1575,7 +1645,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1657,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1670,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyVerdict) GetIndex() uint64 {
@@ -1630,7 +1700,7 @@ type TrimMany struct {
 
 func (x *TrimMany) Reset() {
 	*x = TrimMany{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1712,7 @@ func (x *TrimMany) String() string {
 func (*TrimMany) ProtoMessage() {}
 
 func (x *TrimMany) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1725,7 @@ func (x *TrimMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimMany.ProtoReflect.Descriptor instead.
 func (*TrimMany) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrimMany) GetShardIds() []uint32 {
@@ -1690,7 +1760,7 @@ type MemberTurn struct {
 
 func (x *MemberTurn) Reset() {
 	*x = MemberTurn{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1772,7 @@ func (x *MemberTurn) String() string {
 func (*MemberTurn) ProtoMessage() {}
 
 func (x *MemberTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1785,7 @@ func (x *MemberTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
 func (*MemberTurn) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemberTurn) GetOver() bool {
@@ -1735,7 +1805,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1817,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1830,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -1784,7 +1854,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1866,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1879,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -1846,7 +1916,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1928,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1941,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -1907,7 +1977,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1989,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2002,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -1967,7 +2037,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2049,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2062,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -2011,7 +2081,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2093,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2106,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -2050,7 +2120,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2132,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2145,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -2113,7 +2183,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2195,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2208,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -2211,7 +2281,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2293,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2306,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -2280,7 +2350,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2362,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2375,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -2333,7 +2403,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2415,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2428,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -2401,7 +2471,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2483,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2496,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -2542,7 +2612,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2624,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2637,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2603,7 +2673,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2685,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2698,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -2661,7 +2731,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
-	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\x84\x17\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\x9c\x17\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2671,7 +2741,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"byDatagram\x12\x16\n" +
 	"\x06caller\x18Z \x01(\x04R\x06caller\x12\x1d\n" +
 	"\n" +
-	"page_bytes\x18[ \x01(\rR\tpageBytes\x12F\n" +
+	"page_bytes\x18[ \x01(\rR\tpageBytes\x12\x16\n" +
+	"\x06packed\x18\\ \x01(\bR\x06packed\x12F\n" +
 	"\fopen_session\x18\x03 \x01(\v2!.driftproof.v1.OpenSessionRequestH\x00R\vopenSession\x123\n" +
 	"\x05renew\x18\x04 \x01(\v2\x1b.driftproof.v1.RenewRequestH\x00R\x05renew\x12I\n" +
 	"\rclose_session\x18\x05 \x01(\v2\".driftproof.v1.CloseSessionRequestH\x00R\fcloseSession\x129\n" +
@@ -2727,7 +2798,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
 	"checkAdmin\x12?\n" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompareB\x06\n" +
-	"\x04body\"\xb7\b\n" +
+	"\x04body\"\xf2\b\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -2749,8 +2820,12 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x03set\x18n \x01(\v2\x19.driftproof.v1.StorageSetH\x00R\x03set\x123\n" +
 	"\aerasure\x18\x82\x01 \x01(\v2\x16.driftproof.v1.ErasureH\x00R\aerasure\x12\x1c\n" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12-\n" +
-	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04passB\x06\n" +
-	"\x04body\"0\n" +
+	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x129\n" +
+	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packedB\x06\n" +
+	"\x04body\"@\n" +
+	"\fPackedEvents\x12\x14\n" +
+	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
+	"\bpayloads\x18\x02 \x03(\fR\bpayloads\"0\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"D\n" +
@@ -2851,166 +2926,168 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
 	(*Request)(nil),               // 2: driftproof.internal.Request
 	(*Response)(nil),              // 3: driftproof.internal.Response
-	(*Pass)(nil),                  // 4: driftproof.internal.Pass
-	(*Commands)(nil),              // 5: driftproof.internal.Commands
-	(*Responses)(nil),             // 6: driftproof.internal.Responses
-	(*AuthenticateRequest)(nil),   // 7: driftproof.internal.AuthenticateRequest
-	(*KeyVerdict)(nil),            // 8: driftproof.internal.KeyVerdict
-	(*TrimMany)(nil),              // 9: driftproof.internal.TrimMany
-	(*MemberTurn)(nil),            // 10: driftproof.internal.MemberTurn
-	(*IncarnationRequest)(nil),    // 11: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                // 12: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),           // 13: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 14: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 15: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 16: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 17: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 18: driftproof.internal.Digest
-	(*CopyDigest)(nil),            // 19: driftproof.internal.CopyDigest
-	(*Genesis)(nil),               // 20: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 21: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 22: driftproof.internal.Topology
-	(*Membership)(nil),            // 23: driftproof.internal.Membership
-	(*Memberships)(nil),           // 24: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 25: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 26: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 27: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 28: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 29: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 30: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 31: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 32: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),   // 33: driftproof.v1.SetPoolStateRequest
-	(*SeekRequest)(nil),           // 34: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),           // 35: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),           // 36: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 37: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 38: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 39: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 40: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 41: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),          // 42: driftproof.v1.EraseRequest
-	(*SetSteps)(nil),              // 43: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 44: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 45: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 46: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 47: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 48: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 49: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 50: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 51: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 52: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 53: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 54: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 55: driftproof.v1.ChangeSetsRequest
-	(*GetErasureRequest)(nil),     // 56: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 57: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 58: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 59: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 60: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 61: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 62: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 63: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 64: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 65: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 66: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 67: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 68: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 69: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 70: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 71: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 72: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 73: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 74: driftproof.v1.Erasure
-	(*Member)(nil),                // 75: driftproof.v1.Member
-	(*Layout)(nil),                // 76: driftproof.internal.Layout
+	(*PackedEvents)(nil),          // 4: driftproof.internal.PackedEvents
+	(*Pass)(nil),                  // 5: driftproof.internal.Pass
+	(*Commands)(nil),              // 6: driftproof.internal.Commands
+	(*Responses)(nil),             // 7: driftproof.internal.Responses
+	(*AuthenticateRequest)(nil),   // 8: driftproof.internal.AuthenticateRequest
+	(*KeyVerdict)(nil),            // 9: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),              // 10: driftproof.internal.TrimMany
+	(*MemberTurn)(nil),            // 11: driftproof.internal.MemberTurn
+	(*IncarnationRequest)(nil),    // 12: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                // 13: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),           // 14: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),         // 15: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),            // 16: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),         // 17: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 18: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 19: driftproof.internal.Digest
+	(*CopyDigest)(nil),            // 20: driftproof.internal.CopyDigest
+	(*Genesis)(nil),               // 21: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 22: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 23: driftproof.internal.Topology
+	(*Membership)(nil),            // 24: driftproof.internal.Membership
+	(*Memberships)(nil),           // 25: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 26: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 27: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 28: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 29: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 30: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 31: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 32: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 33: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),   // 34: driftproof.v1.SetPoolStateRequest
+	(*SeekRequest)(nil),           // 35: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),           // 36: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),           // 37: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 38: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 39: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 40: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 41: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 42: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),          // 43: driftproof.v1.EraseRequest
+	(*SetSteps)(nil),              // 44: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 45: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 46: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 47: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 48: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 49: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 50: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 51: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 52: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 53: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 54: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 55: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 56: driftproof.v1.ChangeSetsRequest
+	(*GetErasureRequest)(nil),     // 57: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 58: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 59: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 60: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 61: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 62: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 63: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 64: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 65: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 66: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 67: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 68: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 69: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 70: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 71: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 72: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 73: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 74: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 75: driftproof.v1.Erasure
+	(*Member)(nil),                // 76: driftproof.v1.Member
+	(*Layout)(nil),                // 77: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	25, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	26, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	27, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	28, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	29, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	30, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	31, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	32, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	33, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	34, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	35, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	36, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	37, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	38, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	39, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	15, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	16, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	40, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	41, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	42, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	9,  // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	14, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	10, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	43, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	44, // 24: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	45, // 25: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	46, // 26: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	47, // 27: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	48, // 28: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	49, // 29: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	50, // 30: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	51, // 31: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	52, // 32: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	53, // 33: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	54, // 34: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	55, // 35: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	56, // 36: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	17, // 37: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	57, // 38: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	11, // 39: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	7,  // 40: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	53, // 41: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	58, // 42: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	59, // 43: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	60, // 44: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	61, // 45: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	62, // 46: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	63, // 47: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	64, // 48: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	65, // 49: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	66, // 50: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	67, // 51: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	68, // 52: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	38, // 53: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	69, // 54: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	70, // 55: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	18, // 56: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	71, // 57: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	72, // 58: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	8,  // 59: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	73, // 60: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	74, // 61: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	4,  // 62: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	2,  // 63: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 64: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	60, // 65: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	13, // 66: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	19, // 67: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	18, // 68: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	38, // 69: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	75, // 70: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	76, // 71: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	75, // 72: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	23, // 73: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	26, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	27, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	28, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	29, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	30, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	31, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	32, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	33, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	34, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	35, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	36, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	37, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	38, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	39, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	40, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	16, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	17, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	41, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	42, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	43, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	10, // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	15, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	11, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	44, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	45, // 24: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	46, // 25: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	47, // 26: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	48, // 27: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	49, // 28: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	50, // 29: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	51, // 30: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	52, // 31: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	53, // 32: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	54, // 33: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	55, // 34: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	56, // 35: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	57, // 36: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	18, // 37: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	58, // 38: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	12, // 39: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	8,  // 40: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	54, // 41: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	59, // 42: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	60, // 43: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	61, // 44: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	62, // 45: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	63, // 46: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	64, // 47: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	65, // 48: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	66, // 49: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	67, // 50: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	68, // 51: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	69, // 52: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	39, // 53: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	70, // 54: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	71, // 55: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	19, // 56: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	72, // 57: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	73, // 58: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	9,  // 59: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	74, // 60: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	75, // 61: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	5,  // 62: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	4,  // 63: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	2,  // 64: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 65: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	61, // 66: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	14, // 67: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	20, // 68: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	19, // 69: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	39, // 70: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	76, // 71: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	77, // 72: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	76, // 73: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	24, // 74: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3087,14 +3164,14 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Erasure)(nil),
 		(*Response_Compared)(nil),
 	}
-	file_driftproof_internal_protocol_proto_msgTypes[9].OneofWrappers = []any{}
+	file_driftproof_internal_protocol_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

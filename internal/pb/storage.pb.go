@@ -1060,6 +1060,7 @@ type HistoryCall struct {
 	Ranged    bool       `protobuf:"varint,14,opt,name=ranged,proto3" json:"ranged,omitempty"`
 	Ranges    []uint32   `protobuf:"varint,15,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	Bytes     uint32     `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	NameBytes uint32     `protobuf:"varint,52,opt,name=name_bytes,json=nameBytes,proto3" json:"name_bytes,omitempty"`
 	// Of retention, in nanoseconds.
 	Now      int64    `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
 	Archived []string `protobuf:"bytes,20,rep,name=archived,proto3" json:"archived,omitempty"`
@@ -1228,6 +1229,13 @@ func (x *HistoryCall) GetBytes() uint32 {
 	return 0
 }
 
+func (x *HistoryCall) GetNameBytes() uint32 {
+	if x != nil {
+		return x.NameBytes
+	}
+	return 0
+}
+
 func (x *HistoryCall) GetNow() int64 {
 	if x != nil {
 		return x.Now
@@ -1367,7 +1375,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xea\x04\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\x89\x05\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1389,7 +1397,9 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"wide_count\x183 \x01(\rR\twideCount\x12\x16\n" +
 	"\x06ranged\x18\x0e \x01(\bR\x06ranged\x12\x16\n" +
 	"\x06ranges\x18\x0f \x03(\rR\x06ranges\x12\x14\n" +
-	"\x05bytes\x18\x10 \x01(\rR\x05bytes\x12\x10\n" +
+	"\x05bytes\x18\x10 \x01(\rR\x05bytes\x12\x1d\n" +
+	"\n" +
+	"name_bytes\x184 \x01(\rR\tnameBytes\x12\x10\n" +
 	"\x03now\x18\x11 \x01(\x03R\x03now\x12\x1a\n" +
 	"\barchived\x18\x14 \x03(\tR\barchived\x12\x14\n" +
 	"\x05erase\x18( \x01(\x04R\x05erase\x12\x10\n" +
