@@ -87,6 +87,7 @@ whose design has been replaced since, in that change or another.
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |
 | [delay-creates-no-work](delay-creates-no-work.md) | One measured delay and one gate in the client, and a leader that withstands late renewals | |
 | [credit](credit.md) | Credit for each storage set, in place of refusals and parking | |
+| [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [slow-doors](slow-doors.md) | Who decides that a door is slow, and how its clients leave | |
 | [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |
 | **Speed** | | |

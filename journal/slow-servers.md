@@ -1,0 +1,61 @@
+# Slow servers and storage nodes
+
+## Problem
+
+A leader handed over only when a write had hung for 300 ms. One whose network added 10 ms each way raised the p99 from 14 to 122 ms, and one whose
+syncs took 50 ms raised it to 250, for as long as the fault lasted. A leader whose host took half of its cores made the median eight times slower.
+
+## Who judges
+
+| Option | Why, or why not |
+| --- | --- |
+| The leader, by its own commit time | It cannot tell a slow network of its own from a slow one everywhere. That takes the time between two followers |
+| Each server reports its times, and the leader compares them | A frozen or slow clock would make its server look the quickest |
+| Each server reads the kernel's figures for CPU and disk | Blind to the network, different on each system, and not testable in made-up time |
+| **Each server compares its peers, on its own clock** | **Built.** A clock's rate cancels out. It also finds slow followers, and one bad link convinces only one judge |
+
+A probe is answered once the peer has synced and applied what it had, and the answer queues behind the entries that it sends. So one number covers disk, CPU,
+delay, loss and a full link. There is one probe under way for each peer, at most every 50 ms and every 8 entries, so delay adds none and an idle cluster sends almost none.
+A peer is slow after five periods of 400 ms in which it took over three times as long as the others, and 3 ms more. Most of the other voters must say so.
+
+A storage node has no probes. The leader polls it ten times a second anyway, adds the time of its latest write, and applies [the rule for doors](slow-doors.md).
+
+A slow node does not make the cluster degraded. A third server in a distant zone is slow for good, and every wait for a healthy cluster would fail.
+
+## Handovers must not feed on themselves
+
+A leader has more work than a follower, so in an overload each leader in turn is the slowest server. Three rules stop that:
+
+- Nobody hands over to a server whose apply is busy for over half of the time.
+- A successor that is never quick for 3 s concludes that the load is the cause, and stays for ten minutes. In made-up time, a steady overload causes one handover.
+- The rest between such handovers doubles from 4 s. Twelve waves of overload in two minutes cause at most four.
+
+**That was not enough.** With 40,000 processes on five equal VMs, at 486,000 events/s, there were three handovers for slowness and one failed attempt in 125 s: one 2 s after the load began,
+and the rest while the servers held the gateways' clients. Sending every event to four followers makes a leader about three times later than its peers even in the calm.
+So each judge now learns a leader's usual extra time, and allows three times that. While the log grows twice as fast as usual it blames nobody, since a fault adds no load.
+
+## Answering ahead of the leader's disk
+
+Raft commits once a majority has synced, with or without the leader. But our leader applied only what it had synced itself. It now applies up to 32 MiB ahead.
+
+| What needs the leader's own sync | Options | Chosen |
+| --- | --- | --- |
+| Its storage node reads events from the log | Serve them from memory, and keep them out of every report of what is synced | Tell the node of an entry only once it is synced. Storage did not change at all |
+| A snapshot must not be past the log's end | | It waits |
+
+The model of unsure servers had assumed that a leader syncs at once. With `LATE_SYNC` it syncs at any later time or never. That is safe with three servers
+(23 million states) and with five and two wipes (10 million). A leader that counts itself before its sync loses a commit within 21 steps.
+
+## One machine
+
+`slow-nodes` at 3,000 events/s on three busy cores, where the calm p99 was about 17 ms. One run each.
+
+| p99 of each second of the fault, ms | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| The leader's network, with the handover | 128 | 130 | 31 | 31 | 18 |
+| The leader's disk, with the handover | 260 | 335 | 325 | 20 | 26 |
+| The leader's disk, also answering ahead | 22 | 20 | 20 | 24 | 19 |
+
+## Also found
+
+A leader that was back within 2 s of a power cut counted as one that had been replaced needlessly, which doubled the silence that followers tolerated. A new incarnation no longer counts.
