@@ -46,11 +46,9 @@ type Config struct {
 	NeedsKeys bool
 	// OnlyHTTP is set in a storage node, whose door only checks the keys of those who ask for its metrics.
 	OnlyHTTP bool
-	// RidingBytes, which only tests set, takes the place of ridingBytes.
-	RidingBytes int
-	Clock       clock.Clock
-	Faults      *fault.Injector
-	Logger      *slog.Logger
+	Clock    clock.Clock
+	Faults   *fault.Injector
+	Logger   *slog.Logger
 }
 
 // Voter is what a door needs of the server whose process it shares.

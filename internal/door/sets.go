@@ -67,6 +67,9 @@ func (s *storageSets) onTopology(t *pb.Topology) {
 			next.lanes = append(next.lanes, s.newLane(wire.SetID(id)))
 		}
 		for _, m := range sets.Nodes(set) {
+			if sets.Find(sets.Nodes(t.GetLayout().GetSets()[0]), m.GetId()) != nil {
+				continue // a server stores only what comes in the log
+			}
 			if known := old.nodes[m.GetId()]; known != nil && known.addr == m.GetPeerAddr() {
 				next.nodes[m.GetId()] = known
 			} else if next.nodes[m.GetId()] == nil {

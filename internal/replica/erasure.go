@@ -24,8 +24,8 @@ func (r *Replica) erasure() *pb.ErasureState {
 	return r.machine.Erasure()
 }
 
-// eraseLogs removes the bundles that rode with their heads, after each erasure. A snapshot has
-// them until they are sealed, so the log must go back to no snapshot from before that.
+// eraseLogs removes set 0's bundles from the Raft log, after each erasure. A snapshot of an earlier
+// release has them until they are sealed, so the log must go back to no snapshot from before that.
 func (r *Replica) eraseLogs() {
 	ended, failing := disk.ReadNumber(r.cfg.FS, logErasedFile), false
 	r.storage.NoteLogErased(ended)

@@ -29,7 +29,10 @@ type historyCluster struct {
 	layout  *local.Cluster
 	options storage.Options
 	clock   *steppedClock
-	running map[*local.Node]*server.Server
+	running map[*local.Node]interface{ Stop() error }
+	// holders are the nodes that take the events, and setDir is where in their folders they keep them.
+	holders []*local.Node
+	setDir  string
 	client  *driftproof.Client
 	leases  []*driftproof.Lease
 }
@@ -53,7 +56,7 @@ func scan(shard string, seq driftproof.Seq) []byte {
 func startHistoryCluster(t *testing.T, bucket archive.Bucket) *historyCluster {
 	t.Parallel()
 	c := &historyCluster{t: t, options: storage.Options{FanIn: 3, Bucket: bucket, ScrubPause: time.Hour},
-		clock: new(steppedClock), running: map[*local.Node]*server.Server{}}
+		clock: new(steppedClock), running: map[*local.Node]interface{ Stop() error }{}}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
 	var err error
@@ -69,6 +72,7 @@ func startHistoryCluster(t *testing.T, bucket archive.Bucket) *historyCluster {
 	for _, n := range c.layout.Servers {
 		c.start(n)
 	}
+	c.holders = c.layout.Servers
 	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs(), Lease: time.Minute})
 	for i := range historyStreams {
 		lease, err := c.client.Acquire(c.ctx, streamName(i))
@@ -95,13 +99,33 @@ func (c *historyCluster) until(what string, reached func() bool) {
 }
 
 func (c *historyCluster) start(n *local.Node) {
-	node := server.Node{Cluster: c.layout.ID, Clock: c.clock, RidingBytes: 2 << 10, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)}
+	node := server.Node{Cluster: c.layout.ID, Clock: c.clock, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)}
 	for _, s := range c.layout.Servers {
 		node.Members = append(node.Members, s.Member())
+	}
+	if n.ID >= local.FirstStorageID {
+		s, err := server.StartStorage(server.StorageConfig{Node: node, ID: n.ID, PeerAddr: n.Peer, Dir: n.Dir, Storage: c.options})
+		c.check(err)
+		c.running[n] = s
+		return
 	}
 	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: c.options, Limits: replica.Limits{WindowBytes: 32 << 10}})
 	c.check(err)
 	c.running[n] = s
+}
+
+// useStorageNodes has a set of three storage nodes take all later events.
+func (c *historyCluster) useStorageNodes() {
+	var members []driftproof.StorageNode
+	for range 3 {
+		n, err := c.layout.AddStorage()
+		c.check(err)
+		c.start(n)
+		members = append(members, driftproof.StorageNode{ID: n.ID, PeerAddr: n.Peer})
+	}
+	_, err := c.client.Admin().AddSet(c.ctx, members...)
+	c.check(errors.Join(err, c.client.Admin().DrainSet(c.ctx, 0)))
+	c.holders, c.setDir = c.layout.Storage, "sets/1"
 }
 
 func (c *historyCluster) stop(n *local.Node) {
@@ -143,7 +167,7 @@ func (c *historyCluster) first(i int) driftproof.Seq {
 
 // files lists those of a server's runs that match.
 func (c *historyCluster) files(n *local.Node, pattern string) (names []string) {
-	names, err := filepath.Glob(filepath.Join(n.Dir, "runs", pattern))
+	names, err := filepath.Glob(filepath.Join(n.Dir, c.setDir, "runs", pattern))
 	c.check(err)
 	return names
 }
@@ -190,7 +214,7 @@ func (c *historyCluster) verify() driftproof.Verification {
 
 func (c *historyCluster) wantAgreement() {
 	c.t.Helper()
-	if v := c.verify(); len(v.Problems) > 0 || len(v.Servers) != 3 {
+	if v := c.verify(); len(v.Problems) > 0 || len(v.Servers) != 3 || len(v.StorageNodes) != len(c.layout.Storage) {
 		c.t.Fatalf("verifying gave %+v", v)
 	}
 }
@@ -200,6 +224,11 @@ func (c *historyCluster) sealedEvents() (most uint64) {
 	c.check(err)
 	for _, m := range status.Members {
 		most = max(most, m.SealedEvents)
+	}
+	for _, set := range status.Sets {
+		for _, n := range set.Nodes {
+			most = max(most, n.SealedEvents)
+		}
 	}
 	return most
 }

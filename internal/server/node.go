@@ -41,8 +41,6 @@ type Node struct {
 	Logger *slog.Logger
 	// Sockets is TCP by default.
 	Sockets socket.Network
-	// RidingBytes is as in door.Config.
-	RidingBytes int
 }
 
 var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
@@ -137,7 +135,7 @@ func (n *Node) doorConfig(network *transport.Network, clients net.Listener) door
 		config = n.TLS.DoorTLS()
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}
-	return door.Config{Cluster: n.Cluster, Seeds: n.Members, Net: network, RidingBytes: n.RidingBytes,
+	return door.Config{Cluster: n.Cluster, Seeds: n.Members, Net: network,
 		NeedsKeys: !n.Insecure && !clients.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		TLS:       config, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger}
 }

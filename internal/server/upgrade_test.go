@@ -129,7 +129,7 @@ func (c *oldCluster) members() (members []*pb.Member) {
 }
 
 func (c *oldCluster) startAll() (failure error) {
-	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets, RidingBytes: 1}
+	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets}
 	for i := range c.Doors {
 		node.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", i+1)
 		s, err := server.Start(server.Config{Node: node, ID: uint64(i + 1), FS: c.disks[i], Witness: c.witnesses[i],

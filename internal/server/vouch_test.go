@@ -64,7 +64,7 @@ func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[strin
 		c.check(err)
 		position = page.Position
 	}
-	// Bundles of this size do not ride, and these do not fill a window.
+	// These bundles do not fill a window.
 	ends, saved := map[string]driftproof.Seq{}, c.t.TempDir()
 	for _, l := range c.leases[:2] {
 		var batch [][]byte
@@ -94,7 +94,7 @@ func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[strin
 		_, err := lost.Append(nil, make([]byte, 16<<10))
 		c.check(err)
 	}
-	for _, n := range c.layout.Servers {
+	for _, n := range c.holders {
 		c.until("the events are in merged runs", func() bool { return len(c.files(n, "*-L2-*")) > 0 })
 	}
 	for shard, end := range ends {
@@ -105,8 +105,12 @@ func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[strin
 	c.check(err)
 	c.until("the space is freed", func() bool { return c.sealedEvents() == 0 })
 	c.check(c.client.Close())
-	for _, n := range c.layout.Servers {
+	for n := range c.running {
 		c.stop(n)
+	}
+	for _, n := range c.layout.Storage {
+		c.check(os.RemoveAll(filepath.Join(n.Dir, c.setDir, "bundles")))
+		c.start(n)
 	}
 	for _, n := range c.layout.Servers {
 		for _, dir := range []string{n.WitnessDir, filepath.Join(n.Dir, "log"), filepath.Join(n.Dir, "bundles")} {
@@ -122,9 +126,18 @@ func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[strin
 // The log says that the events exist, and no disk has them. The set must neither skip them nor stop for good.
 func TestEventsThatOnlyLostEntriesTrimmedCanBeGivenUp(t *testing.T) {
 	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
 	position, ends := c.loseTrims(false)
 	c.acceptLoss(ends)
 	c.wantMissed(position, ends)
+}
+
+// On the servers' own set, a log that has the verdicts has their events too, so nothing is lost.
+func TestEventsThatOnlyLostEntriesTrimmedComeBackFromTheLog(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	position, _ := c.loseTrims(false)
+	c.acceptLoss(nil)
+	c.wantMissed(position, nil)
 }
 
 // No bundle or run is missing then, and yet the streams have holes.

@@ -66,12 +66,11 @@ func TestAPipelineSubmitsInOrderAndStoresAgainWhatMayBeLost(t *testing.T) {
 		return wire.BundleName{Window: window, Door: 9, Count: count}
 	}
 
-	p.Add("a", false)
+	p.Add("a")
 	want()
 	p.SetView(Window{Number: 1}, Quorum{Members: members(1, 2, 3)})
 	want("a/1.1>1", "a/1.1>2", "a/1.1>3")
-	p.Add("b", false)
-	p.Add("c", true)
+	p.Add("b")
 	want("b/1.2>1", "b/1.2>2", "b/1.2>3")
 	p.Receive(name(1, 2), receipt(1, 10))
 	p.Receive(name(1, 2), receipt(2, 20))
@@ -88,7 +87,7 @@ func TestAPipelineSubmitsInOrderAndStoresAgainWhatMayBeLost(t *testing.T) {
 	p.Receive(name(1, 1), receipt(2, 21))
 	want("submit a/2")
 	p.Receive(name(1, 2), receipt(2, 21))
-	want("submit b/3", "submit c/0")
+	want("submit b/3")
 }
 
 // Its events may have been stored through another door since, and trimmed, and erased.
@@ -96,7 +95,7 @@ func TestABundleThatIsTooOldIsNeverStoredAgain(t *testing.T) {
 	o := new(outlet)
 	p := NewPipeline[string](9, o)
 	p.SetView(Window{Number: 1}, Quorum{Members: members(1, 2, 3)})
-	p.Add("a", false)
+	p.Add("a")
 	o.did = nil
 	p.SetView(Window{Number: 3}, Quorum{Members: members(1, 2, 4)})
 	p.Connected(1)

@@ -148,8 +148,7 @@ func (c *cluster) noteFiles() {
 // start is all that the simulation knows of a node's insides: thresholds so small that one run reaches them all.
 func (n *node) start(p *process, data, witness mount) (stop func() error, failed func() error, _ error) {
 	w, s := n.c.w, n.c.w.setup
-	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host, n.tempt),
-		RidingBytes: s.RidingBytes}
+	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host, n.tempt)}
 	if n.id == 0 {
 		g, err := server.StartGateway(server.GatewayConfig{Node: common})
 		return g.Stop, nil, err

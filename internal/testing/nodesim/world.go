@@ -40,10 +40,10 @@ type setup struct {
 	// Sheltered keeps faults to storage nodes, so that no lease may be lost: promise 8.
 	Sheltered bool
 
-	WindowBytes, RidingBytes, FanIn, Cores int
-	SnapshotBytes, SegmentBytes            int64
-	ApplyBytes                             uint64
-	Archive                                bool
+	WindowBytes, FanIn, Cores   int
+	SnapshotBytes, SegmentBytes int64
+	ApplyBytes                  uint64
+	Archive                     bool
 
 	Lease, AppendGap time.Duration
 	// LargeBytes is how much the run may append in large events.
@@ -85,7 +85,7 @@ func newSetup(d dice) setup {
 		Lease: pick(d, time.Second, 2*time.Second, 4*time.Second), AppendGap: pick(d, 100*ms, 400*ms), LargeBytes: pick(d, 0, 0, 0, 0, 1<<20, 5<<20),
 		Reshapes: d.chance(0.4), Deletes: d.chance(0.6), Keys: d.chance(0.5), Restoring: d.chance(0.25),
 	}
-	s.RidingBytes, s.SegmentBytes, s.ChangesSets = pick(d, 1, 256, 256, 8<<10), pick[int64](d, 8<<10, 64<<10), d.chance(0.5)
+	s.SegmentBytes, s.ChangesSets = pick[int64](d, 8<<10, 64<<10), d.chance(0.5)
 	for range pick(d, 0, 0, 1, 1, 1, 2) {
 		s.Sets = append(s.Sets, d.setSize())
 	}
