@@ -89,7 +89,8 @@ func (s *set) demand() uint64 {
 // erasing reports whether the latest erasure has yet to end on this disk. It needs s.mu.
 func (s *set) erasing() bool {
 	index := s.state.GetErasure().GetIndex()
-	return index != 0 && index != s.erasure.ended.Load()
+	inRaftLog := s.id == 0 && s.cfg.RaftLog != nil && index != s.node.logErased.Load() // a held window keeps that log from being cut
+	return index != 0 && (index != s.erasure.ended.Load() || inRaftLog)
 }
 
 // noteDropped takes the planner's word on the bundles that are no longer needed. It needs s.mu.
