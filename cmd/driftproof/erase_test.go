@@ -78,7 +78,7 @@ func (v *vault) launch(n *local.Node) {
 	v.check(n.Start(v.Context()))
 }
 
-// keptEvent is large enough for the bundle log every other time, and else rides in the Raft log.
+// keptEvent is large every other time.
 func keptEvent(shard string, seq driftproof.Seq) []byte {
 	event := fmt.Append(nil, shard, " #", seq)
 	for i := uint64(0); i < uint64(seq%2)*1500; i++ {
