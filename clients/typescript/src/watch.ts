@@ -6,7 +6,8 @@ import { Condition, jitter, onAbort, pause, sharedController, unlessAborted, wit
 
 const LEAST_PATIENCE_MS = 500;
 const MOST_PATIENCE_MS = 4500;
-const SLOWNESS_HALF_LIFE_MS = 10_000;
+// Only quicker answers wear it down, and never time alone.
+const SLOWNESS_HALF_LIFE_MS = 2000;
 // Besides the patience, for a kind of call that keeps failing.
 const STUCK_AFTER_MS = 2000;
 const HANDSHAKE_LIMIT_MS = 10_000;
@@ -284,9 +285,7 @@ export class Watch {
 
   /** The leader has found the door much slower than the others. Its clients spread their moves as it asks. */
   async #leaveSlow(stay: Stay, signal: AbortSignal): Promise<void> {
-    while (!signal.aborted && stay.door.leaveWithinMs > 0) {
-      await pause(Math.random() * stay.door.leaveWithinMs, signal);
-      if (stay.door.leaveWithinMs > 0) await this.#tryAnother(stay, signal);
-    }
+    await pause(Math.random() * stay.door.leaveWithinMs, signal);
+    if (stay.door.leaveWithinMs > 0) await this.#tryAnother(stay, signal);
   }
 }

@@ -53,7 +53,3 @@ class Directory:
         gateways = _shuffled(self.gateways - {leaving})[:_GATEWAYS_IN_A_ROUND]
         rest = self.addrs - self.gateways - self._servers
         return gateways[:1] + _shuffled(self._servers - {leaving}) + gateways[1:] + _shuffled(rest - {leaving})
-
-    def another(self, than: str) -> str | None:
-        """Pick a door to move to by choice. Gateways come first, since they are there to spare the servers."""
-        return next(iter(self.round(than)), None)

@@ -18,7 +18,7 @@ from ._gate import Gate
 from ._tasks import Signal, Tasks, log, now, wait_up_to
 
 _LEAST_PATIENCE, _MOST_PATIENCE = 0.5, 4.5
-_SLOWNESS_HALF_LIFE = 10.0
+_SLOWNESS_HALF_LIFE = 2.0  # only quicker answers wear it down, and never time alone
 _STUCK_AFTER = 2.0  # besides the patience, for a kind of call that keeps failing
 _HANDSHAKE_LIMIT = 10.0
 _LONGEST_ROUND_PAUSE, _LONGEST_LEADER_PAUSE = 1.0, 4.0
@@ -228,15 +228,14 @@ class Watch:
                 door.leave()
 
     async def _try_another(self, leaving: Door) -> None:
-        if addr := self._directory.another(leaving.addr):
-            await self._attempt(leaving, addr, await self._gate.enter(), by_choice=True)
+        if addrs := self._directory.round(leaving.addr):
+            await self._attempt(leaving, addrs[0], await self._gate.enter(), by_choice=True)
 
     async def _leave_slow(self, door: Door) -> None:
         """The leader has found the door much slower than the others. Its clients spread their moves as it asks."""
-        while door.leave_within:
-            await asyncio.sleep(random.uniform(0, door.leave_within))
-            if door.leave_within:
-                await self._try_another(door)
+        await asyncio.sleep(random.uniform(0, door.leave_within))
+        if door.leave_within:
+            await self._try_another(door)
 
     async def prefer_gateway(self) -> None:
         door, gateways = await self.door(), self._directory.gateways
