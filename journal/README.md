@@ -73,6 +73,7 @@ whose design has been replaced since, in that change or another.
 | [many-appends](many-appends.md) | Many appends in one HTTP or gRPC call | |
 | [python-client](python-client.md) | The Python client, and one conformance suite for all clients | |
 | [typescript-client](typescript-client.md) | The TypeScript client | |
+| [doors-in-other-languages](doors-in-other-languages.md) | Python and TypeScript answer a delay with a probe, and never with a resend | |
 | [blocks-in-other-languages](blocks-in-other-languages.md) | Saves, blocks and consumer groups in Python and TypeScript | |
 | [stopped-sets-and-clients](stopped-sets-and-clients.md) | Keeping a stopped set from holding up a client's other shards | For Go, by [credit](credit.md) |
 | **Operating** | | |

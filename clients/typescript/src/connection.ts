@@ -89,6 +89,7 @@ class Link {
   readonly #session: ClientHttp2Session;
   readonly #connected: Promise<void>;
   #streams = 0;
+  #ending = false;
   #idle: NodeJS.Timeout | undefined;
   /** The end of the handshake's time, and then the look for silence. */
   #watchdog = setTimeout(() => this.destroy(), HANDSHAKE_LIMIT_MS).unref();
@@ -108,7 +109,7 @@ class Link {
       session.once("close", () => reject(new Error("the connection was closed")));
     });
     session.on("goaway", () => {
-      if (this.#streams === 0) this.destroy();
+      if (this.#streams === 0) this.#destroyNow(); // or Node would wait for the door to hang up
     });
     session.once("close", () => {
       clearTimeout(this.#idle);
@@ -133,7 +134,7 @@ class Link {
   }
 
   get usable(): boolean {
-    return !this.#session.closed && !this.#session.destroyed;
+    return !this.#ending && !this.#session.closed && !this.#session.destroyed;
   }
 
   async request(headers: OutgoingHttpHeaders, options: ClientSessionRequestOptions): Promise<ClientHttp2Stream> {
@@ -161,7 +162,16 @@ class Link {
     }
   }
 
+  /**
+   * This is often reached from an answer, and so from inside Node's HTTP/2 parser. Destroying a session there has
+   * corrupted the heap of Node 20, so it waits for the next turn. See journal/doors-in-other-languages.md.
+   */
   destroy(): void {
+    this.#ending = true;
+    setImmediate(() => this.#destroyNow());
+  }
+
+  #destroyNow(): void {
     this.#session.destroy(new Error("the connection was closed"), constants.NGHTTP2_CANCEL);
   }
 }

@@ -6,6 +6,21 @@ import { test } from "node:test";
 import { Connection } from "../src/connection.js";
 import type { Settings } from "../src/settings.js";
 
+test("closing a connection destroys its session only once the present callback has returned", async (t) => {
+  const door = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+  t.after(() => door.close());
+  await once(door, "listening");
+  const addr = `127.0.0.1:${(door.address() as AddressInfo).port}`;
+  const connection = new Connection(addr, { ca: () => undefined } as unknown as Settings);
+  const stream = await connection.request("GET", "/", {}, {});
+  const { session } = stream;
+  assert.ok(session);
+  await once(stream, "response");
+  connection.close();
+  assert.equal(session.destroyed, false);
+  await new Promise((resolve) => session.once("close", resolve));
+});
+
 // Each ends an idle connection. An error event that nobody hears fails the test.
 const endings: Record<string, (session: ServerHttp2Session, socket: Socket) => void> = {
   "the door says goodbye": (session) => session.goaway(),
