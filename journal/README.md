@@ -96,7 +96,9 @@ whose design has been replaced since, in that change or another.
 | [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
 | [rounds](rounds.md) | The cost of a round of bundles, and gathering under load | |
-| [riding-under-load](riding-under-load.md) | Whether a heavy load's events should travel in the Raft log | |
+| [riding-under-load](riding-under-load.md) | Whether a heavy load's events should travel in the Raft log | By [events-in-the-log](events-in-the-log.md) |
+| [events-in-the-log](events-in-the-log.md) | One sync in series on the servers' own set, and the spacing of bundles | |
+| [snapshots-from-followers](snapshots-from-followers.md) | Why the leader copies a snapshot instead of writing one | |
 | [sets-on-separate-machines](sets-on-separate-machines.md) | Storage sets under full load on separate machines | |
 | [fleet-on-separate-machines](fleet-on-separate-machines.md) | 40,000 worker processes on separate machines | |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes | In part, by [storage-node](storage-node.md): unpacking on every server |
