@@ -21,16 +21,39 @@ const (
 type sample struct {
 	shards [2048]wire.ShardID
 	taken  int
+	// picks has a place for each entry of a batch. Only applying uses them.
+	picks []picks
+}
+
+type picks struct {
+	shards []wire.ShardID
 	skip   int
 }
 
-func (s *sample) take(out *state.Outcome) {
+func (s *sample) prepare(entries int) {
+	for len(s.picks) < entries {
+		s.picks = append(s.picks, picks{skip: len(s.picks) % sampleEvery})
+	}
+}
+
+// pick may be called for several entries at once.
+func (s *sample) pick(entry int, out *state.Outcome) {
+	p := s.picks[entry]
 	for a := range out.Counted {
-		for s.skip -= int(a.Count); s.skip < 0; s.skip += sampleEvery {
-			s.shards[s.taken%len(s.shards)] = a.Shard
-			s.taken++
+		for p.skip -= int(a.Count); p.skip < 0; p.skip += sampleEvery {
+			p.shards = append(p.shards, a.Shard)
 		}
 	}
+	s.picks[entry] = p
+}
+
+func (s *sample) keep(entry int) {
+	p := &s.picks[entry]
+	for _, id := range p.shards {
+		s.shards[s.taken%len(s.shards)] = id
+		s.taken++
+	}
+	p.shards = p.shards[:0]
 }
 
 func (a asked) activity() (*pb.Response, error) {

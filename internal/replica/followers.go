@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -12,6 +13,19 @@ import (
 type followers struct {
 	mu      sync.Mutex
 	streams map[wire.ShardID]*following
+	// followed counts those streams by a hash of their ids, so that an append to any other seldom needs the lock.
+	followed [1 << filterBits]atomic.Int32
+}
+
+const filterBits = 14
+
+func (fs *followers) countOf(id wire.ShardID) *atomic.Int32 {
+	return &fs.followed[uint32(id)*2654435761>>(32-filterBits)]
+}
+
+func (fs *followers) remove(id wire.ShardID) {
+	delete(fs.streams, id)
+	fs.countOf(id).Add(-1)
 }
 
 // following is shared by all who wait on one stream, until its next append.
@@ -52,6 +66,7 @@ func (fs *followers) join(id wire.ShardID) *following {
 		}
 		f = &following{grew: make(chan struct{})}
 		fs.streams[id] = f
+		fs.countOf(id).Add(1)
 	}
 	f.waiters++
 	return f
@@ -61,23 +76,26 @@ func (fs *followers) leave(id wire.ShardID, f *following) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if f.waiters--; f.waiters == 0 && fs.streams[id] == f {
-		delete(fs.streams, id)
+		fs.remove(id)
 	}
 }
 
 // wake tells the followers of the streams that a bundle stored to.
 func (fs *followers) wake(out *state.Outcome) {
+	for a := range out.Counted {
+		if fs.countOf(a.Shard).Load() > 0 {
+			fs.wakeStream(a.Shard, a.Seq+wire.Seq(a.Count))
+		}
+	}
+}
+
+func (fs *followers) wakeStream(id wire.ShardID, next wire.Seq) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	for a := range out.Counted {
-		if len(fs.streams) == 0 {
-			return
-		}
-		if f := fs.streams[a.Shard]; f != nil {
-			f.next = a.Seq + wire.Seq(a.Count)
-			close(f.grew)
-			delete(fs.streams, a.Shard)
-		}
+	if f := fs.streams[id]; f != nil {
+		f.next = next
+		close(f.grew)
+		fs.remove(id)
 	}
 }
 
@@ -85,8 +103,8 @@ func (fs *followers) wake(out *state.Outcome) {
 func (fs *followers) wakeAll() {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	for _, f := range fs.streams {
+	for id, f := range fs.streams {
 		close(f.grew)
+		fs.remove(id)
 	}
-	clear(fs.streams)
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -18,20 +17,48 @@ func (w writer) sends(version uint8) wire.Secret {
 	return w.bound
 }
 
+// appender applies the entries that bring appends. Those of different sets may work at once, so each writes only
+// its own fields, its set's ledger, and the shards whose appends that set takes. See batch.go.
+type appender struct {
+	m *Machine
+	*step
+	totals   Totals // not yet added to the machine's
+	heads    wire.Heads
+	numbered []byte // the Parts of the entry's verdict
+	touched  uint64 // keeps the compiler from dropping loads that fetch records early
+}
+
+func (ap *appender) apply(e wire.Entry) {
+	if ap.numbered = ap.numbered[:0]; e.Kind == wire.KindHeads {
+		ap.applyHeads(e)
+	} else {
+		ap.applyLogged(e)
+	}
+}
+
+func (ap *appender) addTotals() {
+	all, own := &ap.m.totals, ap.totals
+	all.Appends, all.Fenced, all.Events = all.Appends+own.Appends, all.Fenced+own.Fenced, all.Events+own.Events
+	ap.totals = Totals{}
+}
+
+func (ap *appender) editShard(id wire.ShardID) *shard { return ap.m.editShardIn(ap.step, id) }
+
 // applyLogged takes a bundle of set 0, whose events are in the log entry. The log keeps it until it is sealed: see LogNeededAfter.
-func (m *Machine) applyLogged(e wire.Entry) {
-	b, l := &m.out.Bundle, m.ledgers[0]
+func (ap *appender) applyLogged(e wire.Entry) {
+	m := ap.m
+	b, l := &ap.out.Bundle, m.ledgers[0]
 	switch {
 	case b.Parse(e.Body) != nil || !b.HasEvents() || !b.HasSecrets():
 		*b = wire.Bundle{}
 	case !l.hasRoom():
-		m.refuseBundle(l)
+		ap.refuseBundle(l)
 	default:
-		m.applyBundle(e.Version, 0)
-		if v := m.recordAppends(l, b.EventBytes()); v != nil && m.version < 3 {
+		ap.applyBundle(e.Version, 0)
+		if v := ap.recordAppends(l, b.EventBytes()); v != nil && m.version < 3 {
 			v.Body = e.Body // earlier releases kept the events in the state
 		} else if v != nil {
-			v.Name, v.Sum = wire.LoggedName(l.window().Number, m.index).AppendTo(v.Name), wire.BundleSum(e.Body)
+			v.Name, v.Sum = wire.LoggedName(l.window().Number, ap.index).AppendTo(v.Name), wire.BundleSum(e.Body)
 		}
 	}
 }
@@ -48,10 +75,11 @@ func (m *Machine) LogNeededAfter() uint64 {
 
 // applyHeads takes a bundle that a set has stored. It gets numbers only if the nodes that have it are, as they now
 // run, a majority, and if none of them may have dropped it.
-func (m *Machine) applyHeads(e wire.Entry) {
-	h := &m.heads
-	if h.Parse(e.Body) != nil || m.out.Bundle.Parse(h.Bundle) != nil {
-		m.out.Bundle = wire.Bundle{}
+func (ap *appender) applyHeads(e wire.Entry) {
+	m := ap.m
+	h := &ap.heads
+	if h.Parse(e.Body) != nil || ap.out.Bundle.Parse(h.Bundle) != nil {
+		ap.out.Bundle = wire.Bundle{}
 		return
 	}
 	l := m.ledger(uint32(h.Set))
@@ -59,28 +87,29 @@ func (m *Machine) applyHeads(e wire.Entry) {
 		m.noteAge(l, h.Name.Window)
 	}
 	if l == nil || !l.quorum.Met(h.Receipts) || !l.window().Accepts(h.Name.Window) || !l.hasRoom() {
-		m.refuseBundle(l)
+		ap.refuseBundle(l)
 	} else {
-		m.applyBundle(e.Version, h.Set)
-		if v := m.recordAppends(l, h.EventBytes); v != nil {
+		ap.applyBundle(e.Version, h.Set)
+		if v := ap.recordAppends(l, h.EventBytes); v != nil {
 			v.Name, v.Sum = h.Name.AppendTo(v.Name), h.Sum
 			return
 		}
 	}
 	if l != nil && l.window().Accepts(h.Name.Window) { // an older one needs no further cut to be dropped
-		m.weighWaste(l, h.EventBytes+len(h.Bundle))
+		ap.weighWaste(l, h.EventBytes+len(h.Bundle))
 	}
 }
 
 // refuseBundle turns back a bundle of a set, which is nil if it does not exist. Busy slows a client's whole
 // connection, so a full set among several answers as a stopped one does.
-func (m *Machine) refuseBundle(l *ledger) {
+func (ap *appender) refuseBundle(l *ledger) {
+	m := ap.m
 	status := wire.Busy
 	if l != nil && len(m.ledgers) > 1 && !l.hasRoom() {
 		status = wire.SetStopped
 	}
-	for range m.out.Bundle.Appends {
-		m.out.Statuses = append(m.out.Statuses, status)
+	for range ap.out.Bundle.Appends {
+		ap.out.Statuses = append(ap.out.Statuses, status)
 	}
 }
 
@@ -102,45 +131,48 @@ func (m *Machine) Vouches(appends []wire.Append) bool {
 
 // applyBundle fences and numbers the appends of a set's bundle.
 //
-// Nearly every append misses the cache on its shard's record. The first loop does nothing but that
-// load and has no branch on its result, so the processor has many misses in flight at once, and the
-// last finds the records at hand. Appends change no token, so comparing them all first is sound.
-func (m *Machine) applyBundle(version uint8, set wire.SetID) {
-	out := m.out
-	vouched := !out.Bundle.HasSecrets()
-	appends := out.Bundle.Appends
-	statuses := slices.Grow(out.Statuses, len(appends))[:len(appends)]
+// Nearly every append misses the cache on its shard's record. The loops in the middle do nothing but load, and have no
+// branch on what they load, so the processor has many misses in flight at once, and the last finds the records at hand.
+//
+// Another set's appender may be changing a shard that is not this set's. Of such a shard, only what no append
+// changes is read: its phase, its holder and, if it is held, its token. The streams of blocks are never held.
+func (ap *appender) applyBundle(version uint8, set wire.SetID) {
+	m, appends := ap.m, ap.out.Bundle.Appends
+	vouched := !ap.out.Bundle.HasSecrets()
+	statuses := slices.Grow(ap.out.Statuses, len(appends))[:len(appends)]
+	route, touched := m.router(), uint64(0)
 	for i := range appends {
-		status := wire.Fenced
-		if m.shard(appends[i].Shard).token == appends[i].Token {
-			status = wire.Stored
+		if statuses[i] = wire.Stored; route.setOf(appends[i].Shard) != set {
+			statuses[i] = wire.Busy // the door has yet to hear that the slot has moved
 		}
-		statuses[i] = status
 	}
-	for i := range appends { // only loads, of the two other places that an append misses on
-		id := appends[i].Shard
-		m.touched += uint64(m.writers[m.shard(id).holder].secret) + *m.appended.peek(uint32(id))
+	for i := range appends {
+		touched += uint64(m.shard(appends[i].Shard).holder)
 	}
-	owners, near := m.slotOwners(), sets.Extent{}
+	for i := range appends {
+		if id := appends[i].Shard; statuses[i] == wire.Stored {
+			touched += uint64(m.writers[m.shard(id).holder].secret) + *m.appended.peek(uint32(id))
+		}
+	}
 	for i := range appends {
 		a := &appends[i]
 		switch sh := m.shard(a.Shard); {
-		case statuses[i] != wire.Stored || !m.live(sh) || !vouched && m.writers[sh.holder].sends(version) != a.Secret:
+		case !m.live(sh) || sh.token != a.Token || !vouched && m.writers[sh.holder].sends(version) != a.Secret:
 			statuses[i] = wire.Fenced
-			m.totals.Fenced++
-		case owners != nil && wire.SetID(owners[m.slotNear(&near, a.Shard)]) != set && (set != 0 || !m.savesOnServers(m.extentOf(a.Shard))):
-			statuses[i] = wire.Busy // the door has yet to hear that the slot has moved
+			ap.totals.Fenced++
+		case statuses[i] == wire.Busy:
 		case a.IsSave() && version > wire.FirstEntryVersion:
-			statuses[i] = m.save(a, sh, i)
+			statuses[i] = ap.save(a, sh, i)
 		default:
-			statuses[i] = m.number(a, sh)
+			statuses[i] = ap.number(a, sh)
 		}
 	}
-	out.Statuses = statuses
+	ap.out.Statuses, ap.touched = statuses, touched
 }
 
 // number decides an append that has passed the fence.
-func (m *Machine) number(a *wire.Append, sh *shard) wire.Status {
+func (ap *appender) number(a *wire.Append, sh *shard) wire.Status {
+	m := ap.m
 	count := wire.Seq(a.Count)
 	switch {
 	case count == 0 || count > wire.MaxAppendEvents || len(a.Cursor) > wire.MaxCursorBytes:
@@ -156,13 +188,13 @@ func (m *Machine) number(a *wire.Append, sh *shard) wire.Status {
 	case len(a.Cursor) == 0 && sh.cursorLen != 0:
 		return wire.CursorRequired
 	}
-	sh = m.editShard(a.Shard)
+	sh = ap.editShard(a.Shard)
 	sh.last += count
-	*m.appended.at(uint32(a.Shard)) = m.index
+	*m.appended.at(uint32(a.Shard)) = ap.index
 	if len(a.Cursor) > 0 {
 		m.cursors.set(sh, a.Cursor)
 	}
-	m.totals.Appends++
-	m.totals.Events += uint64(count)
+	ap.totals.Appends++
+	ap.totals.Events += uint64(count)
 	return wire.Stored
 }

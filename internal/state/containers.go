@@ -3,6 +3,8 @@ package state
 import (
 	stdheap "container/heap"
 	"math/bits"
+	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/driftproof/driftproof/internal/hugepage"
@@ -12,10 +14,12 @@ import (
 const chunkSize = 1024
 
 // table is an array that starts as all zeros and is allocated in chunks on first write. Growing it
-// copies no element, and pointers to elements stay valid.
+// copies no element, and pointers to elements stay valid. Goroutines may share it for different elements, within what was reserved.
 type table[T any] struct {
-	chunks []*[chunkSize]T
+	chunks []atomic.Pointer[[chunkSize]T]
 	zero   T
+
+	mu sync.Mutex // for making a chunk
 	// spare is the rest of the latest slab, and taken counts the chunks in use.
 	spare [][chunkSize]T
 	taken int
@@ -41,7 +45,7 @@ func (t *table[T]) peek(i uint32) *T {
 	if c := int(i / chunkSize); c < len(t.chunks) {
 		// Testing the pointer that is then indexed spares the compiler's own nil check, which
 		// would load the chunk's first byte: a second cache miss.
-		if chunk := t.chunks[c]; chunk != nil {
+		if chunk := t.chunks[c].Load(); chunk != nil {
 			return &chunk[i%chunkSize]
 		}
 	}
@@ -52,12 +56,25 @@ func (t *table[T]) at(i uint32) *T {
 	if element := t.peek(i); element != &t.zero {
 		return element
 	}
-	chunk, c := t.newChunk(), int(i/chunkSize)
-	for len(t.chunks) <= c {
-		t.chunks = append(t.chunks, nil)
+	return t.firstAt(i)
+}
+
+func (t *table[T]) firstAt(i uint32) *T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reserve(int(i) + 1)
+	chunk := &t.chunks[i/chunkSize]
+	if chunk.Load() == nil {
+		chunk.Store(t.newChunk())
 	}
-	t.chunks[c] = chunk
-	return &chunk[i%chunkSize]
+	return &chunk.Load()[i%chunkSize]
+}
+
+// reserve makes room for the chunks of n elements, but makes none of them.
+func (t *table[T]) reserve(n int) {
+	if missing := (n+chunkSize-1)/chunkSize - len(t.chunks); missing > 0 {
+		t.chunks = append(t.chunks, make([]atomic.Pointer[[chunkSize]T], missing)...)
+	}
 }
 
 // bitmap is a set of numbers that can find the lowest one that it lacks.

@@ -128,7 +128,7 @@ func (ps *poolTable) holdsNoEvents(id wire.ShardID) bool {
 	return p != nil && (p.outer != nil || p.group != nil)
 }
 
-// savesOnServers says whether an extent is a group's shares, whose saves set 0 takes whatever their slots. They bring
+// savesOnServers says whether an extent is a group's shares, whose saves only set 0 takes, whatever their slots. They bring
 // no events, and would otherwise wait for a storage set that is full or down, which the group may not even read.
 func (m *Machine) savesOnServers(e *extent) bool {
 	return m.version >= 3 && e != nil && e.pool.group != nil

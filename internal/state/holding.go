@@ -120,7 +120,7 @@ func one(b bool) int {
 // grant starts a shard's next token. Nobody can still believe that they hold the last one.
 func (m *Machine) grant(h *holding, id wire.ShardID) {
 	sh := m.setPhase(h, id, held)
-	saves := m.recordToken(id, sh)
+	saves := m.recordToken(&m.step, id, sh)
 	if m.upgraded != 0 && sh.token > m.floor && saves == 0 {
 		sh.earlier = sh.earlier.add(sh.last > sh.before)
 	} else { // the tokens jump, the entry is one of version 1, or only the history has room for the answer
@@ -133,13 +133,13 @@ func (m *Machine) grant(h *holding, id wire.ShardID) {
 }
 
 // recordToken gives the history what an edited shard's token has stored, before it is replaced. It returns the number of its saves.
-func (m *Machine) recordToken(id wire.ShardID, sh *shard) uint64 {
+func (m *Machine) recordToken(s *step, id wire.ShardID, sh *shard) uint64 {
 	saves := m.Saves(id, sh.token)
 	if saves > 0 {
 		m.saves.at(uint32(id)).number = 0
 	}
 	if sh.last > sh.before || saves > 0 {
-		m.recordEnded(wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1, Saves: saves})
+		m.recordEnded(s, wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1, Saves: saves})
 	}
 	return saves
 }

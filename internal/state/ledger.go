@@ -130,48 +130,48 @@ func (l *ledger) unsealed() (weight, inMemory uint64) {
 }
 
 // verdict returns what the entry being applied does to a set.
-func (m *Machine) verdict(l *ledger) *pb.Verdict {
+func (s *step) verdict(l *ledger) *pb.Verdict {
 	if l.pending == nil {
 		both := &struct { // one allocation for the verdict and its bundle's name
 			pb.Verdict
 			name [wire.BundleNameSize]byte
 		}{}
-		both.Index, both.Name = m.index, both.name[:0]
+		both.Index, both.Name = s.index, both.name[:0]
 		l.pending = &both.Verdict
-		m.judged = append(m.judged, l)
+		s.judged = append(s.judged, l)
 	}
 	return l.pending
 }
 
 // recordAppends returns the verdict on the entry's bundle, whose coded events have a size, or nil if none counted.
-func (m *Machine) recordAppends(l *ledger, size int) *pb.Verdict {
+func (ap *appender) recordAppends(l *ledger, size int) *pb.Verdict {
 	var skipped []uint32
 	events := 0
-	for i, status := range m.out.Statuses {
+	for i, status := range ap.out.Statuses {
 		if status == wire.Stored {
-			events += int(m.out.Bundle.Appends[i].Count)
+			events += int(ap.out.Bundle.Appends[i].Count)
 		} else {
 			skipped = append(skipped, uint32(i))
 		}
 	}
-	for i := range m.out.Parts {
-		events += int(m.out.Parts[i].Count)
+	for i := range ap.out.Parts {
+		events += int(ap.out.Parts[i].Count)
 	}
 	if events == 0 {
 		return nil
 	}
-	v := m.verdict(l)
-	if len(m.numbered) > 0 {
-		v.Parts = slices.Clone(m.numbered)
+	v := ap.verdict(l)
+	if len(ap.numbered) > 0 {
+		v.Parts = slices.Clone(ap.numbered)
 	}
-	v.Skipped, m.out.Weight = skipped, size+events*eventWeight
+	v.Skipped, ap.out.Weight = skipped, size+events*eventWeight
 	return v
 }
 
 // recordEnded gives a token's range to the set that now has the shard.
-func (m *Machine) recordEnded(r wire.Range) {
-	m.out.Ended = append(m.out.Ended, r)
-	v := m.verdict(m.ledgers[m.setOf(r.Shard)])
+func (m *Machine) recordEnded(s *step, r wire.Range) {
+	s.out.Ended = append(s.out.Ended, r)
+	v := s.verdict(m.ledgers[m.setOf(r.Shard)])
 	if r.Saves > 0 {
 		v.Ended = append(v.Ended, uint64(r.Shard), uint64(r.Token), 0, r.Saves)
 	}
@@ -201,21 +201,21 @@ func (m *Machine) cutIdle() {
 }
 
 // closeVerdicts adds the entry's verdicts to the ledgers.
-func (m *Machine) closeVerdicts(e wire.Entry, size int) {
+func (m *Machine) closeVerdicts(s *step, e wire.Entry, size int) {
 	released := m.released != nil
 	if released {
 		m.cutAsReleased(e, size)
 	}
-	for _, l := range m.judged {
+	for _, l := range s.judged {
 		v := l.pending
 		v.UnixMs, v.ServiceMs = e.UnixMilli, m.clock.now.Milliseconds()
 		if !released {
-			m.weigh(l, v)
-			v.Digest = m.digest(l.latest().Digest, v)
+			m.weigh(s, l, v)
+			v.Digest = s.digest(l.latest().Digest, v)
 		}
 		l.verdicts, l.pending = append(l.verdicts, v), nil
 	}
-	m.out.Verdicts, m.judged = len(m.judged) > 0, m.judged[:0]
+	s.out.Verdicts, s.judged = len(s.judged) > 0, s.judged[:0]
 }
 
 // cutAsReleased cuts a log of version 1 where its runs end, and once more at the first entry of a later
@@ -235,25 +235,26 @@ func (m *Machine) cutAsReleased(e wire.Entry, size int) {
 }
 
 // weigh adds a verdict to the open window, and makes it a cut if that is full.
-func (m *Machine) weigh(l *ledger, v *pb.Verdict) {
+func (m *Machine) weigh(s *step, l *ledger, v *pb.Verdict) {
 	w := l.open()
 	if l.ActiveMs = v.ServiceMs; w.Weight == 0 {
 		l.OpenedMs = v.ServiceMs
 	}
-	w.Weight += uint64(m.out.Weight + len(v.Ended)/4*endedWeight + verdictWeight)
+	w.Weight += uint64(s.out.Weight + len(v.Ended)/4*endedWeight + verdictWeight)
 	w.MemoryBytes, w.Stored = w.MemoryBytes+uint64(len(v.Body)+len(v.Parts)+4*len(v.Skipped)), w.Stored || len(v.Name) > 0
 	if w.Weight >= m.windowWeight || w.MemoryBytes >= windowMemory {
-		v.Cut, v.Slack = true, m.nextSlack(l)
+		v.Cut, v.Slack = true, m.nextSlack(l, v.Index)
 	}
 	if v.Cut {
 		w.Cut, l.StoredBefore = v.Index, w.Stored
-		l.Windows, m.out.Sets = append(l.Windows, &pb.SetRecord_Window{Slack: v.Slack}), true
+		l.Windows, s.out.Sets = append(l.Windows, &pb.SetRecord_Window{Slack: v.Slack}), true
 	}
 }
 
 // weighWaste counts a stored bundle that got no verdict. Its bytes leave the disks only as windows are sealed,
 // so it must fill them too. But a set that cannot seal is given no more of them.
-func (m *Machine) weighWaste(l *ledger, size int) {
+func (ap *appender) weighWaste(l *ledger, size int) {
+	m := ap.m
 	w := l.open()
 	if w.Weight == 0 {
 		l.OpenedMs = m.clock.now.Milliseconds()
@@ -262,17 +263,17 @@ func (m *Machine) weighWaste(l *ledger, size int) {
 		w.Weight += uint64(size)
 	}
 	if w.Weight >= m.windowWeight && l.hasRoom() {
-		m.verdict(l).Cut = true
+		ap.verdict(l).Cut = true
 	}
 }
 
-func (m *Machine) digest(previous uint64, v *pb.Verdict) uint64 {
-	b := varint.Append(m.scratch[:0], previous, v.Index, uint64(v.UnixMs), uint64(v.ServiceMs), v.Sum, xxhash.Sum64(v.Body), uint64(one(v.Cut)), uint64(len(v.Skipped)))
+func (s *step) digest(previous uint64, v *pb.Verdict) uint64 {
+	b := varint.Append(s.scratch[:0], previous, v.Index, uint64(v.UnixMs), uint64(v.ServiceMs), v.Sum, xxhash.Sum64(v.Body), uint64(one(v.Cut)), uint64(len(v.Skipped)))
 	for _, i := range v.Skipped {
 		b = varint.Append(b, uint64(i))
 	}
-	m.scratch = append(varint.Append(appendBytes(b, v.Name), v.Ended...), v.Parts...)
-	return xxhash.Sum64(m.scratch)
+	s.scratch = append(varint.Append(appendBytes(b, v.Name), v.Ended...), v.Parts...)
+	return xxhash.Sum64(s.scratch)
 }
 
 // seal drops the verdicts through a cut, if a majority has checked the runs that hold them.

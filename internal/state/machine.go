@@ -1,5 +1,5 @@
-// Package state is the replicated state machine: log entries in, results out. It has no clock, disk
-// or goroutine, and no result depends on the order of a map.
+// Package state is the replicated state machine: log entries in, results out. It has no clock or disk,
+// and no result depends on the order of a map, or of the goroutines of a Batch.
 //
 // Its data is of two sorts. Records (shards, sessions and a few small tables) are what a snapshot
 // holds. Indexes (heaps, bitmaps, queues, counts) are rebuilt from the records by Load. Every index
@@ -18,10 +18,10 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, Restored and
+// Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, ApplyBatch, Restored and
 // the snapshot methods write, so the others may share a read lock.
 type Machine struct {
-	index uint64
+	step        // the last entry, or the one being applied
 	drift int64 // the bound on each clock's rate error, in parts per million
 	clock serviceClock
 	// floor only grows. Every grant's token is above it.
@@ -50,15 +50,27 @@ type Machine struct {
 	hasWork   bool
 
 	// These last for one entry.
-	out      *Outcome
 	pageRoom int        // changes that its responses may still carry
 	edited   []*session // to be indexed again
 	noticed  []*session // to be sent a notice
-	judged   []*ledger  // with a pending verdict
-	heads    wire.Heads
-	numbered []byte // the Parts of the entry's verdict
-	scratch  []byte
-	touched  uint64 // keeps the compiler from dropping loads that fetch records early
+
+	appender appender // for an entry that is applied by itself
+}
+
+// step is the application of one entry.
+type step struct {
+	index   uint64
+	out     *Outcome
+	judged  []*ledger // with a pending verdict
+	scratch []byte
+	// lane tells apart the steps that may run at once. In a batch it is the set, and otherwise 0.
+	lane wire.SetID
+}
+
+func (s *step) begin(index uint64, out *Outcome) {
+	*out = Outcome{Quiet: out.Quiet, Bundle: wire.Bundle{Appends: out.Bundle.Appends[:0]},
+		Statuses: out.Statuses[:0], Parts: out.Parts[:0], Notices: out.Notices[:0], Ended: out.Ended[:0], Moved: out.Moved[:0], Closed: out.Closed[:0]}
+	s.index, s.out = index, out
 }
 
 // Outcome is what one entry did. Apply reuses its buffers, except Responses.
@@ -131,7 +143,7 @@ func New(g *pb.Genesis) *Machine {
 		keyring:      keyring{keyIDs: map[string]uint64{}},
 		setTable:     setTable{ledgers: []*ledger{newLedger(Origin, nil)}, windowWeight: defaultWindowWeight},
 	}
-	m.ledgers[0].OnServers = true
+	m.ledgers[0].OnServers, m.appender = true, appender{m: m, step: &m.step}
 	if ppm := g.GetDriftPpm(); ppm != 0 {
 		m.drift = int64(min(ppm, maxDriftPPM))
 	}
@@ -145,24 +157,22 @@ func New(g *pb.Genesis) *Machine {
 // nothing, alike on every server. The only error is an entry of an unknown version: a newer program
 // would act on it, so this one must stop.
 func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
-	*out = Outcome{Quiet: out.Quiet, Bundle: wire.Bundle{Appends: out.Bundle.Appends[:0]},
-		Statuses: out.Statuses[:0], Parts: out.Parts[:0], Notices: out.Notices[:0], Ended: out.Ended[:0], Moved: out.Moved[:0], Closed: out.Closed[:0]}
 	e, err := wire.ParseEntry(entry)
 	if errors.Is(err, wire.ErrVersion) {
 		return fmt.Errorf("log entry %d: %w", index, err)
 	}
-	m.index, m.out, m.numbered = index, out, m.numbered[:0]
+	m.begin(index, out)
 	if m.upgraded == 0 && e.Version > wire.FirstEntryVersion {
 		m.upgraded = index
 	}
-	m.version = max(m.version, e.Version)
-	defer m.closeVerdicts(e, len(entry))
+	if e.Version > m.version {
+		m.version, out.Sets = e.Version, len(m.owners) > 0 // the layout depends on the version
+	}
+	defer m.closeVerdicts(&m.step, e, len(entry))
 	switch e.Kind {
-	case wire.KindAppends:
-		m.applyLogged(e)
-		return nil
-	case wire.KindHeads:
-		m.applyHeads(e)
+	case wire.KindAppends, wire.KindHeads:
+		m.appender.apply(e)
+		m.appender.addTotals()
 		return nil
 	case wire.KindRenewals, wire.KindCommands:
 		m.applyCommands(e.Body)

@@ -31,7 +31,8 @@ func (st *streams) SavedAtEnd(id wire.ShardID) bool {
 //
 // A block's saves carry events, so each must follow the one before. Any other save only sets the cursor, so
 // one that a later save or append has overtaken has nothing left to do, and counts as stored.
-func (m *Machine) save(a *wire.Append, sh *shard, place int) wire.Status {
+func (ap *appender) save(a *wire.Append, sh *shard, place int) wire.Status {
+	m := ap.m
 	s, err := a.Save()
 	if err != nil {
 		return wire.Conflict // doors let no such save through
@@ -52,32 +53,33 @@ func (m *Machine) save(a *wire.Append, sh *shard, place int) wire.Status {
 	case s.Next <= sh.last || s.Number <= last.number:
 		return wire.Stored
 	}
-	m.cursors.set(m.editShard(a.Shard), s.Cursor)
+	m.cursors.set(ap.editShard(a.Shard), s.Cursor)
 	m.noteCursor(shards, block)
 	*m.saves.at(uint32(a.Shard)) = lastSave{s.Number, s.Next, s.Sum}
 	if s.HasParts() {
-		m.numberParts(shards, &s, a.Token, place)
+		ap.numberParts(shards, &s, a.Token, place)
 	}
 	return wire.Stored
 }
 
 // numberParts gives each part its stream's next numbers. The bundle lacks them, so they go in the verdict.
-func (m *Machine) numberParts(p *pool, s *wire.Save, token wire.Token, place int) {
-	m.numbered = varint.Append(m.numbered, uint64(place))
+func (ap *appender) numberParts(p *pool, s *wire.Save, token wire.Token, place int) {
+	m := ap.m
+	ap.numbered = varint.Append(ap.numbered, uint64(place))
 	for part := range s.Parts {
 		id := p.id(part.Index)
-		sh := m.editShard(id)
+		sh := ap.editShard(id)
 		// This is the block's first event in an adopted stream. Version 2 took it to be so for the first tokens of
 		// any block that was added later, and so recorded their ranges in pieces, one for each batch.
 		if sh.token <= p.adoptedToken && (m.version < 3 || m.adopted(id)) {
-			m.recordToken(id, sh)
+			m.recordToken(ap.step, id, sh)
 			sh.before, sh.earlier = sh.last, 0
 		}
-		m.out.Parts = append(m.out.Parts, wire.Append{Shard: id, Token: token, Seq: sh.last + 1, Count: part.Count})
-		m.numbered = varint.Append(m.numbered, uint64(id), uint64(sh.last+1))
+		ap.out.Parts = append(ap.out.Parts, wire.Append{Shard: id, Token: token, Seq: sh.last + 1, Count: part.Count})
+		ap.numbered = varint.Append(ap.numbered, uint64(id), uint64(sh.last+1))
 		sh.token, sh.last = token, sh.last+wire.Seq(part.Count)
-		*m.appended.at(uint32(id)) = m.index
-		m.totals.Events += uint64(part.Count)
+		*m.appended.at(uint32(id)) = ap.index
+		ap.totals.Events += uint64(part.Count)
 	}
-	m.totals.Appends++
+	ap.totals.Appends++
 }

@@ -24,10 +24,10 @@ func (m *Machine) slackWanted(l *ledger) uint64 {
 	return l.SlackWanted
 }
 
-// nextSlack returns the slack of the window that follows a full one. It grows by at most one, since nodes may have
+// nextSlack returns the slack of the window that follows one cut as full at an index. It grows by at most one, since nodes may have
 // dropped what the open window refuses. An erasure's second cut ends the life of every earlier bundle.
-func (m *Machine) nextSlack(l *ledger) uint64 {
-	if m.erasure.GetCut() == m.index {
+func (m *Machine) nextSlack(l *ledger, index uint64) uint64 {
+	if m.erasure.GetCut() == index {
 		return 0
 	}
 	return min(l.open().Slack+1, m.slackWanted(l))

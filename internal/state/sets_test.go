@@ -287,7 +287,7 @@ func TestASlowDoorsBundleCountsOnceTheSetHasSeenOneComeLate(t *testing.T) {
 	f.wantStatus("a bundle from before an erasure", wire.Busy, 0, before, nodes(1, 2), 1)
 
 	f.m.clock.now, f.twin = f.m.clock.now+slackLasts, nil
-	if got := f.m.nextSlack(l); got != 0 {
+	if got := f.m.nextSlack(l, f.m.index); got != 0 {
 		t.Errorf("with no slow door left, the next window gets a slack of %d", got)
 	}
 }

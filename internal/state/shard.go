@@ -3,6 +3,8 @@ package state
 import (
 	"encoding/binary"
 	"math/bits"
+	"sync"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -19,6 +21,13 @@ type streams struct {
 	saves      table[lastSave]
 	cursors    cursorSlabs
 	lastTrim   uint64 // snapshots leave it out: see LastTrim
+}
+
+// reserve lets goroutines append to different shards at once.
+func (st *streams) reserve() {
+	st.shards.reserve(st.shardCount)
+	st.appended.reserve(st.shardCount)
+	st.saves.reserve(st.shardCount)
 }
 
 // shard is one cache line without pointers. The zero value is a shard that was never granted.
@@ -67,9 +76,11 @@ func (p phase) kept() bool { return p == held || p == resting }
 func (st *streams) shard(id wire.ShardID) *shard { return st.shards.peek(uint32(id)) }
 
 // editShard returns a record that may be changed.
-func (m *Machine) editShard(id wire.ShardID) *shard {
+func (m *Machine) editShard(id wire.ShardID) *shard { return m.editShardIn(&m.step, id) }
+
+func (m *Machine) editShardIn(s *step, id wire.ShardID) *shard {
 	for _, snap := range m.snapshots {
-		snap.saveShard(id)
+		snap.saveShard(s, id)
 	}
 	return m.shards.at(uint32(id))
 }
@@ -103,11 +114,15 @@ func (st *streams) LastAppend(id wire.ShardID) uint64 { return *st.appended.peek
 // inlineCursor is the longest cursor that fits in a shard's record.
 const inlineCursor = 16
 
-// cursorSlabs hold the longer cursors, in cells of 32, 64 and 128 bytes.
-type cursorSlabs [3]struct {
-	chunks [][]byte
-	cells  uint32
-	free   []uint32
+// cursorSlabs hold the longer cursors, in cells of 32, 64 and 128 bytes. Goroutines may share them for different shards.
+type cursorSlabs [3]cursorSlab
+
+type cursorSlab struct {
+	chunks atomic.Pointer[[][]byte]
+
+	mu    sync.Mutex
+	cells uint32
+	free  []uint32
 }
 
 // cursorClass returns which slab holds a cursor of n bytes, or -1 if it is inline.
@@ -120,31 +135,42 @@ func (c *cursorSlabs) get(sh *shard) []byte {
 		return sh.cursor[:sh.cursorLen]
 	}
 	cell := int(binary.LittleEndian.Uint32(sh.cursor[:]))
-	return c[class].chunks[cell/chunkSize][cell%chunkSize*cellSize(class):][:sh.cursorLen]
+	return (*c[class].chunks.Load())[cell/chunkSize][cell%chunkSize*cellSize(class):][:sh.cursorLen]
 }
 
 func (c *cursorSlabs) set(sh *shard, cursor []byte) {
 	if from, to := cursorClass(int(sh.cursorLen)), cursorClass(len(cursor)); from != to {
 		if from >= 0 {
-			c[from].free = append(c[from].free, binary.LittleEndian.Uint32(sh.cursor[:]))
+			c[from].release(binary.LittleEndian.Uint32(sh.cursor[:]))
 		}
 		if to >= 0 {
-			binary.LittleEndian.PutUint32(sh.cursor[:], c.takeCell(to))
+			binary.LittleEndian.PutUint32(sh.cursor[:], c[to].take(cellSize(to)))
 		}
 	}
 	sh.cursorLen = uint8(len(cursor))
 	copy(c.get(sh), cursor)
 }
 
-func (c *cursorSlabs) takeCell(class int) uint32 {
-	slab := &c[class]
+func (slab *cursorSlab) release(cell uint32) {
+	slab.mu.Lock()
+	defer slab.mu.Unlock()
+	slab.free = append(slab.free, cell)
+}
+
+func (slab *cursorSlab) take(size int) uint32 {
+	slab.mu.Lock()
+	defer slab.mu.Unlock()
 	if n := len(slab.free); n > 0 {
 		cell := slab.free[n-1]
 		slab.free = slab.free[:n-1]
 		return cell
 	}
 	if slab.cells%chunkSize == 0 {
-		slab.chunks = append(slab.chunks, make([]byte, chunkSize*cellSize(class)))
+		var chunks [][]byte
+		if slab.cells > 0 {
+			chunks = *slab.chunks.Load()
+		}
+		slab.chunks.Store(new(append(chunks, make([]byte, chunkSize*size))))
 	}
 	slab.cells++
 	return slab.cells - 1

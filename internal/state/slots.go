@@ -37,25 +37,46 @@ func (e *extent) placed() sets.Extent {
 	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.named().number), ShardsABlock: e.pool.block}
 }
 
-func (ps *poolTable) slotOf(id wire.ShardID) int { return ps.slotNear(new(sets.Extent), id) }
-
-// slotNear keeps the extent that it found in near, which spares the search for the next shard of the same one.
-func (ps *poolTable) slotNear(near *sets.Extent, id wire.ShardID) int {
-	if uint32(id-near.First) >= near.Count {
-		e := ps.extentOf(id)
-		if e == nil {
-			return sets.NamedSlot(id)
-		}
-		*near = e.placed()
+func (ps *poolTable) slotOf(id wire.ShardID) int {
+	if e := ps.extentOf(id); e != nil {
+		return new(e.placed()).Slot(id)
 	}
-	return near.Slot(id)
+	return sets.NamedSlot(id)
 }
 
+// setOf returns the set that has a shard's slot.
 func (m *Machine) setOf(id wire.ShardID) wire.SetID {
 	if len(m.owners) == 0 {
 		return 0
 	}
 	return wire.SetID(m.slotOwners()[m.slotOf(id)])
+}
+
+// router finds the one set that takes a shard's appends. It keeps the last extent, which spares the search for the next shard.
+type router struct {
+	m      *Machine
+	owners []byte
+	near   sets.Extent
+}
+
+func (m *Machine) router() router { return router{m: m, owners: m.slotOwners()} }
+
+func (r *router) setOf(id wire.ShardID) wire.SetID {
+	if r.owners == nil {
+		return 0
+	}
+	if uint32(id-r.near.First) >= r.near.Count {
+		e := r.m.extentOf(id)
+		if e == nil {
+			return wire.SetID(r.owners[sets.NamedSlot(id)])
+		}
+		r.near = e.placed()
+		r.near.Shares = r.m.savesOnServers(e)
+	}
+	if r.near.Shares {
+		return 0
+	}
+	return wire.SetID(r.owners[r.near.Slot(id)])
 }
 
 // Holders returns the sets that may hold some of a stream's history, the present one first.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -32,22 +33,26 @@ type Snapshot struct {
 	OnShard func(token wire.Token, first wire.Seq)
 
 	m        *Machine // nil once it is finished
+	index    uint64
 	head     []byte
 	messages []proto.Message
 	extents  []extent
 
 	shards, nextShard int
-	savedShards       []*savedChunk // by chunk
+	savedShards       [sets.Max][]*savedChunk // by lane, and then by chunk
 
 	slots, nextSlot slot
 	savedSessions   map[slot][]byte
 }
 
-// savedChunk holds the old records of some of a chunk's shards, each as index u16, length u8, record.
+// savedChunk holds the old records of some of a chunk's shards, each as place u16, the index of the entry that
+// changed it u64, length u8, record. Several lanes may have saved one shard, and then the earliest entry's counts.
 type savedChunk struct {
 	has     [chunkSize / 64]uint64
 	records []byte
 }
+
+const savedHeader = 11
 
 // BeginSnapshot opens a snapshot. Call Next until it is done, or else Abort. Several may be open.
 func (m *Machine) BeginSnapshot() *Snapshot { return m.beginSnapshot(false) }
@@ -56,9 +61,9 @@ func (m *Machine) BeginSnapshot() *Snapshot { return m.beginSnapshot(false) }
 func (m *Machine) BeginBackup() *Snapshot { return m.beginSnapshot(true) }
 
 func (m *Machine) beginSnapshot(backup bool) *Snapshot {
-	s := &Snapshot{m: m, head: m.appendHead(nil), extents: m.extents,
-		shards: m.shardCount, savedShards: make([]*savedChunk, m.shardCount/chunkSize+1),
-		slots: slot(len(m.sessions)), nextSlot: 1, savedSessions: map[slot][]byte{}}
+	s := &Snapshot{m: m, index: m.index, head: m.appendHead(nil), extents: m.extents,
+		shards: m.shardCount,
+		slots:  slot(len(m.sessions)), nextSlot: 1, savedSessions: map[slot][]byte{}}
 	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys), m.rules), m.archive), m.stamps.latest)
 	s.messages = append(s.messages, m.setsMessages(backup)...)
 	m.snapshots = append(m.snapshots, s)
@@ -129,13 +134,17 @@ func (s *Snapshot) appendItem(b []byte) []byte {
 
 func (s *Snapshot) appendChunk(b []byte) []byte {
 	m, c := s.m, s.nextShard/chunkSize
-	var records []byte
-	var savedAt [chunkSize]uint32 // where each saved record's length is
-	if saved := s.savedShards[c]; saved != nil {
-		records, s.savedShards[c] = saved.records, nil
-		for at := 0; at < len(records); at += 3 + int(records[at+2]) {
-			savedAt[binary.LittleEndian.Uint16(records[at:])] = uint32(at + 2)
+	var saved [chunkSize][]byte // each from its header on
+	for _, lane := range s.savedShards[:] {
+		if lane == nil || lane[c] == nil {
+			continue
 		}
+		for r := lane[c].records; len(r) > 0; r = r[savedHeader+int(r[savedHeader-1]):] {
+			if old := &saved[binary.LittleEndian.Uint16(r)]; *old == nil || binary.LittleEndian.Uint64(r[2:]) < binary.LittleEndian.Uint64((*old)[2:]) {
+				*old = r
+			}
+		}
+		lane[c] = nil
 	}
 	for end := min(s.nextShard+chunkSize, s.shards); s.nextShard < end; s.nextShard++ {
 		id := wire.ShardID(s.nextShard)
@@ -143,8 +152,8 @@ func (s *Snapshot) appendChunk(b []byte) []byte {
 			b = appendBytes(b, m.names.of(id))
 		}
 		start := len(b)
-		if at := savedAt[id%chunkSize]; at != 0 {
-			b = append(b, records[at+1:][:records[at]]...)
+		if r := saved[id%chunkSize]; r != nil {
+			b = append(b, r[savedHeader:][:r[savedHeader-1]]...)
 		} else {
 			b = m.appendShard(b, id)
 		}
@@ -155,18 +164,22 @@ func (s *Snapshot) appendChunk(b []byte) []byte {
 	return b
 }
 
-func (s *Snapshot) saveShard(id wire.ShardID) {
-	if int(id) < s.nextShard || int(id) >= s.shards {
+func (s *Snapshot) saveShard(by *step, id wire.ShardID) {
+	if int(id) < s.nextShard || int(id) >= s.shards || s.m.LastAppend(id) > s.index { // that append has saved it
 		return
 	}
-	saved, i := s.savedShards[id/chunkSize], id%chunkSize
+	lane := &s.savedShards[by.lane]
+	if *lane == nil {
+		*lane = make([]*savedChunk, s.shards/chunkSize+1)
+	}
+	saved, i := (*lane)[id/chunkSize], id%chunkSize
 	if saved == nil {
 		saved = &savedChunk{}
-		s.savedShards[id/chunkSize] = saved
+		(*lane)[id/chunkSize] = saved
 	}
 	if saved.has[i/64]&(1<<(i%64)) == 0 {
 		saved.has[i/64] |= 1 << (i % 64)
-		b := append(binary.LittleEndian.AppendUint16(saved.records, uint16(i)), 0)
+		b := append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint16(saved.records, uint16(i)), by.index), 0)
 		saved.records = s.m.appendShard(b, id)
 		saved.records[len(b)-1] = byte(len(saved.records) - len(b)) // at most 240
 	}
