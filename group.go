@@ -103,22 +103,26 @@ func (s *Share) pages(from []byte, o PageOptions, yield func(FeedPage) bool) err
 	draining := s.Draining()
 	r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: from, Limit: uint32(o.MaxEvents)}
 	caughtUp := false // as the caller was last told
-	for page, err := range s.lease.session.client.feed(draining, r, true, o.SkipTrimmed) {
-		if !s.awaitHeld() {
+	var unsaved error
+	save := func(position []byte) error {
+		if _, unsaved = s.lease.Append(position); unsaved == nil {
+			s.saved = position
+		}
+		return unsaved
+	}
+	for page, err := range s.lease.session.client.feed(draining, r, true, o.SkipTrimmed, save) {
+		if unsaved != nil {
+			return fmt.Errorf("saving the position: %w", unsaved)
+		} else if !s.awaitHeld() {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		position := append([]byte(nil), page.Position...) // the caller owns the page's copy
 		if len(page.Events)+len(page.Missed) > 0 || page.CaughtUp && !caughtUp {
 			if caughtUp = page.CaughtUp; !yield(page) {
 				return nil
 			}
 		}
-		if _, err := s.lease.Append(position); err != nil {
-			return fmt.Errorf("saving the position: %w", err)
-		}
-		s.saved = position
 	}
 	return nil
 }

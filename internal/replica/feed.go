@@ -17,6 +17,9 @@ const (
 	// A feed that has caught up and finds nothing pauses this long for each feed that waits, so that
 	// together they look at a bounded rate. But it pauses for no more than a quarter of what it has waited.
 	pausePerFeed = 200 * time.Microsecond
+	// A share that waits for events lets itself fall this far behind for each other share of its feed, up to longestSharePause. A page
+	// has a fixed cost, and all the shares together then ask for as many pages as a few would.
+	pausePerShare, longestSharePause = time.Millisecond, 250 * time.Millisecond
 )
 
 func (a asked) feed(id uint64, req *pb.FeedRequest) error {
@@ -34,6 +37,15 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 	defer cancel()
 	a.feeds.Add(1)
 	defer a.feeds.Add(-1)
+	if at := new(position); req.GetParts() > 1 && req.GetWaitMs() > 0 && at.read(req.GetPosition()) == nil {
+		lag := time.Duration(max(a.serviceMilli()-at.oldestMilli(), 0)) * time.Millisecond
+		if pause := min(time.Duration(req.GetParts()-1)*pausePerShare, longestSharePause) - lag; pause > 0 {
+			_ = clock.Sleep(patience, a.cfg.Clock, pause)
+		}
+	}
+	if a.packed && a.pageBytes == pageBytes {
+		a.pageBytes = packedPageBytes
+	}
 	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
 		grew := a.grew.Wait()
@@ -50,6 +62,9 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 			over := behind == emptyTurns || rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || patience.Err() != nil)
 			if len(p.body) == 0 && len(f.missed)+len(f.skipped) == 0 && !over {
 				return false, nil
+			}
+			if a.packed && len(p.body) > 0 {
+				p.packHeads()
 			}
 			p.body = wire.AppendMessage(p.body, rest)
 			return true, authorize() // the key may have been revoked during the wait

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/state"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -16,17 +17,14 @@ import (
 // missedBytes is about what a stream takes in a page's list of missed events.
 const missedBytes = 32 + wire.MaxNameBytes
 
-// A node that is asked for a page with a limit sends this many bytes for each event, or at least leastBytes. It cannot
-// count the events, since it does not know which streams have the prefix.
-const bytesPerEvent, leastBytes = 1 << 10, 64 << 10
-
 // feedPage is one page of the feed being filled from the sets.
 type feedPage struct {
 	asked
-	page  *page
-	at    position     // exactly after what the page has
-	group *state.Group // nil unless the feed is a share of one
-	token wire.Token   // of the share
+	page   *page
+	prefix prefix.Prefix
+	at     position     // exactly after what the page has
+	group  *state.Group // nil unless the feed is a share of one
+	token  wire.Token   // of the share
 
 	// The page has so many events, and may have limit, unless that is 0. Past that, cut is the place at which it ends.
 	events, limit int
@@ -45,15 +43,21 @@ type feedPage struct {
 
 	// The feed passed over events, all below these numbers: trimmed ones, and those that an operator let the group skip.
 	missed, skipped map[wire.ShardID]wire.Seq
-	// The stream of the last event, and its first kept number.
-	shard wire.ShardID
-	kept  wire.Seq
+	// The stream of the last event, its first kept number, and whether it is under the prefix. Its name is in the page.
+	shard  wire.ShardID
+	kept   wire.Seq
+	wanted bool
 }
 
 // fill codes the page's events, and returns its other fields.
 func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (*pb.FeedResponse, error) {
-	f.page, query.Ranges = p, f.ranges
-	query.Share, query.Full = f.at.Share, f.full
+	f.page, f.kept, query.Ranges = p, 0, f.ranges
+	if len(f.ranges) > 0 && f.nowMs-f.at.oldestMilli() > narrowAfterMilli {
+		query.Ranges = f.narrow(f.prefix, f.ranges)
+	}
+	if query.Share, query.Full = f.at.Share, f.full; f.packed {
+		query.NameBytes = packedNameBytes
+	}
 	// What came before a failure is delivered. The next page meets the failure again.
 	if err := f.advance(ctx, query); err != nil && len(p.body) == 0 {
 		return nil, err
@@ -83,7 +87,7 @@ func (r *Replica) serviceMilli() int64 {
 
 // begin picks the state that the page goes up to, and waits for the server's own node to reach it.
 func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
-	f.at = newPosition(f.cfg.Cluster, req)
+	f.at, f.prefix = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix())
 	var share state.Share
 	f.index, err = f.view(func(m *state.Machine) error {
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), allSources(m), m.Moves(), m.Ranges(req.GetPrefix())
@@ -146,7 +150,7 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 func (f *feedPage) caughtUp() bool { return f.at.To.Index == 0 && f.at.At.After >= f.index }
 
 func (f *feedPage) full() bool {
-	return f.cut != nil || len(f.page.body)+len(f.page.stream)+(len(f.missed)+len(f.skipped))*missedBytes >= f.pageBytes
+	return f.cut != nil || f.page.size()+(len(f.missed)+len(f.skipped))*missedBytes >= f.pageBytes
 }
 
 // advance goes on until the page is full or has caught up.
@@ -189,29 +193,4 @@ func (f *feedPage) beginRound() {
 	if i, _ := slices.BinarySearch(f.moves, at.From.Index+1); i < len(f.moves) && f.moves[i] < f.index {
 		at.To = mark{f.moves[i], at.From.Milli}
 	}
-}
-
-// take adds one set's next events to the page, or none if it fails.
-func (f *feedPage) take(ctx context.Context, src source, query storage.PageQuery) error {
-	if f.at.At.After == f.at.To.Index {
-		return nil
-	}
-	query.From, query.Goal, query.Bytes = f.at.At.message(), f.at.To.Index, f.pageBytes-len(f.page.body)
-	if f.limit > 0 {
-		query.Bytes = min(query.Bytes, max((f.limit-f.events)*bytesPerEvent, leastBytes))
-	}
-	return f.ask(ctx, src, f.local, func(h storage.History) error {
-		before := f.contents()
-		next, err := h.Page(ctx, src.at, query, f)
-		switch f.endStream(); {
-		case f.cut != nil:
-			f.at.At = *f.cut
-		case err != nil:
-			f.goBackTo(before)
-			return err
-		default:
-			f.at.At = placeOf(next)
-		}
-		return nil
-	})
 }

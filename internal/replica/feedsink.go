@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -11,32 +12,38 @@ import (
 
 // contents is how much a page held at some moment.
 type contents struct {
-	size, events int
-	missed       map[wire.ShardID]wire.Seq
-	skipped      map[wire.ShardID]wire.Seq
+	size, payloads, events int
+	missed                 map[wire.ShardID]wire.Seq
+	skipped                map[wire.ShardID]wire.Seq
 }
 
 func (f *feedPage) contents() contents {
 	f.endStream()
-	return contents{len(f.page.body), f.events, maps.Clone(f.missed), maps.Clone(f.skipped)}
+	return contents{len(f.page.body), len(f.page.payloads), f.events, maps.Clone(f.missed), maps.Clone(f.skipped)}
 }
 
 func (f *feedPage) goBackTo(c contents) {
 	f.endStream()
-	f.page.body, f.events, f.missed, f.skipped = f.page.body[:c.size], c.events, c.missed, c.skipped
+	f.page.body, f.page.payloads = f.page.body[:c.size], f.page.payloads[:c.payloads]
+	f.events, f.missed, f.skipped = c.events, maps.Clone(c.missed), maps.Clone(c.skipped)
 }
 
 func (f *feedPage) endStream() {
-	if p := f.page; len(p.stream) > 0 {
+	p := f.page
+	if p.named = false; len(p.stream) > 0 {
 		p.body, p.stream = appendBytes(p.body, feedStreams, p.stream), p.stream[:0]
 	}
 }
 
-func (f *feedPage) look(id wire.ShardID) {
+// look reports whether a stream is under the feed's prefix. It takes the state machine's lock once for each change of stream.
+func (f *feedPage) look(id wire.ShardID) bool {
 	if f.kept == 0 || id != f.shard {
 		f.endStream()
-		f.shard, f.kept = id, f.firstKept(id)
+		f.shard = id
+		f.page.name, f.kept = f.nameAndFirst(f.page.name[:0], id)
+		f.wanted = prefix.Covers(f.prefix, f.page.name)
 	}
+	return f.wanted
 }
 
 // Stretch implements storage.PageSink.
@@ -48,8 +55,8 @@ func (f *feedPage) Stretch(after, through uint64, serviceMilli int64) {
 
 // Event implements storage.PageSink.
 func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
-	switch f.look(id); {
-	case f.cut != nil:
+	switch {
+	case f.cut != nil || !f.look(id):
 	case e.Seq < f.kept:
 		f.Gone(id, e.Seq+1)
 	case f.limit > 0 && f.events == f.limit:
@@ -57,10 +64,12 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 	case f.group != nil && f.group.Skips(id, e.Seq):
 		f.endStream() // a StreamEvents has consecutive events
 		f.skipped[id] = max(f.skipped[id], e.Seq+1)
+	case f.packed:
+		f.page.addPacked(e)
+		f.events++
 	default:
 		p := f.page
 		if len(p.stream) == 0 {
-			p.name = f.appendName(p.name[:0], id)
 			p.stream = appendBytes(p.stream, streamShard, p.name)
 		}
 		p.stream = appendEvent(p.stream, streamEvents, e)
@@ -82,7 +91,7 @@ func (f *feedPage) cutBefore(id wire.ShardID, e storage.Event) {
 // Gone implements storage.PageSink. If the stream has been trimmed since the feed began, that trim took either these
 // events or later ones, and the feed has delivered neither. If it has not, they were gone before, and are not missed.
 func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
-	if f.look(id); f.cut != nil {
+	if f.cut != nil || !f.look(id) {
 		return
 	}
 	trim, list := f.lastTrimOf(id), f.missed
@@ -104,6 +113,16 @@ func (r *Replica) firstKept(id wire.ShardID) wire.Seq {
 	}
 	first, _ := r.bounds(id)
 	return first
+}
+
+// nameAndFirst appends a stream's name, and returns its first kept number.
+func (r *Replica) nameAndFirst(b []byte, id wire.ShardID) (name []byte, first wire.Seq) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if first = 1; r.lastTrim.Load() != 0 && int(id) < r.machine.Shards() {
+		first, _ = r.machine.Bounds(id)
+	}
+	return r.machine.AppendName(b, id), first
 }
 
 func (r *Replica) lastTrimOf(id wire.ShardID) uint64 {

@@ -16,6 +16,9 @@ import (
 
 const (
 	pageBytes = 1 << 20
+	// A packed page holds more, since it is about half as large on the wire, and need not fit a gRPC message.
+	// Its names count for packedNameBytes each, whatever their length.
+	packedPageBytes, packedNameBytes = 2 << 20, 32
 	// A door that has this much unread gets no more pages until it catches up.
 	doorBacklog = 16 << 20
 )
@@ -56,17 +59,59 @@ var (
 	streamEvents = field(&pb.StreamEvents{}, "events")
 	responseRead = field(&pb.Response{}, "read")
 	responseFeed = field(&pb.Response{}, "feed")
+
+	responsePacked = field(&pb.Response{}, "packed")
+	packedHeads    = field(&pb.PackedEvents{}, "heads")
+	packedPayloads = field(&pb.PackedEvents{}, "payloads")
 )
 
 // page is a ReadResponse or FeedResponse being coded, with room to build its parts.
-type page struct{ body, stream, name []byte }
+type page struct {
+	body, stream, name, block []byte
+
+	// While a packed page is filled, body has its heads. The payloads that are not yet compressed are in payloads, and
+	// those that are, which had packedFrom bytes, are fields in packed.
+	payloads, packed []byte
+	packedFrom       int
+	named            bool // the last head is of the stream in name
+}
 
 var pages = sync.Pool{New: func() any { return new(page) }}
 
 func newPage() *page {
 	p := pages.Get().(*page)
-	p.body, p.stream = p.body[:0], p.stream[:0]
+	*p = page{body: p.body[:0], stream: p.stream[:0], name: p.name, block: p.block, payloads: p.payloads[:0], packed: p.packed[:0]}
 	return p
+}
+
+// size is before compression.
+func (p *page) size() int { return len(p.body) + len(p.stream) + len(p.payloads) + p.packedFrom }
+
+// addPacked adds an event of the stream in name.
+func (p *page) addPacked(e storage.Event) {
+	head := wire.PageHead{Seq: e.Seq, Token: e.Token, UnixMilli: e.UnixMilli, Size: len(e.Data)}
+	if !p.named {
+		head.Name, p.named = p.name, true
+	}
+	p.body, p.payloads = head.Append(p.body), append(p.payloads, e.Data...)
+}
+
+// addPayloads replaces the payloads that are not yet compressed by a block.
+func (p *page) addPayloads(block []byte) {
+	p.packed, p.packedFrom, p.payloads = appendBytes(p.packed, packedPayloads, block), p.packedFrom+len(p.payloads), p.payloads[:0]
+}
+
+func (p *page) packPayloads() {
+	if len(p.payloads) > 0 {
+		p.block = wire.Pack(p.block[:0], p.payloads)
+		p.addPayloads(p.block)
+	}
+}
+
+// packHeads completes packed, which leaves the body free for the FeedResponse's other fields.
+func (p *page) packHeads() {
+	p.block = wire.Pack(p.block[:0], p.body)
+	p.packed, p.body = appendBytes(p.packed, packedHeads, p.block), p.body[:0]
 }
 
 func appendBytes(b []byte, n protowire.Number, v []byte) []byte {
@@ -102,7 +147,12 @@ func (a asked) sendPage(id uint64, n protowire.Number, fill func(context.Context
 			ready, err := fill(ctx, p)
 			err = cmp.Or(err, ctx.Err()) // a withdrawal ends a wait too, and must not pass for its end
 			if sent = ready && err == nil; sent {
-				a.door.Send(wire.TypeReply, func(b []byte) []byte { return appendBytes(wire.AppendID(b, id), n, p.body) })
+				a.door.Send(wire.TypeReply, func(b []byte) []byte {
+					if b = appendBytes(wire.AppendID(b, id), n, p.body); len(p.packed) > 0 {
+						b = appendBytes(b, responsePacked, p.packed)
+					}
+					return b
+				})
 			}
 			return err
 		})

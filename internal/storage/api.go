@@ -75,10 +75,10 @@ type PageQuery struct {
 	Ranges []wire.ShardID
 	// Match, unless nil, picks among the rest.
 	Match func(wire.ShardID) bool
-	// A page ends at about 1 MiB. A local node also ends it once Full, unless nil, says so. A remote one cannot
-	// ask, and ends it at Bytes, unless that is zero, counting each name as the longest possible.
-	Full  func() bool
-	Bytes int
+	// A page ends at about Bytes, or 1 MiB if that is zero. Each change of stream counts for NameBytes, or else for the longest name.
+	Bytes, NameBytes int
+	// A local node, which can ask, also ends it once Full, unless nil, says so.
+	Full func() bool
 }
 
 // PageSink takes a page. The node does not know what is trimmed, so the sink leaves that out.

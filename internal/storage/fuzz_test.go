@@ -84,9 +84,12 @@ func FuzzAnswer(f *testing.F) {
 	defer node.Close()
 
 	event := appendEvent(nil, &Event{Seq: 1, Data: []byte("scan")})
+	page := newPageCoder()
+	page.Gone(1, 2)
+	page.Event(1, Event{Seq: 2, Data: []byte("scan")})
 	for call := range uint8(8) {
 		f.Add(call, call, []byte{}, event)
-		f.Add(call, call, []byte{}, append(append([]byte{itemGone, 1, 2, itemEvent, 1}, event...), itemEnd))
+		f.Add(call, call, []byte{}, page.finish(nil))
 		f.Add(call, call, appendHolding(nil, Holding{Spans: []run.Span{{Shard: 1, First: 1, End: 2}}}), []byte{})
 	}
 	f.Fuzz(func(t *testing.T, call, kind uint8, frame, result []byte) {

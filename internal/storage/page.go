@@ -1,8 +1,8 @@
 package storage
 
 import (
+	"cmp"
 	"context"
-	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -11,15 +11,16 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A page ends once it holds pageBytes, where an event counts for its payload and eventCost, and each
+// A page ends once it holds its bytes, pageBytes by default, where an event counts for its payload and eventCost, and each
 // change of stream for a name. It also ends after pageWork spans, appends and events have been looked at.
 const (
-	pageBytes = 1 << 20
-	eventCost = 32
-	nameCost  = 32
-	pageWork  = 1 << 16
+	pageBytes, mostPageBytes = 1 << 20, 4 << 20
+	eventCost                = 32
+	pageWork                 = 1 << 16
 	// Unpacking counts for one piece of work for so many bytes.
 	bytesPerWork = 64
+	// Opening a run counts for this much.
+	runWork = 128
 	// A page takes a bundle in log order only whole. With this much on top of pageBytes, it still fits gRPC's 4 MiB.
 	wholeBundleBytes = 11 << 18
 )
@@ -46,7 +47,8 @@ type pager struct {
 // page gives nothing above the asker's latest verdict. If this node has more there, that is of a history which the log has lost.
 func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
 	goal := q.Goal
-	q.Goal = min(goal, latest)
+	q.Goal, q.Bytes, q.NameBytes = min(goal, latest), min(cmp.Or(q.Bytes, pageBytes), mostPageBytes), cmp.Or(q.NameBytes, wire.MaxNameBytes)
+	s.node.cache.MakeRoom(q.Share.Of)
 	p := pager{set: s, PageQuery: q, ctx: ctx, to: to, at: &pb.FeedPlace{After: max(q.From.GetAfter(), catalog.Origin),
 		Milli: q.From.GetMilli(), Through: q.From.GetThrough(), Shard: q.From.GetShard(), Seq: q.From.GetSeq()}}
 	// What came before a failure is delivered. The next page meets the failure again.
@@ -60,7 +62,7 @@ func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink)
 }
 
 func (p *pager) full() bool {
-	return p.bytes >= pageBytes || p.work >= pageWork || p.Full != nil && p.Full()
+	return p.bytes >= p.Bytes || p.work >= pageWork || p.Full != nil && p.Full()
 }
 
 // look reports whether a stream matches.
@@ -68,12 +70,8 @@ func (p *pager) look(shard wire.ShardID) bool {
 	p.work++
 	if !p.known || shard != p.shard {
 		p.shard, p.known, p.named = shard, true, false
-		if p.matches = p.Share.Has(shard); p.matches && p.Match != nil {
-			p.matches = p.Match(shard)
-		} else if p.matches && p.Ranges != nil {
-			i, isEdge := slices.BinarySearch(p.Ranges, shard)
-			p.matches = isEdge && (i%2 == 0 || i+1 < len(p.Ranges) && p.Ranges[i+1] == shard) || !isEdge && i%2 == 1
-		}
+		next, ok := p.inRanges(shard)
+		p.matches = ok && next == shard && p.Share.Has(shard) && (p.Match == nil || p.Match(shard))
 	}
 	return p.matches
 }
@@ -84,7 +82,7 @@ func (p *pager) deliver(shard wire.ShardID, e Event) bool {
 		return true
 	}
 	if !p.named {
-		p.named, p.bytes = true, p.bytes+nameCost
+		p.named, p.bytes = true, p.bytes+p.NameBytes
 	}
 	p.bytes += len(e.Data) + eventCost
 	p.to.Event(shard, e)
@@ -125,28 +123,28 @@ func (p *pager) advance(l *layout) (err error) {
 }
 
 func (p *pager) inLogOrder(w *held, through uint64) error {
-	load := p.loader(p.ctx)
+	// Unpacking is the work of the reader that does it. The others find the bundle in the cache.
+	var unpacked bool
+	local, slow := func(v *pb.Verdict, buf *[]byte) ([]byte, error) {
+		unpacked = true
+		return p.loadLocal(v, buf)
+	}, p.loader(p.ctx)
+	split := p.Share.split()
 	for _, v := range w.Verdicts(p.at.After, through) {
 		if p.full() {
 			return nil
 		}
 		if p.work++; window.HasBundle(v) {
-			b, err := p.node.cache.Hold(v, p.loadLocal, load)
+			unpacked = false
+			b, err := p.node.cache.Hold(v, local, slow)
 			if err != nil {
 				return err
 			}
-			bytes, appends, events := b.Size()
-			p.work += bytes / bytesPerWork
-			if weight := bytes + events*eventCost; weight > pageBytes || weight+appends*wire.MaxNameBytes > wholeBundleBytes {
-				// Only the order of runs has places inside an entry.
-				b.Release()
-				p.pass(v.GetIndex()-1, v.GetServiceMs())
-				p.at.Through = v.GetIndex()
-				return nil
+			if unpacked {
+				p.work += b.EventBytes() / bytesPerWork
 			}
-			p.to.Stretch(v.GetIndex()-1, 0, v.GetServiceMs())
-			err = b.Events(p.look, p.deliver)
-			if b.Release(); err != nil {
+			err = p.takeBundle(v, b.Share(split, p.Share.Number))
+			if b.Release(); err != nil || p.at.Through != 0 {
 				return err
 			}
 		}
@@ -154,6 +152,20 @@ func (p *pager) inLogOrder(w *held, through uint64) error {
 	}
 	p.pass(through, 0)
 	return nil
+}
+
+// takeBundle leaves a bundle that is too large for one page to the order of runs, which has places inside an entry.
+func (p *pager) takeBundle(v *pb.Verdict, share window.Share) error {
+	bytes, appends, events := share.Size()
+	if weight := bytes + events*eventCost; weight > pageBytes || weight+appends*wire.MaxNameBytes > wholeBundleBytes {
+		p.pass(v.GetIndex()-1, v.GetServiceMs())
+		p.at.Through = v.GetIndex()
+		return nil
+	}
+	if appends > 0 {
+		p.to.Stretch(v.GetIndex()-1, 0, v.GetServiceMs())
+	}
+	return share.Events(p.look, p.deliver)
 }
 
 // inRunOrder goes on through the place's stretch of the log. That is one run where it began, but
@@ -176,7 +188,8 @@ func (p *pager) inRunOrder(l *layout) error {
 			run.Merge(parts...).Close()
 			return err
 		}
-		if parts = append(parts, c.Spans); i == 0 {
+		p.work += runWork
+		if parts = append(parts, p.seekIn(c.Spans)); i == 0 {
 			p.at.Milli = max(p.at.Milli, c.StartMilli)
 		}
 		if c.Through <= p.at.Through {

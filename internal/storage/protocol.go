@@ -20,7 +20,7 @@ const (
 	typeRead                          // gives some events, or none if the set has no next one
 	typeEnded                         // gives shard, token, first, end
 	typeCursor                        // gives 1 and the cursor, or nothing
-	typePage                          // gives items, itemEnd, and a pb.FeedPlace
+	typePage                          // gives a page as fetched.go describes it
 	typeExpire                        // sends typeTrims
 	typeDigest                        // gives a Digest, field by field
 	typeExport                        // sends typeBytes, and typeRunEnd after each run
@@ -41,14 +41,6 @@ const (
 	typeUpdateRefused                        // set u64
 
 	_ = uint(typeArriving - typeUpdateRefused - 1)
-)
-
-// Items of a page.
-const (
-	itemEnd     = iota
-	itemEvent   // shard, event
-	itemGone    // shard, before
-	itemStretch // after, through and the service time
 )
 
 func appendEvent(b []byte, e *Event) []byte {

@@ -213,35 +213,6 @@ func (h remote) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID
 	return r.Rest, found, err
 }
 
-func (h remote) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
-	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
-		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount,
-		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes)}
-	for _, id := range q.Ranges {
-		args.Ranges = append(args.Ranges, uint32(id))
-	}
-	r, err := h.call(ctx, typePage, at, args, nil, nil)
-	if err != nil {
-		return nil, err
-	}
-	for kind := r.Next(); kind != itemEnd && !r.Bad; kind = r.Next() {
-		if kind == itemStretch {
-			to.Stretch(r.Next(), r.Next(), int64(r.Next()))
-			continue
-		}
-		id := wire.ShardID(r.Next())
-		if matches := !r.Bad && (q.Match == nil || q.Match(id)); kind == itemGone {
-			if before := wire.Seq(r.Next()); matches {
-				to.Gone(id, before)
-			}
-		} else if e := parseEvent(r); matches && !r.Bad {
-			to.Event(id, e)
-		}
-	}
-	place := new(pb.FeedPlace)
-	return place, errors.Join(garbledUnless(!r.Bad), wire.ParseMessage(r.Rest, place))
-}
-
 func (h remote) Expire(ctx context.Context, at At, rules Retention) error {
 	_, err := h.call(ctx, typeExpire, at, &pb.HistoryCall{Now: int64(rules.Now), Since: int64(rules.Since), Streams: uint32(rules.Streams)},
 		func(id wire.ShardID) row {

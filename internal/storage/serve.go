@@ -107,10 +107,6 @@ type historyCall struct {
 	conn   *rpc.Conn
 	table  table
 	result []byte
-
-	// Of a page: the stream of its last event, and its size with the longest names.
-	shard wire.ShardID
-	bytes int
 }
 
 func (c *historyCall) short(ctx context.Context, t wire.Type) error {
@@ -136,35 +132,7 @@ func (c *historyCall) short(ctx context.Context, t wire.Type) error {
 		}
 		return err
 	}
-	q := PageQuery{From: a.GetPlace(), Goal: a.GetIndex(), Share: Share{a.GetShare(), a.GetShares(), a.GetInBlocks(), a.GetWideFirst(), a.GetWideCount()},
-		Full: func() bool { return c.bytes >= cmp.Or(int(a.GetBytes()), pageBytes) }}
-	if a.GetRanged() {
-		q.Ranges = make([]wire.ShardID, len(a.GetRanges()))
-		for i, id := range a.GetRanges() {
-			q.Ranges[i] = wire.ShardID(id)
-		}
-	}
-	place, err := c.Page(ctx, c.at, q, c)
-	c.result = wire.AppendMessage(append(c.result, itemEnd), place)
-	return err
-}
-
-// Event implements PageSink.
-func (c *historyCall) Event(id wire.ShardID, e Event) {
-	if c.bytes == 0 || id != c.shard {
-		c.shard, c.bytes = id, c.bytes+wire.MaxNameBytes
-	}
-	c.result, c.bytes = appendEvent(varint.Append(c.result, itemEvent, uint64(id)), &e), c.bytes+len(e.Data)+eventCost
-}
-
-// Gone implements PageSink.
-func (c *historyCall) Gone(id wire.ShardID, before wire.Seq) {
-	c.result, c.bytes = varint.Append(c.result, itemGone, uint64(id), uint64(before)), c.bytes+wire.MaxNameBytes+eventCost
-}
-
-// Stretch implements PageSink.
-func (c *historyCall) Stretch(after, through uint64, serviceMilli int64) {
-	c.result = varint.Append(c.result, itemStretch, after, through, uint64(serviceMilli))
+	return c.page(ctx)
 }
 
 func (c *historyCall) long(ctx context.Context, t wire.Type) error {

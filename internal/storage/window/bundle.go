@@ -90,22 +90,18 @@ func errShort(shard wire.ShardID, index uint64) error {
 	return fmt.Errorf("an append to stream %d in log entry %d holds fewer events than it claims", shard, index)
 }
 
-// Size returns the size of the coded events, and how many appends and events counted.
-func (u *Unpacked) Size() (bytes, appends, events int) {
-	for a := range u.Appends {
-		appends, events = appends+1, events+int(a.Count)
-	}
-	return len(u.events), appends, events
-}
+// EventBytes returns the size of the coded events.
+func (u *Unpacked) EventBytes() int { return len(u.events) }
 
-// cacheBytes bounds a Cache.
-const cacheBytes = 32 << 20
+// A Cache holds cacheBytes, and shareBytes more for each further share of the widest feed, up to mostCacheBytes.
+// Shares read the same bundles at different moments, and the more there are, the further apart.
+const cacheBytes, shareBytes, mostCacheBytes = 32 << 20, 8 << 20, 256 << 20
 
 // Cache shares unpacked bundles among readers, since followers and feeds all want the newest. It is safe for concurrent use.
 type Cache struct {
-	mu    sync.Mutex
-	lru   *simplelru.LRU[*pb.Verdict, *Cached]
-	bytes int
+	mu          sync.Mutex
+	lru         *simplelru.LRU[*pb.Verdict, *Cached]
+	bytes, room int
 }
 
 // Cached is a bundle that is held. It must only be read.
@@ -114,6 +110,9 @@ type Cached struct {
 	// shards has the stream of each of appends. Every follower looks through it, so it is kept small.
 	shards  []wire.ShardID
 	appends []counted
+
+	dealing sync.Mutex
+	splits  []dealt
 
 	cache *Cache
 	once  sync.Once
@@ -127,12 +126,19 @@ var recycled = sync.Pool{New: func() any { return new(Cached) }}
 
 // NewCache returns an empty cache.
 func NewCache() *Cache {
-	c := new(Cache)
+	c := &Cache{room: cacheBytes}
 	c.lru, _ = simplelru.NewLRU(math.MaxInt, func(_ *pb.Verdict, b *Cached) { // fails only for a size below 1
 		c.bytes -= b.bytes
 		b.release()
 	})
 	return c
+}
+
+// MakeRoom prepares for a feed with so many shares.
+func (c *Cache) MakeRoom(shares uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.room = max(c.room, min(cacheBytes+(int(shares)-1)*shareBytes, mostCacheBytes))
 }
 
 // Hold returns a verdict's bundle. The caller releases it.
@@ -184,12 +190,12 @@ func (c *Cache) share(v *pb.Verdict, load Loader) *Cached {
 		if current, _ := c.lru.Peek(v); current != b {
 			return
 		}
-		const appendSize, countedSize, overhead = 64, 36, 512
+		const appendSize, countedSize, overhead = 64, 36 + 8*keptSplits, 512
 		b.bytes = cap(b.buf) + cap(b.events) + cap(b.bundle.Appends)*appendSize + cap(b.appends)*countedSize + len(v.GetBody()) + overhead
 		if c.bytes += b.bytes; b.err != nil {
 			c.lru.Remove(v)
 		}
-		for c.bytes > cacheBytes {
+		for c.bytes > c.room {
 			c.lru.RemoveOldest()
 		}
 	})

@@ -26,8 +26,8 @@ func TestNoReaderWaitsForAnothersFetch(t *testing.T) {
 				return
 			}
 			defer b.Release()
-			if _, _, events := b.Size(); events != 1 {
-				t.Errorf("the bundle has %d events", events)
+			if want := len(wire.AppendEvent(nil, []byte("scan"))); b.EventBytes() != want {
+				t.Errorf("the bundle has %d bytes of events, want %d", b.EventBytes(), want)
 			}
 		}
 		go read(func() { <-secondIsDone })

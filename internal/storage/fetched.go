@@ -1,0 +1,152 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// This file is a page of the feed between a node and a server. It is the count of events, then the packed items and the
+// packed payloads, each after its size, and then a pb.FeedPlace.
+
+// Items of a page.
+const (
+	itemEvent   = iota // shard, number, token, time label, log index, service time and the payload's size
+	itemGone           // shard, before
+	itemStretch        // after, through and the service time
+)
+
+// pageCoder is the PageSink of a node that answers a server.
+type pageCoder struct {
+	items, payloads, packed []byte
+	events                  int
+}
+
+var pageCoders = sync.Pool{New: func() any { return new(pageCoder) }}
+
+func newPageCoder() *pageCoder {
+	c := pageCoders.Get().(*pageCoder)
+	c.items, c.payloads, c.events = c.items[:0], c.payloads[:0], 0
+	return c
+}
+
+func (c *pageCoder) Event(id wire.ShardID, e Event) {
+	c.items = varint.Append(c.items, itemEvent, uint64(id), uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), uint64(len(e.Data)))
+	c.payloads, c.events = append(c.payloads, e.Data...), c.events+1
+}
+
+func (c *pageCoder) Gone(id wire.ShardID, before wire.Seq) {
+	c.items = varint.Append(c.items, itemGone, uint64(id), uint64(before))
+}
+
+func (c *pageCoder) Stretch(after, through uint64, serviceMilli int64) {
+	c.items = varint.Append(c.items, itemStretch, after, through, uint64(serviceMilli))
+}
+
+func (c *pageCoder) finish(next *pb.FeedPlace) []byte {
+	b := varint.Append(nil, uint64(c.events))
+	for _, part := range [...][]byte{c.items, c.payloads} {
+		c.packed = wire.Pack(c.packed[:0], part)
+		b = append(varint.Append(b, uint64(len(c.packed))), c.packed...)
+	}
+	return wire.AppendMessage(b, next)
+}
+
+func (c *historyCall) page(ctx context.Context) error {
+	a := c.args
+	q := PageQuery{From: a.GetPlace(), Goal: a.GetIndex(), Share: Share{a.GetShare(), a.GetShares(), a.GetInBlocks(), a.GetWideFirst(), a.GetWideCount()},
+		Bytes: int(a.GetBytes()), NameBytes: int(a.GetNameBytes())}
+	if a.GetRanged() {
+		q.Ranges = make([]wire.ShardID, len(a.GetRanges()))
+		for i, id := range a.GetRanges() {
+			q.Ranges[i] = wire.ShardID(id)
+		}
+	}
+	coder := newPageCoder()
+	defer pageCoders.Put(coder)
+	place, err := c.Page(ctx, c.at, q, coder)
+	c.result = coder.finish(place)
+	return err
+}
+
+// Fetcher is a History in another process.
+type Fetcher interface {
+	// Fetch is Page for a caller that would rather not unpack the payloads. It does not apply the query's Match.
+	Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, error)
+}
+
+// Fetched is a page as a node sent it.
+type Fetched struct {
+	Place  *pb.FeedPlace // after it
+	Events int
+	// Payloads is those of all the events, as a block of wire.Pack.
+	Payloads []byte
+	items    []byte
+}
+
+func (h remote) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, error) {
+	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
+		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount,
+		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes), NameBytes: uint32(q.NameBytes)}
+	for _, id := range q.Ranges {
+		args.Ranges = append(args.Ranges, uint32(id))
+	}
+	r, err := h.call(ctx, typePage, at, args, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	p := &Fetched{Place: new(pb.FeedPlace), Events: int(r.Next())}
+	p.items, p.Payloads = r.Bytes(r.Next()), r.Bytes(r.Next())
+	return p, errors.Join(garbledUnless(!r.Bad), wire.ParseMessage(r.Rest, p.Place))
+}
+
+func (h remote) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
+	p, err := h.Fetch(ctx, at, q)
+	if err != nil {
+		return nil, err
+	}
+	return p.Place, p.replay(q.Match, to, true)
+}
+
+// Replay gives the page to a sink.
+func (p *Fetched) Replay(to PageSink) error { return p.replay(nil, to, true) }
+
+// ReplayHeads is Replay with payloads that have the right sizes, but hold only zeros.
+func (p *Fetched) ReplayHeads(to PageSink) error { return p.replay(nil, to, false) }
+
+var zeros [wire.MaxFrame]byte
+
+func (p *Fetched) replay(match func(wire.ShardID) bool, to PageSink, withPayloads bool) (err error) {
+	c := newPageCoder()
+	defer pageCoders.Put(c)
+	data := varint.Reader{Rest: zeros[:]}
+	if c.items, err = wire.Unpack(c.items, p.items); err == nil && withPayloads {
+		c.payloads, err = wire.Unpack(c.payloads, p.Payloads)
+		data.Rest = c.payloads
+	}
+	r := varint.Reader{Rest: c.items}
+	for err == nil && len(r.Rest) > 0 && !r.Bad && !data.Bad {
+		kind := r.Next()
+		if kind == itemStretch {
+			to.Stretch(r.Next(), r.Next(), int64(r.Next()))
+			continue
+		}
+		id, seq := wire.ShardID(r.Next()), wire.Seq(r.Next())
+		e := Event{Seq: seq}
+		if kind == itemEvent {
+			e.Token, e.UnixMilli, e.Index, e.ServiceMilli, e.Data = wire.Token(r.Next()), int64(r.Next()), r.Next(), int64(r.Next()), data.Bytes(r.Next())
+		}
+		switch {
+		case r.Bad || data.Bad || match != nil && !match(id):
+		case kind == itemEvent:
+			to.Event(id, e)
+		default:
+			to.Gone(id, seq)
+		}
+	}
+	return errors.Join(err, garbledUnless(!r.Bad && !data.Bad))
+}

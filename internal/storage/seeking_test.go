@@ -1,0 +1,55 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// wideHistory has events of many streams, in runs and in a window.
+func wideHistory(t *testing.T) *node {
+	h := newHistory(5, 20_000)
+	h.windowWeight = 1 << 20
+	n := newNode(t, h, newMem(1), Options{FanIn: 3})
+	grow := func(bundles int) {
+		for range bundles {
+			h.bundle(1000, func() (wire.ShardID, [][]byte) {
+				return wire.ShardID(h.rand.IntN(len(h.streams))), [][]byte{[]byte("scan")}
+			})
+		}
+	}
+	grow(150)
+	n.settle()
+	grow(2)
+	n.apply()
+	return n
+}
+
+// pagesOf reads a query to its end, checks that it gave exactly the streams that has accepts, and counts the pages.
+func pagesOf(n *node, q PageQuery, has func(wire.ShardID) bool) (pages int) {
+	c := newConsumer(n.history)
+	c.t, c.match, q.Goal = n.t, has, n.applied.Load()
+	for ; q.From.GetAfter() < q.Goal || q.From.GetThrough() != 0; pages++ {
+		var err error
+		q.From, err = n.call().Page(n.t.Context(), n.latest(), q, c)
+		must(n.t, err)
+	}
+	c.checkDone(n.t)
+	return pages
+}
+
+func TestAFeedPassesOverOtherStreamsWithoutReadingThem(t *testing.T) {
+	t.Parallel()
+	n := wideHistory(t)
+	few := PageQuery{Ranges: []wire.ShardID{7, 9, 9, 10, 12_000, 12_001, 19_999, 30_000}}
+	if pages := pagesOf(n, few, func(id wire.ShardID) bool { return id >= 7 && id < 10 || id == 12_000 || id == 19_999 }); pages != 1 {
+		t.Errorf("five streams took %d pages", pages)
+	}
+	for _, share := range []Share{{Of: 3}, {Of: 3, InBlocks: true}, {Of: 5, WideFirst: 1001, WideCount: 15_003}} {
+		for ; share.Number < share.Of; share.Number++ {
+			pagesOf(n, PageQuery{Share: share, Ranges: []wire.ShardID{500, 18_000}}, func(id wire.ShardID) bool {
+				return share.Has(id) && id >= 500 && id < 18_000
+			})
+		}
+	}
+}
