@@ -11,8 +11,8 @@ import (
 
 // The history is many pages long and lies on storage nodes, so pages are fetched ahead and passed on as they were compressed.
 func TestALongFeedFromStorageNodesSeesEveryChange(t *testing.T) {
-	t.Parallel()
 	c := startSetsCluster(t)
+	c.startStorage(11, 12, 13)
 	c.addSet()
 	admin := c.client.Admin()
 	c.check(admin.DrainSet(c.ctx, 0))
