@@ -118,12 +118,17 @@ func (m mount) checkKept(name string, failure error) error {
 	if failure != nil || !isRun || path.Base(path.Dir(name)) != catalog.Dir {
 		return failure
 	}
+	covers := func(other string) bool {
+		r, ok := catalog.ParseFile(other)
+		return ok && r.Covers(gone.Extent)
+	}
 	left, _ := m.drive.List(path.Dir(name))
+	place, _ := slices.BinarySearch(left, path.Base(name)) // names sort by where they start, so a cover is close by
+	if slices.ContainsFunc(left[max(place-4, 0):min(place+4, len(left))], covers) || slices.ContainsFunc(left, covers) {
+		return nil
+	}
 	m.p.w.locked(func() {
-		if m.drive.sound && !m.p.host.leaving && !slices.Contains(m.p.w.cancelled, path.Dir(name)) && !slices.ContainsFunc(left, func(other string) bool {
-			r, ok := catalog.ParseFile(other)
-			return ok && r.Covers(gone.Extent)
-		}) {
+		if m.drive.sound && !m.p.host.leaving && !slices.Contains(m.p.w.cancelled, path.Dir(name)) {
 			m.p.w.failf("%v took away %s, though its disk is sound and has no other copy", m.p.host, name)
 		}
 	})
