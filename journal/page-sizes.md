@@ -19,6 +19,7 @@ a share that fails again and again comes to rest just before the event that it c
 
 The known weakness is a handler with a fixed cost of more than a third of the lease for each page. It looks like a slow one, and gets one event at a time.
 Telling the two apart takes a trial with a larger page, which is the very thing that repeats events if the handler is slow. Such a consumer sets `MaxEvents`.
+Rounding down at first made that true from a sixth of the lease on, as [the simulation](wider-search.md) found. A page that had time to spare is now followed by one with at least one more event.
 
 At 5 ms an event and 9,600 events, with a second consumer joining, pages went 1, 4, 16, 64, 256 and then stayed between 250 and 590 on a busy machine, and no event came twice.
 With a server or storage node killed or paused 24 times, a handover each time and about 60,000 events/s, 1,664,500 events came once each (`TestAGroupNeitherSkipsNorRepeatsWhileNodesFail`, one run).

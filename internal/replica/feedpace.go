@@ -40,5 +40,8 @@ func (p pace) next(share state.Share, nowMilli int64) int {
 	// The difference is signed, since this server may be a tick behind the last.
 	took := max(time.Duration(int32(uint32(nowMilli)-p.Milli))*time.Millisecond, lanes.TickEvery)
 	fit := int(time.Duration(events) * (share.Lease / pagesPerLease) / took)
+	if took < share.Lease/pagesPerLease {
+		fit = max(fit, events+1) // or rounding would keep a holder whose time goes to each page, and not to each event, at one
+	}
 	return max(min(fit, max(int(p.Limit), pageGrowth*events), math.MaxUint16), 1)
 }

@@ -34,6 +34,7 @@ func TestPagesGrowToAThirdOfTheLease(t *testing.T) {
 		{Token: 6, Milli: 5990, Events: 900, Limit: 900}: 1,   // of another holder
 		{Token: 7, Milli: 0, Events: 900, Limit: 900}:    450, // the handler has slowed down
 		{Token: 7, Milli: 0, Events: 0, Limit: 900}:      900, // an empty page says nothing
+		{Token: 7, Milli: 4000, Events: 1, Limit: 1}:     2,   // there was time to spare, though not twice as much
 		{Token: 7, Milli: 6050, Events: 90, Limit: 900}:  900, // from a server that was a tick ahead
 	} {
 		if got := p.next(share, 6000); got != want {
