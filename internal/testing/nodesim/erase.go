@@ -22,8 +22,9 @@ func (o operator) erase() {
 }
 
 // eraseAndSearch erases while a node loses its power, and then looks through every disk. The load has
-// ended by then, since a worker may send an event again after it has been trimmed.
+// ended by then, and all of it has arrived, since a worker may send an event again after it has been trimmed.
 func (w *world) eraseAndSearch(d dice, c *driftproof.Client) {
+	w.awaitHeldPackets()
 	ctx, trimmed := context.Background(), w.ledger.bounds()
 	e, err := c.Admin().BeginErasure(ctx)
 	w.must(err, "beginning an erasure")

@@ -79,6 +79,12 @@ func (w *world) hold(d time.Duration) time.Duration {
 	return d
 }
 
+func (w *world) awaitHeldPackets() {
+	var held time.Duration
+	w.locked(func() { held = w.net.heldUntil - w.now() })
+	w.sleep(held)
+}
+
 // route needs w.mu.
 func (n *network) route(from *host, ip netip.Addr) *host {
 	for _, h := range n.hosts {

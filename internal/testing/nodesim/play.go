@@ -202,14 +202,13 @@ func (w *world) checkStaysWhole() {
 	if slices.Contains(w.setup.Faults, "failed sync") { // one may be yet to come
 		return
 	}
-	var held time.Duration // a node may rightly lack a bundle that is still on its way
-	w.locked(func() { held = w.net.heldUntil - w.now() })
-	w.sleep(held)
+	w.awaitHeldPackets() // a node may rightly lack a bundle that is still on its way
 	w.within("the cluster to be healthy after the last command", w.awaitHealth)
 	for range 4 {
 		w.sleep(300 * time.Millisecond)
 		w.locked(func() {
 			if reasons := strings.Join(w.cluster.status.Reasons, "; "); strings.Contains(reasons, "is copying") {
+				w.noteGoroutines()
 				w.failf("with no fault, the status says: %s", reasons)
 			}
 		})
