@@ -72,6 +72,10 @@ type Status struct {
 	Totals Totals
 	// Sets are the storage sets, in the order of their ids. It is empty if Totals is TotalsUnknown.
 	Sets []StorageSet
+	// ClusterVersion decides the formats that the nodes speak and write. See Admin.RaiseVersion.
+	ClusterVersion int
+	// Programs say what each server, storage node and gateway that answered is running.
+	Programs []NodeProgram
 }
 
 // Status asks how the cluster is doing. It needs no quorum.
@@ -81,7 +85,10 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 	status := Status{
 		Cluster: s.GetCluster(), Health: Health(s.GetHealth()), Reasons: s.GetReasons(), Leader: s.GetLeader(), Term: s.GetTerm(),
 		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(),
-		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()), Slow: s.GetSlow(),
+		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()), Slow: s.GetSlow(), ClusterVersion: int(s.GetClusterVersion()),
+	}
+	for _, p := range s.GetPrograms() {
+		status.Programs = append(status.Programs, NodeProgram{p.GetNode(), p.GetRelease(), int(p.GetNewestVersion())})
 	}
 	for _, ms := range s.GetMembers() {
 		m := ms.GetMember()

@@ -44,6 +44,7 @@ type commands struct {
 	Retention retentionCmd `cmd:"" group:"operate" help:"Manage the rules that delete old events."`
 	Member    memberCmd    `cmd:"" group:"operate" help:"Manage the cluster's servers."`
 	Set       setCmd       `cmd:"" group:"operate" help:"Manage the storage sets, which hold the events."`
+	Upgrade   upgradeCmd   `cmd:"" group:"operate" help:"End a rolling upgrade."`
 	Key       keyCmd       `cmd:"" group:"operate" help:"Manage API keys."`
 
 	Dev     devCmd     `cmd:"" group:"deploy" help:"Run a whole cluster on this machine."`

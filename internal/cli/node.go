@@ -128,12 +128,24 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
+	return a.runUntilStopped(s, node.Logger)
+}
+
+// runningNode is a server, a storage node or a gateway.
+type runningNode interface {
+	Stop() error
+	Done() <-chan struct{}
+	Err() error
+}
+
+// runUntilStopped stops a node at a signal, or when it has failed.
+func (a *app) runUntilStopped(n runningNode, logger *slog.Logger) error {
 	select {
 	case <-a.ctx.Done():
-		node.Logger.Info("stopping")
-		return s.Stop()
-	case <-s.Done():
-		return cmp.Or(s.Err(), s.Stop())
+		logger.Info("stopping")
+		return n.Stop()
+	case <-n.Done():
+		return cmp.Or(n.Err(), n.Stop())
 	}
 }
 
@@ -168,9 +180,7 @@ func (c gatewayCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	<-a.ctx.Done()
-	node.Logger.Info("stopping")
-	return g.Stop()
+	return a.runUntilStopped(g, node.Logger)
 }
 
 // driftFlag is a setting that a cluster is founded with.

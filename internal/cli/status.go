@@ -96,6 +96,7 @@ func printStatus(out *output, s driftproof.Status) error {
 	if len(s.Gateways) > 0 {
 		out.printf("Gateways: %s\n", strings.Join(s.Gateways, ", "))
 	}
+	printPrograms(out, s)
 	out.printf("\n")
 	if err := list(out, format{}, memberHeader, s.Members, viewMember); err != nil || len(s.Sets) < 2 {
 		return err // set 0 alone is the servers, which have just been listed
@@ -105,20 +106,22 @@ func printStatus(out *output, s driftproof.Status) error {
 }
 
 type statusView struct {
-	Cluster       string            `json:"cluster"`
-	Health        driftproof.Health `json:"health"`
-	Reasons       []string          `json:"reasons"`
-	Slow          []string          `json:"slow"`
-	Leader        uint64            `json:"leader"`
-	Term          uint64            `json:"term"`
-	Members       []memberView      `json:"members"`
-	Gateways      []string          `json:"gateways"`
-	Sessions      *uint64           `json:"sessions"`
-	Shards        *uint64           `json:"shards"`
-	Events        *uint64           `json:"events"`
-	ServiceTimeMs *int64            `json:"service_time_ms"`
-	Totals        driftproof.Totals `json:"totals"`
-	Sets          []setView         `json:"sets"`
+	Cluster        string            `json:"cluster"`
+	Health         driftproof.Health `json:"health"`
+	Reasons        []string          `json:"reasons"`
+	Slow           []string          `json:"slow"`
+	Leader         uint64            `json:"leader"`
+	Term           uint64            `json:"term"`
+	Members        []memberView      `json:"members"`
+	Gateways       []string          `json:"gateways"`
+	Sessions       *uint64           `json:"sessions"`
+	Shards         *uint64           `json:"shards"`
+	Events         *uint64           `json:"events"`
+	ServiceTimeMs  *int64            `json:"service_time_ms"`
+	Totals         driftproof.Totals `json:"totals"`
+	Sets           []setView         `json:"sets"`
+	ClusterVersion int               `json:"cluster_version"`
+	Programs       []programView     `json:"programs"`
 }
 
 // viewStatus gives lists that are empty, not null.
@@ -126,10 +129,13 @@ func viewStatus(s driftproof.Status) statusView {
 	v := statusView{
 		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
 		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals, Sets: []setView{},
-		Slow: append([]string{}, s.Slow...),
+		Slow: append([]string{}, s.Slow...), ClusterVersion: s.ClusterVersion, Programs: []programView{},
 	}
 	if s.Totals != driftproof.TotalsUnknown {
 		v.Sessions, v.Shards, v.Events, v.ServiceTimeMs = &s.Sessions, &s.Shards, &s.Events, new(s.ServiceTime.Milliseconds())
+	}
+	for _, p := range s.Programs {
+		v.Programs = append(v.Programs, programView(p))
 	}
 	for _, set := range s.Sets {
 		v.Sets = append(v.Sets, viewSet(set))

@@ -39,7 +39,5 @@ func (c storageCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	<-a.ctx.Done()
-	node.Logger.Info("stopping")
-	return s.Stop()
+	return a.runUntilStopped(s, node.Logger)
 }

@@ -51,6 +51,9 @@ func (d *Door) learnPassSecrets(t *pb.Topology) {
 
 func (d *Door) onDatagram(r *datagram.Request, from socket.Peer) {
 	req := &pb.Request{KeyId: r.Ticket.KeyID(), ByDatagram: true, Body: &pb.Request_Renew{Renew: r.Renew}}
+	if d.refuseUnknown(req) != nil {
+		return // its copy on the connection gets the refusal
+	}
 	d.renewals.addDatagram(r.Ticket, req, func(response []byte) {
 		if codeOf(response) == pb.Code_CODE_UNAVAILABLE {
 			return // the client tries another door in any case

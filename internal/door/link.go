@@ -126,7 +126,8 @@ func (l *link) connect(ctx context.Context) error {
 	}
 	var hello pb.LinkHello
 	if d.cfg.Server == 0 {
-		hello.GatewayAddr = d.cfg.Addr
+		p := d.cfg.Net.Versions().Program
+		hello.GatewayAddr, hello.Program = d.cfg.Addr, &pb.NodeProgram{Release: p.Release, NewestVersion: uint32(p.Newest)}
 	}
 	bundles := wire.NewOutbox(bundleConn, maxLinkSend)
 	bundles.SendMessage(wire.TypeLinkHello, &hello)
@@ -174,6 +175,9 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 		case wire.TypeTopology:
 			topology := new(pb.Topology)
 			if err = wire.ParseMessage(body, topology); err == nil {
+				err = d.cfg.Net.Versions().Learn(wire.ClusterVersion(topology.GetVersion().GetVersion()), topology.GetVersion().GetRelease())
+			}
+			if err == nil {
 				d.learnPassSecrets(topology)
 				d.sets.onTopology(topology)
 				d.upstream.onTopology(l, topology)

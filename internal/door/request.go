@@ -19,6 +19,10 @@ type replyFunc func(response []byte)
 
 // handle takes a client's request.
 func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply replyFunc) {
+	if refusal := d.refuseUnknown(req); refusal != nil {
+		reply(refusal)
+		return
+	}
 	if req.KeyId = key.GetId(); req.GetStamp() == 0 && wire.IsStamped(req) {
 		d.stampFor(from, req, reply)
 		return
@@ -46,7 +50,7 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply replyFunc) {
 	switch req.GetBody().(type) {
 	case nil:
 		reply(failure(pb.Code_CODE_UNSUPPORTED_VERSION, "this node does not know the request: it may be older than the client"))
-	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_SetSteps, *pb.Request_ChangeSet, *pb.Request_Compare, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
+	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_SetSteps, *pb.Request_SetVersion, *pb.Request_ChangeSet, *pb.Request_Compare, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
 		reply(failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
 	case *pb.Request_Status:
 		go func() { reply(wire.AppendMessage(nil, d.status(req.GetKeyId(), req.GetStatus()))) }()

@@ -53,7 +53,7 @@ func (d *Door) status(key uint64, asked *pb.StatusRequest) *pb.Response {
 	}
 	status := judge(members, views, u.diskFull.Load())
 	if status.Cluster = d.cfg.Cluster; asked.GetDoorsOnly() {
-		status.Health, status.Reasons = "", nil
+		status.Health, status.Reasons, status.Programs = "", nil, nil
 	}
 	return &pb.Response{Body: &pb.Response_Status{Status: status}}
 }
@@ -83,6 +83,7 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		slow = append(slow, v.GetSlow()...)
 	}
 	status.Slow = slow
+	mergePrograms(status, views)
 	fillIn(status, views)
 	if status.Members, status.Health = own, "healthy"; len(status.GetReasons()) > 0 { // the leader's, about the sets
 		status.Health = "degraded"

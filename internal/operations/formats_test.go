@@ -106,7 +106,7 @@ func TestFilesOfALaterVersionAreRefused(t *testing.T) {
 	for name, raise := range map[string]func(t *testing.T, dir string){
 		"folder": func(t *testing.T, dir string) {
 			label := only(t, dir, "driftproof.v1.*")
-			check(t, os.Rename(label, filepath.Join(dir, strings.Replace(filepath.Base(label), ".v1.", ".v2.", 1))))
+			check(t, os.Rename(label, filepath.Join(dir, strings.Replace(filepath.Base(label), ".v1.", ".v99+v7_1_0.", 1))))
 		},
 		"log": func(t *testing.T, dir string) {
 			edit(t, only(t, dir, "log/*.seg"), func(b []byte) {
@@ -131,7 +131,11 @@ func TestFilesOfALaterVersionAreRefused(t *testing.T) {
 			raise(t, dir)
 			cmd, _ := serveFolder(t, dir)
 			defer time.AfterFunc(patience, func() { _ = cmd.Process.Kill() }).Stop()
-			fails(t, cmd, "2, and this program reads")
+			want := "2, and this program reads"
+			if name == "folder" {
+				want = "run release v7.1.0, or another that supports version 99"
+			}
+			fails(t, cmd, want)
 		})
 	}
 

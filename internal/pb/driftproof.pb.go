@@ -4951,7 +4951,11 @@ type ClusterStatus struct {
 	Sets   []*StorageSet `protobuf:"bytes,13,rep,name=sets,proto3" json:"sets,omitempty"`
 	// The nodes that are much slower than their peers, such as "server 2". Work has moved away from them,
 	// and they do not make the cluster degraded.
-	Slow          []string `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`
+	Slow []string `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`
+	// The cluster's version, which decides the formats that its nodes speak and write.
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// What each server, storage node and gateway that answered is running.
+	Programs      []*NodeProgram `protobuf:"bytes,31,rep,name=programs,proto3" json:"programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5084,6 +5088,128 @@ func (x *ClusterStatus) GetSlow() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetPrograms() []*NodeProgram {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
+}
+
+// NodeProgram says which release a node runs.
+type NodeProgram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "server 1", "storage node 6" or "gateway gw1:7400".
+	Node    string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Release string `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	// The highest version of the cluster that the release supports.
+	NewestVersion uint32 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeProgram) Reset() {
+	*x = NodeProgram{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeProgram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeProgram) ProtoMessage() {}
+
+func (x *NodeProgram) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeProgram.ProtoReflect.Descriptor instead.
+func (*NodeProgram) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *NodeProgram) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *NodeProgram) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeProgram) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
+// RaiseVersionRequest cannot be undone. Asking for the version that the cluster has changes nothing.
+type RaiseVersionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseVersionRequest) Reset() {
+	*x = RaiseVersionRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseVersionRequest) ProtoMessage() {}
+
+func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
+func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *RaiseVersionRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // EraseRequest starts any unfinished erasure afresh.
 type EraseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5093,7 +5219,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5105,7 +5231,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5118,7 +5244,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
 }
 
 type GetErasureRequest struct {
@@ -5129,7 +5255,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5141,7 +5267,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5154,7 +5280,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -5172,7 +5298,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5310,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5323,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -5231,7 +5357,7 @@ type SkipRequest_Event struct {
 
 func (x *SkipRequest_Event) Reset() {
 	*x = SkipRequest_Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5243,7 +5369,7 @@ func (x *SkipRequest_Event) String() string {
 func (*SkipRequest_Event) ProtoMessage() {}
 
 func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5284,7 +5410,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +5422,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5337,7 +5463,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5349,7 +5475,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5753,7 +5879,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\t \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\xa9\x03\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\x8a\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -5769,7 +5895,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs\x12\x16\n" +
 	"\x06totals\x18\f \x01(\tR\x06totals\x12-\n" +
 	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\x12\x12\n" +
-	"\x04slow\x18\x0e \x03(\tR\x04slow\"\x0e\n" +
+	"\x04slow\x18\x0e \x03(\tR\x04slow\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x126\n" +
+	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\"b\n" +
+	"\vNodeProgram\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\x12%\n" +
+	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion\"/\n" +
+	"\x13RaiseVersionRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x0e\n" +
 	"\fEraseRequest\"\x13\n" +
 	"\x11GetErasureRequest\"M\n" +
 	"\aErasure\x12\x14\n" +
@@ -5807,7 +5941,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\x92\x12\n" +
+	"ROLE_ADMIN\x10\x032\xdb\x12\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -5845,7 +5979,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"GetErasure\x12 .driftproof.v1.GetErasureRequest\x1a\x16.driftproof.v1.Erasure\x12K\n" +
 	"\bListSets\x12\x1e.driftproof.v1.ListSetsRequest\x1a\x1f.driftproof.v1.ListSetsResponse\x12I\n" +
 	"\n" +
-	"ChangeSets\x12 .driftproof.v1.ChangeSetsRequest\x1a\x19.driftproof.v1.StorageSetB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"ChangeSets\x12 .driftproof.v1.ChangeSetsRequest\x1a\x19.driftproof.v1.StorageSet\x12G\n" +
+	"\fRaiseVersion\x12\".driftproof.v1.RaiseVersionRequest\x1a\x13.driftproof.v1.DoneB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_v1_driftproof_proto_rawDescOnce sync.Once
@@ -5860,7 +5995,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -5935,12 +6070,14 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ActivityResponse)(nil),          // 70: driftproof.v1.ActivityResponse
 	(*MemberStatus)(nil),              // 71: driftproof.v1.MemberStatus
 	(*ClusterStatus)(nil),             // 72: driftproof.v1.ClusterStatus
-	(*EraseRequest)(nil),              // 73: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 74: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 75: driftproof.v1.Erasure
-	(*SkipRequest_Event)(nil),         // 76: driftproof.v1.SkipRequest.Event
-	(*ActivityResponse_HotShard)(nil), // 77: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 78: driftproof.v1.ActivityResponse.OddClock
+	(*NodeProgram)(nil),               // 73: driftproof.v1.NodeProgram
+	(*RaiseVersionRequest)(nil),       // 74: driftproof.v1.RaiseVersionRequest
+	(*EraseRequest)(nil),              // 75: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 76: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 77: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 78: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 79: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 80: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -5969,7 +6106,7 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 23: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
 	8,  // 24: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
 	8,  // 25: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
-	76, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	78, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
 	4,  // 27: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
 	37, // 28: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
 	1,  // 29: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
@@ -5990,81 +6127,84 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	60, // 44: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
 	6,  // 45: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
 	66, // 46: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	77, // 47: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	78, // 48: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	79, // 47: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	80, // 48: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
 	43, // 49: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
 	66, // 50: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
 	71, // 51: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
 	62, // 52: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	10, // 53: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 54: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 55: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 56: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 57: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 58: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 59: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 60: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 61: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 62: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 63: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	46, // 64: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	46, // 65: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	48, // 66: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 67: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 68: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	42, // 69: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	68, // 70: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	69, // 71: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	35, // 72: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	37, // 73: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	39, // 74: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	40, // 75: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	41, // 76: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 77: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	52, // 78: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	53, // 79: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	54, // 80: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	73, // 81: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	74, // 82: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	63, // 83: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	65, // 84: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	19, // 85: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 86: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 87: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 88: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 89: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 90: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 91: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 92: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 93: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 94: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 95: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	47, // 96: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	47, // 97: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	50, // 98: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 99: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 100: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	44, // 101: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	72, // 102: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	70, // 103: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	36, // 104: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	44, // 105: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	44, // 106: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 107: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 108: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 109: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 110: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 111: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	55, // 112: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	75, // 113: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	75, // 114: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	64, // 115: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	62, // 116: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	85, // [85:117] is the sub-list for method output_type
-	53, // [53:85] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	73, // 53: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	10, // 54: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 55: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 56: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 57: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 58: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 59: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 60: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 61: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 62: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 63: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 64: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	46, // 65: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	46, // 66: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	48, // 67: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 68: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 69: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	42, // 70: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	68, // 71: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	69, // 72: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	35, // 73: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	37, // 74: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	39, // 75: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	40, // 76: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	41, // 77: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 78: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	52, // 79: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	53, // 80: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	54, // 81: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	75, // 82: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	76, // 83: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	63, // 84: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	65, // 85: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	74, // 86: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 87: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 88: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 89: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 90: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 91: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 92: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 93: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 94: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 95: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 96: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 97: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	47, // 98: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	47, // 99: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	50, // 100: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 101: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 102: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	44, // 103: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	72, // 104: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	70, // 105: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	36, // 106: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	44, // 107: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	44, // 108: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 109: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 110: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 111: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 112: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 113: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	55, // 114: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	77, // 115: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	77, // 116: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	64, // 117: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	62, // 118: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 119: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	87, // [87:120] is the sub-list for method output_type
+	54, // [54:87] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -6093,7 +6233,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   72,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -233,6 +233,7 @@ type Request struct {
 	//	*Request_Archive
 	//	*Request_MemberTurn
 	//	*Request_SetSteps
+	//	*Request_SetVersion
 	//	*Request_Changes
 	//	*Request_Settle
 	//	*Request_Describe
@@ -245,6 +246,7 @@ type Request struct {
 	//	*Request_Status
 	//	*Request_Member
 	//	*Request_ChangeSets
+	//	*Request_RaiseVersion
 	//	*Request_GetErasure
 	//	*Request_Digest
 	//	*Request_Activity
@@ -567,6 +569,15 @@ func (x *Request) GetSetSteps() *SetSteps {
 	return nil
 }
 
+func (x *Request) GetSetVersion() *ClusterVersion {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetVersion); ok {
+			return x.SetVersion
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChanges() *ChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Changes); ok {
@@ -670,6 +681,15 @@ func (x *Request) GetChangeSets() *ChangeSetsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ChangeSets); ok {
 			return x.ChangeSets
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRaiseVersion() *RaiseVersionRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_RaiseVersion); ok {
+			return x.RaiseVersion
 		}
 	}
 	return nil
@@ -849,6 +869,10 @@ type Request_SetSteps struct {
 	SetSteps *SetSteps `protobuf:"bytes,81,opt,name=set_steps,json=setSteps,proto3,oneof"` // no body
 }
 
+type Request_SetVersion struct {
+	SetVersion *ClusterVersion `protobuf:"bytes,190,opt,name=set_version,json=setVersion,proto3,oneof"` // no body
+}
+
 type Request_Changes struct {
 	// Queries.
 	Changes *ChangesRequest `protobuf:"bytes,30,opt,name=changes,proto3,oneof"` // update
@@ -896,6 +920,10 @@ type Request_Member struct {
 
 type Request_ChangeSets struct {
 	ChangeSets *ChangeSetsRequest `protobuf:"bytes,110,opt,name=change_sets,json=changeSets,proto3,oneof"` // set
+}
+
+type Request_RaiseVersion struct {
+	RaiseVersion *RaiseVersionRequest `protobuf:"bytes,191,opt,name=raise_version,json=raiseVersion,proto3,oneof"` // no body
 }
 
 type Request_GetErasure struct {
@@ -979,6 +1007,8 @@ func (*Request_MemberTurn) isRequest_Body() {}
 
 func (*Request_SetSteps) isRequest_Body() {}
 
+func (*Request_SetVersion) isRequest_Body() {}
+
 func (*Request_Changes) isRequest_Body() {}
 
 func (*Request_Settle) isRequest_Body() {}
@@ -1002,6 +1032,8 @@ func (*Request_Status) isRequest_Body() {}
 func (*Request_Member) isRequest_Body() {}
 
 func (*Request_ChangeSets) isRequest_Body() {}
+
+func (*Request_RaiseVersion) isRequest_Body() {}
 
 func (*Request_GetErasure) isRequest_Body() {}
 
@@ -1795,6 +1827,60 @@ func (x *MemberTurn) GetOver() bool {
 	return false
 }
 
+// ClusterVersion is a version that the cluster has reached.
+type ClusterVersion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A release that supports it, which a node that does not can name.
+	Release       string `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterVersion) Reset() {
+	*x = ClusterVersion{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterVersion) ProtoMessage() {}
+
+func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
+func (*ClusterVersion) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClusterVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ClusterVersion) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 // IncarnationRequest asks a server for a number that is new each time that it starts.
 type IncarnationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1805,7 +1891,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1903,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1916,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -1854,7 +1940,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1952,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1965,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -1916,7 +2002,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2014,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2027,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -1977,7 +2063,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2075,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2088,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -2037,7 +2123,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2135,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2148,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -2081,7 +2167,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2179,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2192,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -2120,7 +2206,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2218,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2231,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -2183,7 +2269,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2281,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2294,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -2281,7 +2367,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2379,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2392,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -2350,7 +2436,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2448,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2461,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -2396,14 +2482,16 @@ func (x *Genesis) GetKeys() []*Key {
 type LinkHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by a gateway, so that clients learn of it.
-	GatewayAddr   string `protobuf:"bytes,1,opt,name=gateway_addr,json=gatewayAddr,proto3" json:"gateway_addr,omitempty"`
+	GatewayAddr string `protobuf:"bytes,1,opt,name=gateway_addr,json=gatewayAddr,proto3" json:"gateway_addr,omitempty"`
+	// What that gateway runs.
+	Program       *NodeProgram `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2503,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2516,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -2436,6 +2524,13 @@ func (x *LinkHello) GetGatewayAddr() string {
 		return x.GatewayAddr
 	}
 	return ""
+}
+
+func (x *LinkHello) GetProgram() *NodeProgram {
+	if x != nil {
+		return x.Program
+	}
+	return nil
 }
 
 // Topology is what a server tells its links whenever it changes.
@@ -2464,14 +2559,15 @@ type Topology struct {
 	// The servers' secrets that the sender has kept on its disk. Clients may still have passes from them.
 	KeptPassSecrets [][]byte `protobuf:"bytes,71,rep,name=kept_pass_secrets,json=keptPassSecrets,proto3" json:"kept_pass_secrets,omitempty"`
 	// Only a leader sends this: the client addresses of the doors that are much slower than the others.
-	SlowDoors     []string `protobuf:"bytes,72,rep,name=slow_doors,json=slowDoors,proto3" json:"slow_doors,omitempty"`
+	SlowDoors     []string        `protobuf:"bytes,72,rep,name=slow_doors,json=slowDoors,proto3" json:"slow_doors,omitempty"`
+	Version       *ClusterVersion `protobuf:"bytes,80,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2579,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2592,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -2597,6 +2693,13 @@ func (x *Topology) GetSlowDoors() []string {
 	return nil
 }
 
+func (x *Topology) GetVersion() *ClusterVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // Membership is the whole list of members, as one log entry set it.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2612,7 +2715,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2727,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2740,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2673,7 +2776,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2788,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2801,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -2731,7 +2834,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
-	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\x9c\x17\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\xb1\x18\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2772,7 +2875,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12B\n" +
 	"\vmember_turn\x18> \x01(\v2\x1f.driftproof.internal.MemberTurnH\x00R\n" +
 	"memberTurn\x12<\n" +
-	"\tset_steps\x18Q \x01(\v2\x1d.driftproof.internal.SetStepsH\x00R\bsetSteps\x129\n" +
+	"\tset_steps\x18Q \x01(\v2\x1d.driftproof.internal.SetStepsH\x00R\bsetSteps\x12G\n" +
+	"\vset_version\x18\xbe\x01 \x01(\v2#.driftproof.internal.ClusterVersionH\x00R\n" +
+	"setVersion\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
 	"\bdescribe\x18  \x01(\v2\x1e.driftproof.v1.DescribeRequestH\x00R\bdescribe\x12C\n" +
@@ -2787,7 +2892,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06status\x18' \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\x06status\x126\n" +
 	"\x06member\x18( \x01(\v2\x1c.driftproof.v1.MemberRequestH\x00R\x06member\x12C\n" +
 	"\vchange_sets\x18n \x01(\v2 .driftproof.v1.ChangeSetsRequestH\x00R\n" +
-	"changeSets\x12D\n" +
+	"changeSets\x12J\n" +
+	"\rraise_version\x18\xbf\x01 \x01(\v2\".driftproof.v1.RaiseVersionRequestH\x00R\fraiseVersion\x12D\n" +
 	"\vget_erasure\x18\x83\x01 \x01(\v2 .driftproof.v1.GetErasureRequestH\x00R\n" +
 	"getErasure\x12<\n" +
 	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
@@ -2846,7 +2952,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x0e_rules_version\" \n" +
 	"\n" +
 	"MemberTurn\x12\x12\n" +
-	"\x04over\x18\x01 \x01(\bR\x04over\",\n" +
+	"\x04over\x18\x01 \x01(\bR\x04over\"D\n" +
+	"\x0eClusterVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\",\n" +
 	"\x12IncarnationRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\"X\n" +
 	"\x06Stamps\x12\x18\n" +
@@ -2885,9 +2994,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\"N\n" +
 	"\aGenesis\x12\x1b\n" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
-	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\".\n" +
+	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\"d\n" +
 	"\tLinkHello\x12!\n" +
-	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\"\xe2\x03\n" +
+	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
+	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\"\xa1\x04\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -2904,7 +3014,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"passSecret\x12*\n" +
 	"\x11kept_pass_secrets\x18G \x03(\fR\x0fkeptPassSecrets\x12\x1d\n" +
 	"\n" +
-	"slow_doors\x18H \x03(\tR\tslowDoorsJ\x04\b\x01\x10\x02\"g\n" +
+	"slow_doors\x18H \x03(\tR\tslowDoors\x12=\n" +
+	"\aversion\x18P \x01(\v2#.driftproof.internal.ClusterVersionR\aversionJ\x04\b\x01\x10\x02\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2926,7 +3037,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -2940,154 +3051,161 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*KeyVerdict)(nil),            // 9: driftproof.internal.KeyVerdict
 	(*TrimMany)(nil),              // 10: driftproof.internal.TrimMany
 	(*MemberTurn)(nil),            // 11: driftproof.internal.MemberTurn
-	(*IncarnationRequest)(nil),    // 12: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                // 13: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),           // 14: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 15: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 16: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 17: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 18: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 19: driftproof.internal.Digest
-	(*CopyDigest)(nil),            // 20: driftproof.internal.CopyDigest
-	(*Genesis)(nil),               // 21: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 22: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 23: driftproof.internal.Topology
-	(*Membership)(nil),            // 24: driftproof.internal.Membership
-	(*Memberships)(nil),           // 25: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 26: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 27: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 28: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 29: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 30: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 31: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 32: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 33: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),   // 34: driftproof.v1.SetPoolStateRequest
-	(*SeekRequest)(nil),           // 35: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),           // 36: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),           // 37: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 38: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 39: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 40: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 41: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 42: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),          // 43: driftproof.v1.EraseRequest
-	(*SetSteps)(nil),              // 44: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 45: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 46: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 47: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 48: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 49: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 50: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 51: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 52: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 53: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 54: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 55: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 56: driftproof.v1.ChangeSetsRequest
-	(*GetErasureRequest)(nil),     // 57: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 58: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 59: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 60: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 61: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 62: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 63: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 64: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 65: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 66: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 67: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 68: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 69: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 70: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 71: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 72: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 73: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 74: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 75: driftproof.v1.Erasure
-	(*Member)(nil),                // 76: driftproof.v1.Member
-	(*Layout)(nil),                // 77: driftproof.internal.Layout
+	(*ClusterVersion)(nil),        // 12: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),    // 13: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                // 14: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),           // 15: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),         // 16: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),            // 17: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),         // 18: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 19: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 20: driftproof.internal.Digest
+	(*CopyDigest)(nil),            // 21: driftproof.internal.CopyDigest
+	(*Genesis)(nil),               // 22: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 23: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 24: driftproof.internal.Topology
+	(*Membership)(nil),            // 25: driftproof.internal.Membership
+	(*Memberships)(nil),           // 26: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 27: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 28: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 29: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 30: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 31: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 32: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 33: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 34: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),   // 35: driftproof.v1.SetPoolStateRequest
+	(*SeekRequest)(nil),           // 36: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),           // 37: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),           // 38: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 39: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 40: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 41: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 42: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 43: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),          // 44: driftproof.v1.EraseRequest
+	(*SetSteps)(nil),              // 45: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 46: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 47: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 48: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 49: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 50: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 51: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 52: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 53: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 54: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 55: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 56: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 57: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),   // 58: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),     // 59: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 60: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 61: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 62: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 63: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 64: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 65: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 66: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 67: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 68: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 69: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 70: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 71: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 72: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 73: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 74: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 75: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 76: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 77: driftproof.v1.Erasure
+	(*NodeProgram)(nil),           // 78: driftproof.v1.NodeProgram
+	(*Member)(nil),                // 79: driftproof.v1.Member
+	(*Layout)(nil),                // 80: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	26, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	27, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	28, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	29, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	30, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	31, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	32, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	33, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	34, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	35, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	36, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	37, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	38, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	39, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	40, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	16, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	17, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	41, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	42, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	43, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	27, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	28, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	29, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	30, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	31, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	32, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	33, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	34, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	35, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	36, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	37, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	38, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	39, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	40, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	41, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	17, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	18, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	42, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	43, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	44, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
 	10, // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	15, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	16, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
 	11, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	44, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	45, // 24: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	46, // 25: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	47, // 26: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	48, // 27: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	49, // 28: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	50, // 29: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	51, // 30: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	52, // 31: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	53, // 32: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	54, // 33: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	55, // 34: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	56, // 35: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	57, // 36: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	18, // 37: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	58, // 38: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	12, // 39: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	8,  // 40: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	54, // 41: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	59, // 42: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	60, // 43: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	61, // 44: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	62, // 45: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	63, // 46: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	64, // 47: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	65, // 48: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	66, // 49: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	67, // 50: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	68, // 51: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	69, // 52: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	39, // 53: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	70, // 54: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	71, // 55: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	19, // 56: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	72, // 57: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	73, // 58: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	9,  // 59: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	74, // 60: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	75, // 61: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	5,  // 62: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	4,  // 63: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	2,  // 64: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 65: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	61, // 66: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	14, // 67: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	20, // 68: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	19, // 69: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	39, // 70: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	76, // 71: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	77, // 72: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	76, // 73: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	24, // 74: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	45, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	12, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	46, // 25: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	47, // 26: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	48, // 27: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	49, // 28: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	50, // 29: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	51, // 30: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	52, // 31: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	53, // 32: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	54, // 33: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	55, // 34: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	56, // 35: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	57, // 36: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	58, // 37: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	59, // 38: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	19, // 39: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	60, // 40: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	13, // 41: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	8,  // 42: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	55, // 43: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	61, // 44: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	62, // 45: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	63, // 46: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	64, // 47: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	65, // 48: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	66, // 49: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	67, // 50: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	68, // 51: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	69, // 52: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	70, // 53: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	71, // 54: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	40, // 55: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	72, // 56: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	73, // 57: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	20, // 58: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	74, // 59: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	75, // 60: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	9,  // 61: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	76, // 62: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	77, // 63: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	5,  // 64: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	4,  // 65: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	2,  // 66: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 67: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	63, // 68: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	15, // 69: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	21, // 70: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	20, // 71: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	40, // 72: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	78, // 73: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	79, // 74: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	80, // 75: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	12, // 76: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	79, // 77: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	25, // 78: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3122,6 +3240,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Archive)(nil),
 		(*Request_MemberTurn)(nil),
 		(*Request_SetSteps)(nil),
+		(*Request_SetVersion)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
 		(*Request_Describe)(nil),
@@ -3134,6 +3253,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Status)(nil),
 		(*Request_Member)(nil),
 		(*Request_ChangeSets)(nil),
+		(*Request_RaiseVersion)(nil),
 		(*Request_GetErasure)(nil),
 		(*Request_Digest)(nil),
 		(*Request_Activity)(nil),
@@ -3171,7 +3291,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -562,9 +562,13 @@ type NodeReport struct {
 	// How long the latest write to a bundle log took, or 0 if there was none lately.
 	WriteMicros int64 `protobuf:"varint,30,opt,name=write_micros,json=writeMicros,proto3" json:"write_micros,omitempty"`
 	// It has been told that it is much slower than its peers.
-	Slow          bool `protobuf:"varint,31,opt,name=slow,proto3" json:"slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slow bool `protobuf:"varint,31,opt,name=slow,proto3" json:"slow,omitempty"`
+	// What the node runs, and the cluster's version as far as it knows.
+	Release        string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
+	NewestVersion  uint32 `protobuf:"varint,41,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -644,6 +648,27 @@ func (x *NodeReport) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *NodeReport) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeReport) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // SetReport is what a storage node has of one set.
@@ -1329,7 +1354,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\n" +
 	"service_ms\x18\x06 \x01(\x03R\tserviceMs\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x12\n" +
-	"\x04slow\x18\b \x01(\bR\x04slow\"\xf7\x01\n" +
+	"\x04slow\x18\b \x01(\bR\x04slow\"\xe1\x02\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
@@ -1340,7 +1365,10 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\n" +
 	"log_erased\x18\x14 \x01(\x04R\tlogErased\x12!\n" +
 	"\fwrite_micros\x18\x1e \x01(\x03R\vwriteMicros\x12\x12\n" +
-	"\x04slow\x18\x1f \x01(\bR\x04slowJ\x04\b\x01\x10\x02\"\xd7\x03\n" +
+	"\x04slow\x18\x1f \x01(\bR\x04slow\x12\x18\n" +
+	"\arelease\x18( \x01(\tR\arelease\x12%\n" +
+	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12'\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersionJ\x04\b\x01\x10\x02\"\xd7\x03\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +

@@ -34,8 +34,9 @@ type doors struct {
 type doorLink struct {
 	conn    net.Conn
 	out     *wire.Outbox
-	gateway string // its address for clients, or empty for a server's door
-	server  uint64 // whose door it is, or 0
+	gateway string          // its address for clients, or empty for a server's door
+	program *pb.NodeProgram // a gateway's
+	server  uint64          // whose door it is, or 0
 	silent  atomic.Int32
 	trips   trips
 }
@@ -120,7 +121,7 @@ func (r *Replica) announce() {
 	s := r.standing.Load()
 	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
-		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all()}
+		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
 	if s.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 	}
@@ -152,7 +153,7 @@ func (r *Replica) serveLink(conn net.Conn, server uint64) {
 	if t, body, err := frames.Next(); err != nil || t != wire.TypeLinkHello || wire.ParseMessage(body, &hello) != nil {
 		return
 	}
-	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), server: server}, &r.doors
+	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), program: hello.GetProgram(), server: server}, &r.doors
 	link, remove := d.add(&d.links, l)
 	r.announce()
 	if r.standing.Load().Leading {

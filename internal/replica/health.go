@@ -18,6 +18,8 @@ type setsHealth struct {
 	full    []uint32 // the sets with no majority that has disk space
 	stopped []uint32 // those, and the others that cannot take their shards' appends
 	reasons []string // about sets, and about nodes that are not servers
+	// programs is set only for a status.
+	programs []*pb.NodeProgram
 }
 
 func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]sets.Report) *setsHealth {
@@ -73,7 +75,9 @@ func (r *Replica) presentHealth(ctx context.Context) setsHealth {
 	s := r.standing.Load()
 	if s.Leading {
 		if found, err := r.inquire(ctx); err == nil {
-			return *judgeSets(found.views, votersOf(s), found.reports)
+			health := judgeSets(found.views, votersOf(s), found.reports)
+			health.programs = storagePrograms(found.views, found.reports)
+			return *health
 		}
 	}
 	views, _ := r.viewSets(s) // with no state there are none to tell

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Members returns the cluster's members, as far as this server knows.
@@ -31,7 +31,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	own := &pb.MemberStatus{
 		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,
 		Problem: cmp.Or(node.Problem, stored.problem), DiskFreeBytes: r.free.Load(),
-		SealedBytes: stored.bytes, SealedEvents: stored.events, Version: version.String(),
+		SealedBytes: stored.bytes, SealedEvents: stored.events, Version: r.versions().Program.Release,
 	}
 	if r.diskFull() {
 		own.Problem = lacksReserve
@@ -40,12 +40,14 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 		health.reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
 	slow := r.describeSlow(node.View)
+	programs := slices.Concat([]*pb.NodeProgram{describeProgram(nodeName(r.cfg.ID, true), r.versions().Program)}, health.programs, r.doors.programs())
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
 		Reasons: health.reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
 		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.sets, Slow: slow,
+		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs,
 	}}}
 }
 

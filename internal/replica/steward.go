@@ -66,7 +66,7 @@ func (r *Replica) tendSets(s *standing) {
 		for _, m := range sets.Nodes(v) {
 			n, isServer := r.storageNode(m), lists(views[0], m.GetId())
 			if n.watched != s.Term {
-				r.watchNode(s, n, isServer)
+				r.watchNode(s, n, m, isServer)
 			}
 			if !isServer && !slices.Contains(fed, n) {
 				fed = append(fed, n)
@@ -77,6 +77,7 @@ func (r *Replica) tendSets(s *standing) {
 		}
 	}
 	r.nodes.fed.Store(&fed)
+	r.tendVersion(s)
 	r.judgeNodes(views)
 	health := judgeSets(views, votersOf(s), reports)
 	if health.isNewsAfter(r.health.Swap(health)) {
@@ -89,7 +90,7 @@ func (r *Replica) tendSets(s *standing) {
 }
 
 // watchNode polls a node for as long as this server leads. A server sees to its own node's upkeep.
-func (r *Replica) watchNode(s *standing, n *storageNode, isServer bool) {
+func (r *Replica) watchNode(s *standing, n *storageNode, m *pb.SetMember, isServer bool) {
 	n.watched = s.Term
 	n.report.Store(nil)
 	n.timedOut.Store(false)
@@ -106,6 +107,9 @@ func (r *Replica) watchNode(s *standing, n *storageNode, isServer bool) {
 		for ctx.Err() == nil {
 			pulse := r.pulse.Wait()
 			r.poll(ctx, s, n)
+			if report := n.report.Load(); report != nil && !isServer {
+				r.tellVersion(ctx, m, report.NodeReport)
+			}
 			select {
 			case <-pulse:
 			case <-ctx.Done():

@@ -1,13 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -17,13 +17,10 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
-// A data folder holds an empty file named "driftproof.<format>.<cluster>.<server id>". With the
-// label in a name there are no bytes to damage, so a server can always tell whose folder it has.
 const (
-	labelPrefix  = "driftproof."
-	folderFormat = "v1"
 	lockFile     = "lock"
 	lostAndFound = "lost+found"
 )
@@ -33,13 +30,16 @@ type folder struct {
 	dir   string // its name in messages
 	fs    disk.FS
 	lock  *flock.Flock // nil unless it is in the machine's own file system
-	label string       // the one that it should have
 	empty bool
+
+	program   version.Program
+	label     label // its version is 0 while it has none
+	labelFile string
 }
 
 // openFolder opens the folder at dir, or else fs if that is not nil.
-func openFolder(dir string, fs disk.FS, cluster string, id uint64) (*folder, error) {
-	f := &folder{dir: dir, fs: fs, label: labelPrefix + folderFormat + "." + cluster + "." + strconv.FormatUint(id, 10)}
+func openFolder(dir string, fs disk.FS, cluster string, id uint64, p version.Program) (*folder, error) {
+	f := &folder{dir: dir, fs: fs, program: p, label: label{release: p.Release, cluster: cluster, id: strconv.FormatUint(id, 10)}}
 	if fs == nil {
 		if err := f.claim(); err != nil {
 			return nil, err
@@ -81,45 +81,6 @@ func (f *folder) check() error {
 	return errors.Join(f.checkInventory(names), f.fs.SyncDir("."))
 }
 
-// checkLabel requires that the folder has our label and no other.
-func (f *folder) checkLabel(names []string) error {
-	var owners []string
-	kind := "node"
-	if slices.Contains(names, "snapshot") {
-		kind = "server"
-	}
-	for _, name := range names {
-		switch parts := strings.Split(name, "."); {
-		case !strings.HasPrefix(name, labelPrefix) || len(parts) != 4:
-		case parts[1] != folderFormat:
-			return fmt.Errorf("the data folder %s has format %s, and this program reads %s: use a newer Driftproof", f.dir, parts[1], folderFormat)
-		default:
-			owners = append(owners, fmt.Sprintf("%s %s of cluster %s", kind, parts[3], parts[2]))
-		}
-	}
-	switch {
-	case len(owners) > 1:
-		return fmt.Errorf("the data folder %s mixes the files of %s: one folder was copied over another, and neither is sound now. %s",
-			f.dir, strings.Join(owners, " and "), copyAgain)
-	case slices.Contains(names, f.label):
-		return nil
-	case len(owners) == 1:
-		return fmt.Errorf("the data folder %s belongs to %s: check --dir, --cluster and --id", f.dir, owners[0])
-	}
-	return fmt.Errorf("%s is neither empty nor a Driftproof data folder (it holds %q): choose another folder", f.dir, names[0])
-}
-
-func (f *folder) writeLabel() error {
-	file, err := f.fs.Create(f.label)
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(file.Close(), f.fs.SyncDir(".")); f.lock == nil {
-		return err
-	}
-	return errors.Join(err, f.fs.SyncDir("..")) // claim may have made the folder
-}
-
 func (f *folder) close() error {
 	if f.lock == nil {
 		return nil
@@ -137,6 +98,8 @@ type Founding struct {
 	Backup *backup.Backup
 	// FS, if set, takes the place of the folder, as in Config.
 	FS disk.FS
+	// Program is as in Node. The cluster begins at the newest version that it supports.
+	Program version.Program
 }
 
 // begin returns the cluster's first state and its log index, and puts any history in the folder.
@@ -144,6 +107,9 @@ func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
 	b := c.Backup
 	if b == nil {
 		return state.New(c.Genesis), state.Origin, nil
+	}
+	if v := b.State.Version(); v > c.Program.Newest {
+		return nil, 0, &version.TooNew{What: "the backup", Version: v, Runs: c.Program}
 	}
 	for _, k := range c.Genesis.GetKeys() {
 		if err := b.State.RestoreKey(k); err != nil {
@@ -163,7 +129,8 @@ func Found(dir string, c Founding) error {
 	if _, err := findMember(c.Members, c.ID); err != nil {
 		return err
 	}
-	f, err := openFolder(dir, c.FS, c.Cluster, c.ID)
+	c.Program = cmp.Or(c.Program, version.This())
+	f, err := openFolder(dir, c.FS, c.Cluster, c.ID, c.Program)
 	if err != nil {
 		return err
 	}
@@ -190,5 +157,5 @@ func Found(dir string, c Founding) error {
 	if err != nil {
 		return err
 	}
-	return f.writeLabel()
+	return f.writeLabel(c.Program.Newest)
 }

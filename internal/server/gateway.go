@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"sync"
+
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // GatewayConfig describes a gateway.
@@ -15,7 +17,7 @@ type GatewayConfig struct {
 }
 
 // Gateway is a front door in a process of its own.
-type Gateway struct{ stop func() error }
+type Gateway struct{ running }
 
 // StartGateway runs a gateway.
 func StartGateway(c GatewayConfig) (*Gateway, error) {
@@ -38,12 +40,10 @@ func StartGateway(c GatewayConfig) (*Gateway, error) {
 	}
 	var undo teardown
 	undo.add(clients.Close)
-	network := c.network(nil)
+	versions := version.NewTracker(c.Program, version.First, nil)
+	network := c.network(nil, versions)
 	undo.addFunc(network.Close)
 	undo.addFunc(c.openDoor(network, 0, nil, c.Advertise, clients, nil))
 	c.Logger.Info("gateway started", "cluster", c.Cluster, "clients", c.Advertise)
-	return &Gateway{stop: sync.OnceValue(undo.run)}, nil
+	return &Gateway{running{sync.OnceValue(undo.run), versions.Outdated()}}, nil
 }
-
-// Stop shuts the gateway down. Its clients move to other doors.
-func (g *Gateway) Stop() error { return g.stop() }

@@ -5,20 +5,20 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 func TestALabelThatAKilledProcessMadeOutlivesAPowerCut(t *testing.T) {
 	for seed := range uint64(20) {
 		fs := disk.NewMem(rand.New(rand.NewPCG(seed, 0)))
-		f, err := openFolder("data", fs, "test", 4)
-		if err != nil {
+		if _, err := openFolder("data", fs, "test", 4, version.This()); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := fs.Create(f.label); err != nil {
+		if _, err := fs.Create(label{version.First, "v1.0", "test", "4"}.name()); err != nil {
 			t.Fatal(err)
 		}
 		fs.Restart()
-		if _, err := openFolder("data", fs, "test", 4); err != nil {
+		if _, err := openFolder("data", fs, "test", 4, version.This()); err != nil {
 			t.Fatal(err)
 		}
 		if fs.Crash(); len(fs.Files()) == 0 {

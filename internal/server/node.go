@@ -2,6 +2,8 @@
 package server
 
 import (
+	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -41,7 +43,24 @@ type Node struct {
 	Logger *slog.Logger
 	// Sockets is TCP by default.
 	Sockets socket.Network
+	// Program is this one by default. A simulation gives others, to run several releases in one process.
+	Program version.Program
 }
+
+// running is a storage node or a gateway that has started.
+type running struct {
+	stop     func() error
+	outdated context.Context
+}
+
+// Stop shuts the node down.
+func (r running) Stop() error { return r.stop() }
+
+// Done is closed if the node cannot go on, because the cluster has a version that it does not support. Call Stop then.
+func (r running) Done() <-chan struct{} { return r.outdated.Done() }
+
+// Err returns why Done was closed, or nil.
+func (r running) Err() error { return context.Cause(r.outdated) }
 
 var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 
@@ -81,6 +100,7 @@ func (n *Node) complete() error {
 	if n.Logger == nil {
 		n.Logger = slog.New(slog.DiscardHandler)
 	}
+	n.Program = cmp.Or(n.Program, version.This())
 	return checkCluster(n.Cluster, n.Members)
 }
 
@@ -101,9 +121,9 @@ func (n *Node) listen(addr string) (net.Listener, error) {
 	return l, nil
 }
 
-func (n *Node) network(self *pb.Member) *transport.Network {
+func (n *Node) network(self *pb.Member, versions *version.Tracker) *transport.Network {
 	return transport.New(transport.Config{Cluster: n.Cluster, Self: self.GetId(), SelfAddr: self.GetPeerAddr(),
-		TLS: n.TLS, Sockets: n.Sockets, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger})
+		TLS: n.TLS, Sockets: n.Sockets, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger, Versions: versions})
 }
 
 func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {
@@ -111,7 +131,7 @@ func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {
 	registry.MustRegister(parts...)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		metrics.Collector(func(m metrics.Sink) {
-			m.Gauge("build_info", "Always 1.", 1, "version", version.String(), "cluster", n.Cluster)
+			m.Gauge("build_info", "Always 1.", 1, "version", n.Program.Release, "cluster", n.Cluster)
 			if n.TLS != nil {
 				m.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(n.TLS.Expires().Unix()))
 			}

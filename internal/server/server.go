@@ -69,7 +69,7 @@ func Start(c Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	folder, err := openFolder(c.Dir, c.FS, c.Cluster, c.ID)
+	folder, err := openFolder(c.Dir, c.FS, c.Cluster, c.ID, c.Program)
 	if err != nil {
 		return nil, err
 	}
@@ -84,10 +84,9 @@ func Start(c Config) (_ *Server, err error) {
 		return nil, err
 	}
 	undo.add(peers.Close)
-	if folder.empty {
-		if err := folder.writeLabel(); err != nil {
-			return nil, err
-		}
+	versions, err := folder.track()
+	if err != nil {
+		return nil, err
 	}
 	witness, err := c.witness(&undo)
 	if err != nil {
@@ -98,7 +97,7 @@ func Start(c Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	network := c.network(self)
+	network := c.network(self, versions)
 	undo.addFunc(network.Close)
 	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness,
 		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits})

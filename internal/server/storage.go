@@ -29,7 +29,7 @@ type StorageConfig struct {
 }
 
 // Storage is a running storage node. It holds nothing until a set lists it.
-type Storage struct{ stop func() error }
+type Storage struct{ running }
 
 // StartStorage runs a storage node.
 func StartStorage(c StorageConfig) (_ *Storage, err error) {
@@ -48,7 +48,7 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 	if c.PeerAddr == "" {
 		return nil, errors.New("a storage node needs an address at which other nodes reach it")
 	}
-	folder, err := openFolder(c.Dir, c.FS, c.Cluster, c.ID)
+	folder, err := openFolder(c.Dir, c.FS, c.Cluster, c.ID, c.Program)
 	if err != nil {
 		return nil, err
 	}
@@ -65,17 +65,16 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 		}
 		undo.add(probes.Close)
 	}
-	if folder.empty {
-		if err := folder.writeLabel(); err != nil {
-			return nil, err
-		}
+	versions, err := folder.track()
+	if err != nil {
+		return nil, err
 	}
 	files, err := c.files(folder)
 	if err != nil {
 		return nil, err
 	}
 	self := &pb.Member{Id: c.ID, PeerAddr: c.PeerAddr}
-	network := c.network(self)
+	network := c.network(self, versions)
 	undo.addFunc(network.Close)
 	node, err := storage.Open(storage.Config{ID: c.ID, FS: files, Clock: c.Clock, Logger: c.Logger, Net: network, Options: c.Storage})
 	if err != nil {
@@ -92,11 +91,8 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 		undo.addFunc(c.serveProbes(network, probes, c.ID, caretaker))
 	}
 	c.Logger.Info("storage node started", "cluster", c.Cluster, "id", c.ID, "peers", peers.Addr().String())
-	return &Storage{stop: sync.OnceValue(undo.run)}, nil
+	return &Storage{running{sync.OnceValue(undo.run), versions.Outdated()}}, nil
 }
-
-// Stop shuts the node down.
-func (s *Storage) Stop() error { return s.stop() }
 
 // serveProbes serves metrics and probes, and returns what stops that. Keys are checked as at any door, so the node
 // has one for that alone, which takes no clients.

@@ -80,7 +80,7 @@ func (b *Batch) laneOf(entry []byte) *lane {
 	}
 	var set wire.SetID
 	switch e, err := wire.ParseEntry(entry); {
-	case err != nil || e.Version != m.version:
+	case err != nil || e.Version > m.version || e.Version < min(m.version, wire.EntryVersion):
 		return nil
 	case e.Kind == wire.KindHeads && b.heads.Parse(e.Body) == nil && m.ledger(uint32(b.heads.Set)) != nil:
 		set = b.heads.Set

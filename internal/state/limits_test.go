@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,15 +28,11 @@ func TestMalformedEntryChangesNothing(t *testing.T) {
 	good := bundleEntry(wire.Append{Secret: 1, Token: 1, Seq: 1, Count: 1}, wire.Append{Secret: 1, Token: 1, Seq: 2, Count: 1})
 	commands := wire.CommandsEntry(wire.KindCommands, 0, request(&pb.PoolSpec{Name: "q", Shards: 1}))
 	before := snapshotOf(f.m)
-	for _, entry := range [][]byte{{}, {wire.Version}, good[:len(good)-1], append(commands, 0xff), wire.BeginEntry(nil, 99, 0),
+	for _, entry := range [][]byte{{}, {wire.Version}, good[:len(good)-1], append(commands, 0xff),
 		append(wire.TickEntry(time.Millisecond), 0), wire.AppendID(wire.BeginEntry(nil, wire.KindTick, 0), uint64(time.Hour))} {
 		if err := f.m.Apply(f.index, entry, &f.out); err != nil || len(f.out.Bundle.Appends)+len(f.out.Responses) > 0 || !bytes.Equal(snapshotOf(f.m), before) {
 			t.Errorf("%x: %v, %+v", entry, err, f.out)
 		}
-	}
-	good[0]++
-	if err := f.m.Apply(f.index, good, &f.out); !errors.Is(err, wire.ErrVersion) {
-		t.Errorf("an entry of a later version: %v", err)
 	}
 }
 

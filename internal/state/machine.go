@@ -10,7 +10,6 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -42,7 +41,7 @@ type Machine struct {
 
 	// upgraded is the index of the first entry of version 2, or 0. See recordedTrim.
 	upgraded uint64
-	// version is the cluster's version: the highest of any entry so far. A log is replayed by later programs,
+	// version is the cluster's version: see setVersion. A log is replayed by later programs,
 	// so a rule that a release changes must apply only from that release's version on.
 	version uint8
 
@@ -97,6 +96,8 @@ type Outcome struct {
 	Closed []wire.Secret
 	// Barred says that a key became invalid, and with it the leases of its sessions.
 	Barred bool
+	// Raised is the cluster's new version, or nil.
+	Raised *pb.ClusterVersion
 	// Verify says that an operator wants the servers compared at this index.
 	Verify bool
 	// Cuts has the mark of each request for a run to end at this index.
@@ -154,11 +155,11 @@ func New(g *pb.Genesis) *Machine {
 }
 
 // Apply applies the log entry at index, which is nil for one of Raft's own. A malformed entry changes
-// nothing, alike on every server. The only error is an entry of an unknown version: a newer program
+// nothing, alike on every server. The only error is an entry with anything unknown: a newer program
 // would act on it, so this one must stop.
 func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
-	e, err := wire.ParseEntry(entry)
-	if errors.Is(err, wire.ErrVersion) {
+	e, commands, err := m.parse(entry)
+	if err != nil {
 		return fmt.Errorf("log entry %d: %w", index, err)
 	}
 	m.begin(index, out)
@@ -175,7 +176,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 		m.appender.addTotals()
 		return nil
 	case wire.KindRenewals, wire.KindCommands:
-		m.applyCommands(e.Body)
+		m.applyCommands(commands)
 	case wire.KindTick:
 		if d, err := wire.ParseTick(e.Body); err == nil {
 			m.clock.tick(d, m.fleetIsSilent())
@@ -200,13 +201,9 @@ func (m *Machine) finishEntry() {
 	m.hasWork = m.findWork()
 }
 
-func (m *Machine) applyCommands(body []byte) {
-	var commands pb.Commands
-	if wire.ParseMessage(body, &commands) != nil {
-		return
-	}
+func (m *Machine) applyCommands(commands []*pb.Request) {
 	m.pageRoom = maxChangesPerEntry
-	for _, r := range commands.Requests {
+	for _, r := range commands {
 		response, err := m.command(r)
 		m.reindex()
 		if !m.out.Quiet {
@@ -263,6 +260,9 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return nil, m.memberTurn(key, r.GetStamp(), b.MemberTurn.GetOver())
 	case *pb.Request_SetSteps:
 		m.takeSteps(b.SetSteps)
+		return nil, nil
+	case *pb.Request_SetVersion:
+		m.setVersion(b.SetVersion)
 		return nil, nil
 	case *pb.Request_TrimMany:
 		return nil, m.trimMany(b.TrimMany)

@@ -78,7 +78,7 @@ func (m *Machine) readHead(d *decoder) counts {
 		m.upgraded = d.upTo(m.index)
 	}
 	if d.version >= 3 {
-		m.version = uint8(d.upTo(wire.EntryVersion))
+		m.version = uint8(d.upTo(1<<8 - 1))
 	} else {
 		m.version = wire.FirstEntryVersion + uint8(one(m.upgraded != 0))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -34,16 +35,17 @@ type clones struct {
 type answerer struct {
 	member  *pb.Member
 	process uint64
+	program version.Program
 }
 
-func (n *Network) reached(m *pb.Member, process uint64) {
+func (n *Network) reached(m *pb.Member, h hello) {
 	c := &n.clones
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.answered == nil {
 		c.answered = map[uint64]answerer{}
 	}
-	c.answered[m.GetId()] = answerer{m, process}
+	c.answered[m.GetId()] = answerer{m, h.process, h.program}
 }
 
 func (c *clones) answerer(id uint64) (answerer, bool) {
@@ -62,7 +64,7 @@ func (n *Network) refuseClone(h hello, remote net.Addr) error {
 		return nil
 	}
 	if !n.anotherAnswers(last.member, h.process) {
-		n.reached(last.member, h.process) // so that its other connections need not wait too
+		n.reached(last.member, h) // so that its other connections need not wait too
 		return nil
 	}
 	host, _, _ := net.SplitHostPort(remote.String())

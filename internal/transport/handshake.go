@@ -1,17 +1,20 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 
 	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/socket"
+	"github.com/driftproof/driftproof/internal/version"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -21,20 +24,22 @@ import (
 const (
 	typeHello    wire.Type = 254
 	maxHandshake           = 4 << 10
-	// typeFirstHello opens version 1 of the protocol between nodes, which names no receiver.
-	typeFirstHello wire.Type = 255
-	// protocolVersion covers the handshake and all services.
+	// protocolVersion is that of the handshake, whose layout later releases must keep. What the services
+	// then say follows the cluster's version.
 	protocolVersion = 3
-	helloFixed      = 2 + 3*8
+	helloFixed      = 2 + 3*8 + 4
 )
 
-// A hello's body is: protocol version u8, service u8, the receiver's id u64, the sender's process u64
-// and id u64, cluster id.
+// A hello's body is: protocol version u8, service u8, the receiver's id u64, the sender's process u64 and id u64,
+// the cluster's version as the sender knows it u8, the oldest u8 and newest u8 that it supports, the size of its
+// release's name u8, that name, cluster id.
 type hello struct {
 	service Service
 	to      uint64
 	process uint64
 	from    security.Identity
+	version uint8
+	program version.Program
 }
 
 func (h hello) encode() []byte {
@@ -42,11 +47,34 @@ func (h hello) encode() []byte {
 	for _, n := range [...]uint64{h.to, h.process, h.from.Server} {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
-	return append(b, h.from.Cluster...)
+	release := h.program.Release[:min(len(h.program.Release), math.MaxUint8)]
+	b = append(b, h.version, h.program.Oldest, h.program.Newest, byte(len(release)))
+	return append(append(b, release...), h.from.Cluster...)
+}
+
+// agree learns the cluster's version from the other node's hello, and fails unless both nodes support it. Each side
+// calls it once both have said hello, so one that is too old always finds out which release it needs.
+// A gateway keeps no record of the version, so it is not believed.
+func (n *Network) agree(h hello) error {
+	own := n.Versions()
+	if h.from.Server != 0 {
+		if err := own.Learn(h.version, h.program.Release); err != nil {
+			return err
+		}
+	}
+	v := own.Current()
+	err := cmp.Or(own.Program.CheckNotPast("the cluster", v), h.program.CheckNotPast("the cluster", v))
+	if v > h.program.Newest {
+		err = &version.TooNew{What: "the cluster", Version: v, Needs: own.Program.Release, Runs: h.program}
+	}
+	if err != nil {
+		return pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "cannot work with %v: %v", h.from, err)
+	}
+	return nil
 }
 
 func (n *Network) sayHello(conn net.Conn, svc Service, to uint64) error {
-	h := hello{svc, to, n.process, security.Identity{Cluster: n.config.Cluster, Server: n.config.Self}}
+	h := hello{svc, to, n.process, security.Identity{Cluster: n.config.Cluster, Server: n.config.Self}, n.Versions().Current(), n.Versions().Program}
 	_, err := conn.Write(wire.AppendFrame(nil, typeHello, h.encode()))
 	return err
 }
@@ -83,7 +111,10 @@ func (n *Network) greet(raw net.Conn, to *pb.Member, svc Service) (_ net.Conn, e
 	if h.from != want {
 		return nil, wrongServer(want.Server, h.from)
 	}
-	n.reached(to, h.process)
+	n.reached(to, h)
+	if err := n.agree(h); err != nil {
+		return nil, err
+	}
 	return conn, nil
 }
 
@@ -91,18 +122,10 @@ func wrongServer(want uint64, got security.Identity) error {
 	return pb.Errorf(pb.Code_CODE_DENIED, "the address of server %d leads to %v: check the member's address, its DNS name and any forwarded port", want, got)
 }
 
-func otherVersion(version byte) error {
-	return pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "one node speaks version %d of the protocol between nodes, and the other version %d: "+
-		"run the same release on all servers and gateways", protocolVersion, version)
-}
-
 func parseRefusal(t wire.Type, body []byte) error {
 	refusal := new(pb.Error)
-	switch {
-	case t != wire.TypeError || wire.ParseMessage(body, refusal) != nil:
+	if t != wire.TypeError || wire.ParseMessage(body, refusal) != nil {
 		return errors.New("it is not the peer address of a server")
-	case refusal.Message == notForClients: // a server of version 1 takes any later hello for a client's
-		return otherVersion(1)
 	}
 	return refusal
 }
@@ -123,7 +146,9 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 		err = n.admit(h, certified, raw.RemoteAddr())
 	}
 	if err == nil {
-		err = n.sayHello(conn, h.service, h.from.Server)
+		if err = n.sayHello(conn, h.service, h.from.Server); err == nil {
+			err = n.agree(h)
+		}
 	} else if refusal, ok := errors.AsType[*pb.Error](err); ok {
 		_, _ = conn.Write(wire.AppendFrame(nil, wire.TypeError, wire.AppendMessage(nil, refusal)))
 	}
@@ -169,8 +194,6 @@ func (n *Network) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 	return conn, &id, nil
 }
 
-const notForClients = "this is a server's peer address, which is for other nodes; clients use its door address"
-
 func readHello(conn io.Reader) (hello, error) {
 	t, body, err := readFrame(conn)
 	switch {
@@ -180,10 +203,8 @@ func readHello(conn io.Reader) (hello, error) {
 		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 	case err != nil:
 		return hello{}, err
-	case t == typeFirstHello:
-		return hello{}, otherVersion(1)
 	case t != typeHello:
-		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, notForClients)
+		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, "this is a server's peer address, which is for other nodes of this release; clients use its door address")
 	}
 	return parseHello(body)
 }
@@ -191,13 +212,16 @@ func readHello(conn io.Reader) (hello, error) {
 func parseHello(body []byte) (hello, error) {
 	switch {
 	case len(body) > 0 && body[0] != protocolVersion:
-		return hello{}, otherVersion(body[0])
-	case len(body) < helloFixed:
-		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, "a node's hello has %d bytes, and needs at least %d", len(body), helloFixed)
+		return hello{}, pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "one node speaks version %d of the protocol between nodes, and the other version %d: "+
+			"stop all nodes, and start them on the newer release", protocolVersion, body[0])
+	case len(body) < helloFixed || len(body) < helloFixed+int(body[helloFixed-1]):
+		return hello{}, pb.Errorf(pb.Code_CODE_INVALID, "a node's hello has %d bytes, and needs at least %d and its release's name", len(body), helloFixed)
 	}
-	le := binary.LittleEndian
+	le, names := binary.LittleEndian, string(body[helloFixed:])
+	release, cluster := names[:body[helloFixed-1]], names[body[helloFixed-1]:]
 	return hello{Service(body[1]), le.Uint64(body[2:]), le.Uint64(body[10:]),
-		security.Identity{Server: le.Uint64(body[18:]), Cluster: string(body[helloFixed:])}}, nil
+		security.Identity{Server: le.Uint64(body[18:]), Cluster: cluster},
+		body[26], version.Program{Oldest: body[27], Newest: body[28], Release: release}}, nil
 }
 
 // readFrame reads one frame and nothing beyond it, since the rest belongs to the service.

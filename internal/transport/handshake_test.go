@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/version"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{Raft, 2, 7, security.Identity{Cluster: "c", Server: 1}}.encode())
+	f.Add(hello{Raft, 2, 7, security.Identity{Cluster: "c", Server: 1}, version.First, version.This()}.encode())
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = readHello(bytes.NewReader(data))

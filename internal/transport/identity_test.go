@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -54,7 +53,7 @@ func TestTheDiallerChecksTheAnswer(t *testing.T) {
 	for want, answer := range map[string][]byte{
 		"leads to server 3":       wire.AppendFrame(nil, typeHello, hello{from: security.Identity{Cluster: "c", Server: 3}}.encode()),
 		`server 1 of cluster "d"`: wire.AppendFrame(nil, typeHello, hello{from: security.Identity{Cluster: "d", Server: 1}}.encode()),
-		"and the other version 1": wire.AppendFrame(nil, wire.TypeError, wire.AppendMessage(nil, &pb.Error{Message: notForClients})),
+		"and the other version 2": wire.AppendFrame(nil, typeHello, []byte{2}),
 	} {
 		near, far := newPipe()
 		must(far.Write(answer))

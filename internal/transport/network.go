@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/socket"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Service is what a connection is for. Each has connections of its own, so none queues behind another.
@@ -70,6 +71,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Sockets is TCP by default.
 	Sockets socket.Network
+	// Versions is by default that of this program, in a cluster of version.First.
+	Versions *version.Tracker
 }
 
 // Network is one node's end of all its connections to other nodes. It is safe for concurrent use.
@@ -98,10 +101,30 @@ func New(c Config) *Network {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
+	if c.Versions == nil {
+		c.Versions = version.NewTracker(version.This(), version.First, nil)
+	}
 	n := &Network{config: c, process: rand.Uint64(), handlers: map[Service]func(net.Conn, uint64){}, open: map[io.Closer]struct{}{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Handle(identify, func(conn net.Conn, _ uint64) { _ = conn.Close() })
 	return n
+}
+
+// Versions returns what the node knows of the cluster's version. Each handshake passes that on.
+func (n *Network) Versions() *version.Tracker { return n.config.Versions }
+
+// Identify asks a server or a storage node which program it runs now.
+func (n *Network) Identify(ctx context.Context, m *pb.Member) (version.Program, error) {
+	if m.GetId() == n.config.Self {
+		return n.Versions().Program, nil
+	}
+	conn, err := n.dialAddr(ctx, m, identify)
+	if err != nil {
+		return version.Program{}, err
+	}
+	_ = conn.Close()
+	a, _ := n.clones.answerer(m.GetId())
+	return a.program, nil
 }
 
 // Handle sets the function that takes a service's connections. It runs in its own goroutine and

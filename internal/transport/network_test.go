@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/version"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -119,7 +120,7 @@ func TestRefusals(t *testing.T) {
 	// A client has the CA's certificate, but none of its own.
 	client := must(tls.Dial("tcp", secure, &tls.Config{InsecureSkipVerify: true}))
 	defer client.Close()
-	_, _ = client.Write(wire.AppendFrame(nil, typeHello, hello{Link, 1, 7, security.Identity{Cluster: "c"}}.encode()))
+	_, _ = client.Write(wire.AppendFrame(nil, typeHello, hello{Link, 1, 7, security.Identity{Cluster: "c"}, version.First, version.This()}.encode()))
 	if _, _, err := readFrame(client); err == nil {
 		t.Error("a client with no certificate got an answer")
 	}
@@ -129,7 +130,6 @@ func TestBadHellosGetAReason(t *testing.T) {
 	_, addr := serve(t, Config{Cluster: "c", Self: 1})
 	for want, sent := range map[string][]byte{
 		"clients use its door address": wire.AppendFrame(nil, wire.TypeHello, nil),
-		"and the other version 1":      wire.AppendFrame(nil, typeFirstHello, make([]byte, 10)),
 		"and the other version 2":      wire.AppendFrame(nil, typeHello, []byte{2}),
 		"and the other version 99":     wire.AppendFrame(nil, typeHello, []byte{99}),
 		"needs at least":               wire.AppendFrame(nil, typeHello, []byte{protocolVersion}),

@@ -1,11 +1,13 @@
 package web
 
 import (
+	"context"
 	"net/http"
 
 	"connectrpc.com/connect"
 
 	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // ClusterHeader carries a cluster's id: in a reply the door's own, and in a request the one that the caller expects.
@@ -25,4 +27,8 @@ func onlyFor(cluster string, next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+func (s service) RaiseVersion(ctx context.Context, req *pb.RaiseVersionRequest) (*pb.Done, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_RaiseVersion{RaiseVersion: req}}, done)
 }

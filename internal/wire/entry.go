@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Kind says what a log entry's body is.
@@ -25,10 +26,10 @@ const TickCap = 250 * time.Millisecond
 
 // The formats of log entries. Their layout is the same. In version 2 an append's secret is bound to its
 // sender's key (see Secret.Bound), and administrative commands have stamps. The first entry of version 3 raises
-// the cluster's version, by which the state machine chooses among the rules of different releases.
+// the cluster to that version. An entry has a higher one only if its layout is new, and the cluster must have it already.
 const (
 	FirstEntryVersion = 1
-	EntryVersion      = 3
+	EntryVersion      = version.First
 )
 
 // EntryHeader is the size of what precedes an entry's body:
@@ -64,8 +65,8 @@ func ParseEntry(data []byte) (Entry, error) {
 	if len(data) < EntryHeader {
 		return Entry{}, garbled("a log entry of %d bytes has no room for its header", len(data))
 	}
-	if v := data[0]; v < FirstEntryVersion || v > EntryVersion {
-		return Entry{}, fmt.Errorf("%w %d: this program reads log entries up to version %d", ErrVersion, v, EntryVersion)
+	if v := data[0]; v < FirstEntryVersion || v > version.Newest {
+		return Entry{}, fmt.Errorf("%w %d: this program reads log entries up to version %d", ErrVersion, v, version.Newest)
 	}
 	return Entry{Version: data[0], Kind: Kind(data[1]), Link: le.Uint32(data[2:]), Number: le.Uint64(data[6:]),
 		UnixMilli: int64(le.Uint64(data[14:])), Body: data[EntryHeader:]}, nil

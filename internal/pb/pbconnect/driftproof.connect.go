@@ -99,6 +99,8 @@ const (
 	DriftproofListSetsProcedure = "/driftproof.v1.Driftproof/ListSets"
 	// DriftproofChangeSetsProcedure is the fully-qualified name of the Driftproof's ChangeSets RPC.
 	DriftproofChangeSetsProcedure = "/driftproof.v1.Driftproof/ChangeSets"
+	// DriftproofRaiseVersionProcedure is the fully-qualified name of the Driftproof's RaiseVersion RPC.
+	DriftproofRaiseVersionProcedure = "/driftproof.v1.Driftproof/RaiseVersion"
 )
 
 // DriftproofClient is a client for the driftproof.v1.Driftproof service.
@@ -145,6 +147,8 @@ type DriftproofClient interface {
 	ListSets(context.Context, *pb.ListSetsRequest) (*pb.ListSetsResponse, error)
 	// ChangeSets returns once the change has begun. ListSets shows when any copying has ended.
 	ChangeSets(context.Context, *pb.ChangeSetsRequest) (*pb.StorageSet, error)
+	// RaiseVersion ends an upgrade. It is refused unless every node answers and supports the version.
+	RaiseVersion(context.Context, *pb.RaiseVersionRequest) (*pb.Done, error)
 }
 
 // NewDriftproofClient constructs a client for the driftproof.v1.Driftproof service. By default, it
@@ -350,6 +354,12 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("ChangeSets")),
 			connect.WithClientOptions(opts...),
 		),
+		raiseVersion: connect.NewClient[pb.RaiseVersionRequest, pb.Done](
+			httpClient,
+			baseURL+DriftproofRaiseVersionProcedure,
+			connect.WithSchema(driftproofMethods.ByName("RaiseVersion")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -387,6 +397,7 @@ type driftproofClient struct {
 	getErasure    *connect.Client[pb.GetErasureRequest, pb.Erasure]
 	listSets      *connect.Client[pb.ListSetsRequest, pb.ListSetsResponse]
 	changeSets    *connect.Client[pb.ChangeSetsRequest, pb.StorageSet]
+	raiseVersion  *connect.Client[pb.RaiseVersionRequest, pb.Done]
 }
 
 // OpenSession calls driftproof.v1.Driftproof.OpenSession.
@@ -669,6 +680,15 @@ func (c *driftproofClient) ChangeSets(ctx context.Context, req *pb.ChangeSetsReq
 	return nil, err
 }
 
+// RaiseVersion calls driftproof.v1.Driftproof.RaiseVersion.
+func (c *driftproofClient) RaiseVersion(ctx context.Context, req *pb.RaiseVersionRequest) (*pb.Done, error) {
+	response, err := c.raiseVersion.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DriftproofHandler is an implementation of the driftproof.v1.Driftproof service.
 type DriftproofHandler interface {
 	OpenSession(context.Context, *pb.OpenSessionRequest) (*pb.SessionUpdate, error)
@@ -713,6 +733,8 @@ type DriftproofHandler interface {
 	ListSets(context.Context, *pb.ListSetsRequest) (*pb.ListSetsResponse, error)
 	// ChangeSets returns once the change has begun. ListSets shows when any copying has ended.
 	ChangeSets(context.Context, *pb.ChangeSetsRequest) (*pb.StorageSet, error)
+	// RaiseVersion ends an upgrade. It is refused unless every node answers and supports the version.
+	RaiseVersion(context.Context, *pb.RaiseVersionRequest) (*pb.Done, error)
 }
 
 // NewDriftproofHandler builds an HTTP handler from the service implementation. It returns the path
@@ -914,6 +936,12 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("ChangeSets")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofRaiseVersionHandler := connect.NewUnaryHandlerSimple(
+		DriftproofRaiseVersionProcedure,
+		svc.RaiseVersion,
+		connect.WithSchema(driftproofMethods.ByName("RaiseVersion")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/driftproof.v1.Driftproof/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DriftproofOpenSessionProcedure:
@@ -980,6 +1008,8 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofListSetsHandler.ServeHTTP(w, r)
 		case DriftproofChangeSetsProcedure:
 			driftproofChangeSetsHandler.ServeHTTP(w, r)
+		case DriftproofRaiseVersionProcedure:
+			driftproofRaiseVersionHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1115,4 +1145,8 @@ func (UnimplementedDriftproofHandler) ListSets(context.Context, *pb.ListSetsRequ
 
 func (UnimplementedDriftproofHandler) ChangeSets(context.Context, *pb.ChangeSetsRequest) (*pb.StorageSet, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.ChangeSets is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) RaiseVersion(context.Context, *pb.RaiseVersionRequest) (*pb.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.RaiseVersion is not implemented"))
 }

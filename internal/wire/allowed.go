@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// addedIn gives the version of each field and enum value of a command that came after version.First.
+// Until the cluster has that version, they count as unknown.
+var addedIn = map[protoreflect.FullName]uint8{}
+
+// lastKind is the highest kind of entry that a version of the cluster has.
+var lastKind = [version.Newest + 1]Kind{3: KindHeads}
+
+// Check fails with ErrVersion if the entry has anything that a cluster of the given version does not know. Servers
+// of different releases might act on that differently. It also returns the entry's commands, if it has any.
+//
+// Entries from before version.First are exempt, since their releases logged unknown fields and ignored them.
+func (e Entry) Check(cluster uint8) ([]*pb.Request, error) {
+	cluster = max(cluster, version.First)
+	exempt := e.Version < version.First
+	switch {
+	case e.Version > cluster:
+		return nil, fmt.Errorf("%w %d in an entry of a cluster of version %d", ErrVersion, e.Version, cluster)
+	case !exempt && (e.Kind == 0 || e.Kind > lastKind[min(cluster, version.Newest)]):
+		return nil, fmt.Errorf("%w: version %d has no entry of kind %d", ErrVersion, cluster, e.Kind)
+	case e.Kind != KindRenewals && e.Kind != KindCommands:
+		return nil, nil
+	}
+	var commands pb.Commands
+	if ParseMessage(e.Body, &commands) != nil {
+		return nil, nil //nolint:nilerr // no release can read it, so all pass over it alike
+	}
+	if what := Unknown(&commands, cluster); what != "" && !exempt {
+		return nil, fmt.Errorf("%w: version %d has no %s", ErrVersion, cluster, what)
+	}
+	return commands.GetRequests(), nil
+}
+
+// Unknown names a field or an enum value in the message that a cluster of the given version does not know.
+// It returns "" if there is none.
+func Unknown(m proto.Message, cluster uint8) string { return unknownIn(m.ProtoReflect(), cluster) }
+
+func unknownIn(m protoreflect.Message, cluster uint8) (what string) {
+	if extra := m.GetUnknown(); len(extra) > 0 {
+		number, _, _ := protowire.ConsumeTag(extra)
+		return fmt.Sprintf("field %d in %s", number, m.Descriptor().Name())
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case addedIn[field.FullName()] > cluster:
+			what = fmt.Sprintf("field %s in %s", field.Name(), m.Descriptor().Name())
+		case field.Message() == nil && field.Enum() == nil:
+		case field.IsList():
+			for list, i := value.List(), 0; i < list.Len() && what == ""; i++ {
+				what = unknownValue(field, list.Get(i), cluster)
+			}
+		default:
+			what = unknownValue(field, value, cluster)
+		}
+		return what == ""
+	})
+	return what
+}
+
+// unknownValue looks into a message or an enum. No command has a map.
+func unknownValue(field protoreflect.FieldDescriptor, value protoreflect.Value, cluster uint8) string {
+	enum := field.Enum()
+	if enum == nil {
+		return unknownIn(value.Message(), cluster)
+	}
+	if known := enum.Values().ByNumber(value.Enum()); known == nil || addedIn[known.FullName()] > cluster {
+		return fmt.Sprintf("value %d of %s", value.Enum(), enum.Name())
+	}
+	return ""
+}
+
+// ClusterVersion narrows a version from a message. One that does not fit is higher than any program's.
+func ClusterVersion(v uint32) uint8 { return uint8(min(v, math.MaxUint8)) }
