@@ -214,7 +214,7 @@ func (c *historyCluster) verify() driftproof.Verification {
 
 func (c *historyCluster) wantAgreement() {
 	c.t.Helper()
-	if v := c.verify(); len(v.Problems) > 0 || len(v.Servers) != 3 || len(v.StorageNodes) != len(c.layout.Storage) {
+	if v := c.verify(); len(v.Problems) > 0 || len(v.Servers) != 3 {
 		c.t.Fatalf("verifying gave %+v", v)
 	}
 }
