@@ -22,7 +22,7 @@ func TestABundleReachesANodeWhoseLinkCameUpBeforeItsLayout(t *testing.T) {
 		}
 	})
 	node := &pb.SetMember{Id: server.member.GetId(), PeerAddr: server.member.GetPeerAddr(), Incarnation: 1}
-	lane := s.lanes()[0]
+	lane := s.newLane(1)
 	lane.setView(&pb.Layout_Set{Members: []*pb.SetMember{node}}, false)
 	lane.send(&appendBundle{lane: lane})
 
@@ -30,6 +30,7 @@ func TestABundleReachesANodeWhoseLinkCameUpBeforeItsLayout(t *testing.T) {
 	r.until("the link is up", func() bool { return link.Send(0, wire.BundleName{}, nil) })
 	<-arrived
 	next := *s.layout.Load()
+	next.lanes = append(next.lanes, lane)
 	next.nodes = map[uint64]*nodeLink{node.GetId(): link}
 	s.layout.Store(&next)
 	s.onBeat()
