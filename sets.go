@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// StorageNode is a process that `driftproof storage` runs. In set 0, and in a removed set, it is a server.
+// StorageNode is a process that `driftproof storage` runs. In set 0, and in a set that was removed into it, it is a server.
 type StorageNode struct {
 	// No server and no other storage node has the ID.
 	ID       uint64
@@ -32,9 +32,9 @@ const (
 	SetActive SetState = pb.SetActive
 	// SetDrained takes none, and still holds its events.
 	SetDrained SetState = pb.SetDrained
-	// SetRemoving is having its events copied by the servers.
+	// SetRemoving is having its events copied by the nodes of the set HeldBy.
 	SetRemoving SetState = pb.SetRemoving
-	// SetRemoved is held by the servers, which have all copied it. Its own nodes can be stopped for good.
+	// SetRemoved is held by those nodes, which have all copied it. Its own nodes can be stopped for good.
 	SetRemoved SetState = pb.SetRemoved
 )
 
@@ -42,6 +42,8 @@ const (
 type StorageSet struct {
 	ID    int
 	State SetState
+	// HeldBy is the set whose nodes hold the events, or are to. It is ID until the set is removed.
+	HeldBy int
 	// Slots is how many of the 256 slots, among which the shards are spread, send their appends to the set.
 	Slots int
 	Nodes []StorageNodeStatus
@@ -50,7 +52,7 @@ type StorageSet struct {
 }
 
 func setOf(s *pb.StorageSet) StorageSet {
-	set := StorageSet{ID: int(s.GetId()), State: SetState(s.GetState()), Slots: int(s.GetSlots()), Problem: s.GetProblem()}
+	set := StorageSet{ID: int(s.GetId()), State: SetState(s.GetState()), HeldBy: int(s.GetHeldBy()), Slots: int(s.GetSlots()), Problem: s.GetProblem()}
 	for _, n := range s.GetNodes() {
 		set.Nodes = append(set.Nodes, StorageNodeStatus{
 			StorageNode: StorageNode{ID: n.GetNode().GetId(), PeerAddr: n.GetNode().GetPeerAddr()}, Role: n.GetRole(), Problem: n.GetProblem(),
@@ -93,8 +95,19 @@ func (a Admin) ResumeSet(ctx context.Context, set int) error {
 
 // RemoveSet has the servers begin to copy a drained set's events. Keep its nodes running until Sets shows SetRemoved.
 func (a Admin) RemoveSet(ctx context.Context, set int) error {
-	return a.changeWholeSet(ctx, pb.ChangeSetsRequest_ACTION_REMOVE, set)
+	return a.RemoveSetInto(ctx, set, 0)
 }
+
+// RemoveSetInto is RemoveSet with another set's nodes in the place of the servers.
+func (a Admin) RemoveSetInto(ctx context.Context, set, into int) error {
+	if !fitsUint32(set) || !fitsUint32(into) {
+		return errSetID
+	}
+	_, err := a.changeSets(ctx, &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_REMOVE, Set: new(uint32(set)), Into: uint32(into)})
+	return err
+}
+
+var errSetID = invalid(errors.New("a set's id is negative or too large"))
 
 // CancelSetChange ends the replacement or removal that is under way in a set, if any. The set keeps the nodes that it had.
 func (a Admin) CancelSetChange(ctx context.Context, set int) error {
@@ -103,7 +116,7 @@ func (a Admin) CancelSetChange(ctx context.Context, set int) error {
 
 func (a Admin) changeWholeSet(ctx context.Context, action pb.ChangeSetsRequest_Action, set int) error {
 	if !fitsUint32(set) {
-		return invalid(errors.New("a set's id is negative or too large"))
+		return errSetID
 	}
 	_, err := a.changeSets(ctx, &pb.ChangeSetsRequest{Action: action, Set: new(uint32(set))})
 	return err

@@ -39,6 +39,7 @@ whose design has been replaced since, in that change or another.
 | [storage-sets-authority](storage-sets-authority.md) | How the Raft log stays the only authority on events that it does not hold | |
 | [storage-node](storage-node.md) | The bundle log, and sorting each event once in a set | |
 | [operating-sets](operating-sets.md) | The commands that add, change and remove sets | |
+| [retiring-sets](retiring-sets.md) | Removing a set into another | |
 | [accepting-a-loss](accepting-a-loss.md) | Going on when events are gone from every disk | |
 | [upgrade-from-version-1](upgrade-from-version-1.md) | Opening released data without converting it | |
 | [slow-door](slow-door.md) | Letting the bundles of a slow door count on a busy set | |

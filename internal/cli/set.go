@@ -20,7 +20,7 @@ type setCmd struct {
 	Replace    setReplaceCmd `cmd:"" help:"Put a new storage node in the place of another, and wait until it has the events."`
 	Drain      setDrainCmd   `cmd:"" help:"Send a set's new appends to the other sets. It keeps its events."`
 	Resume     setResumeCmd  `cmd:"" help:"Give a drained set a share of new appends again."`
-	Remove     setRemoveCmd  `cmd:"" help:"Have the servers copy a drained set's events, and wait until its nodes can go."`
+	Remove     setRemoveCmd  `cmd:"" help:"Have the servers or another set copy a drained set's events, and wait until its nodes can go."`
 	Cancel     setCancelCmd  `cmd:"" help:"End a replacement or a removal that is under way. The set keeps the nodes that it had."`
 	AcceptLoss acceptLossCmd `cmd:"" help:"Give up events that are gone from every disk of their set, so that the set goes on."`
 }
@@ -33,7 +33,7 @@ Examples:
     driftproof set add 4=st1:7450 5=st2:7450 6=st3:7450
     driftproof set replace 5 7=st4:7450
     driftproof set drain 1
-    driftproof set remove 1`
+    driftproof set remove 1 --into 2`
 }
 
 // storageSpec is a storage node as the command line gives it: ID=PEER_ADDR.
@@ -137,15 +137,20 @@ func waitOf(set driftproof.StorageSet) string {
 // tellWaitEvery is the least time between two lines on what a change is waiting for.
 const tellWaitEvery = 2 * time.Second
 
-// awaitSet waits until a leader's account of a set leaves nothing to wait for, and then prints a line.
+// awaitSet waits until a leader's account of a set, and of those that its nodes hold, leaves nothing to wait for, and then prints a line.
 func (a *app) awaitSet(id int, line string, waits func(driftproof.StorageSet) (string, error)) error {
 	return a.withClient(func(client *driftproof.Client) error {
 		told, toldAt := "", a.clock.Now()
 		for clock.Sleep(a.ctx, a.clock, 4*statusEvery) == nil {
 			why := "no leader answers: see `driftproof status`"
 			if s, err := client.Admin().Status(a.ctx); err == nil && s.Totals == driftproof.TotalsCurrent && id < len(s.Sets) {
-				if why, err = waits(s.Sets[id]); err != nil {
-					return err
+				why = ""
+				for _, set := range s.Sets {
+					if why == "" && (set.ID == id || set.HeldBy == id) {
+						if why, err = waits(set); err != nil {
+							return err
+						}
+					}
 				}
 			}
 			if now := a.clock.Now(); why == "" {
@@ -186,12 +191,22 @@ func (c setResumeCmd) Run(a *app) error {
 	return c.act(a, driftproof.Admin.ResumeSet, "takes a share of new appends")
 }
 
-type setRemoveCmd struct{ setID }
+type setRemoveCmd struct {
+	setID
+	Into int `placeholder:"SET" help:"The set whose nodes take the events. The default is 0, the servers."`
+}
 
 func (setRemoveCmd) Help() string { return waitsForCopy }
 
 func (c setRemoveCmd) Run(a *app) error {
-	if err := c.act(a, driftproof.Admin.RemoveSet, "is being copied to the servers"); err != nil {
+	to := "the servers"
+	if c.Into != 0 {
+		to = fmt.Sprint("the nodes of set ", c.Into)
+	}
+	remove := func(admin driftproof.Admin, ctx context.Context, set int) error {
+		return admin.RemoveSetInto(ctx, set, c.Into)
+	}
+	if err := c.act(a, remove, "is being copied to "+to); err != nil {
 		return err
 	}
 	if err := a.out.Flush(); err != nil {
@@ -218,6 +233,7 @@ func (c setCancelCmd) Run(a *app) error {
 type setView struct {
 	ID      int                 `json:"id"`
 	State   driftproof.SetState `json:"state"`
+	HeldBy  int                 `json:"held_by"`
 	Slots   int                 `json:"slots"`
 	Problem string              `json:"problem,omitempty"`
 	Nodes   []storageNodeView   `json:"nodes"`
@@ -234,7 +250,7 @@ type storageNodeView struct {
 }
 
 func viewSet(s driftproof.StorageSet) setView {
-	v := setView{ID: s.ID, State: s.State, Slots: s.Slots, Problem: s.Problem, Nodes: []storageNodeView{}}
+	v := setView{ID: s.ID, State: s.State, HeldBy: s.HeldBy, Slots: s.Slots, Problem: s.Problem, Nodes: []storageNodeView{}}
 	for _, n := range s.Nodes {
 		v.Nodes = append(v.Nodes, storageNodeView{n.ID, n.PeerAddr, n.Role, n.Problem, n.DiskFreeBytes, n.SealedBytes, n.SealedEvents})
 	}

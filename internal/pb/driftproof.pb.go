@@ -364,7 +364,7 @@ const (
 	ChangeSetsRequest_ACTION_DRAIN ChangeSetsRequest_Action = 3
 	// Give a drained `set` a share of new appends again.
 	ChangeSetsRequest_ACTION_RESUME ChangeSetsRequest_Action = 4
-	// Have the servers copy the events of a drained `set`, and hold them from then on.
+	// Have the nodes of the set `into` copy the events of a drained `set`, and hold them from then on.
 	ChangeSetsRequest_ACTION_REMOVE ChangeSetsRequest_Action = 5
 	// Find the events that are gone from every disk of their set, in all sets, and change nothing.
 	ChangeSetsRequest_ACTION_FIND_LOSS ChangeSetsRequest_Action = 6
@@ -4279,13 +4279,15 @@ func (x *StorageNodeStatus) GetSealedEvents() uint64 {
 type StorageSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// active, drained, removing or removed. The servers hold the events of a removed set.
+	// active, drained, removing or removed. The nodes of the set `held_by` hold the events of a removed set.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// How many of the 256 slots, among which the shards are spread, send their appends to this set.
 	Slots uint32               `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	Nodes []*StorageNodeStatus `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Why the set takes no appends, or what it is busy with. Empty if it is well.
 	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The set whose nodes hold the events, or are to. It is `id` until the set is removed, and 0 for the servers.
+	HeldBy uint32 `protobuf:"varint,6,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	// The answer to finding or accepting a loss has only these: how many streams have lost events, and the first 1,000 of them.
 	LostStreams   uint64          `protobuf:"varint,20,opt,name=lost_streams,json=lostStreams,proto3" json:"lost_streams,omitempty"`
 	Lost          []*MissedEvents `protobuf:"bytes,21,rep,name=lost,proto3" json:"lost,omitempty"`
@@ -4356,6 +4358,13 @@ func (x *StorageSet) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *StorageSet) GetHeldBy() uint32 {
+	if x != nil {
+		return x.HeldBy
+	}
+	return 0
 }
 
 func (x *StorageSet) GetLostStreams() uint64 {
@@ -4457,9 +4466,11 @@ type ChangeSetsRequest struct {
 	state  protoimpl.MessageState   `protogen:"open.v1"`
 	Action ChangeSetsRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=driftproof.v1.ChangeSetsRequest_Action" json:"action,omitempty"`
 	// Required where the action names it. It is marked optional so that leaving it out is not taken for set 0.
-	Set           *uint32        `protobuf:"varint,2,opt,name=set,proto3,oneof" json:"set,omitempty"`
-	Nodes         []*StorageNode `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	OldNode       uint64         `protobuf:"varint,4,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
+	Set     *uint32        `protobuf:"varint,2,opt,name=set,proto3,oneof" json:"set,omitempty"`
+	Nodes   []*StorageNode `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	OldNode uint64         `protobuf:"varint,4,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
+	// The default, 0, is the servers.
+	Into          uint32 `protobuf:"varint,5,opt,name=into,proto3" json:"into,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4518,6 +4529,13 @@ func (x *ChangeSetsRequest) GetNodes() []*StorageNode {
 func (x *ChangeSetsRequest) GetOldNode() uint64 {
 	if x != nil {
 		return x.OldNode
+	}
+	return 0
+}
+
+func (x *ChangeSetsRequest) GetInto() uint32 {
+	if x != nil {
+		return x.Into
 	}
 	return 0
 }
@@ -5802,24 +5820,26 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
-	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\xee\x01\n" +
+	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\x87\x02\n" +
 	"\n" +
 	"StorageSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x126\n" +
 	"\x05nodes\x18\x04 \x03(\v2 .driftproof.v1.StorageNodeStatusR\x05nodes\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\x12!\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x17\n" +
+	"\aheld_by\x18\x06 \x01(\rR\x06heldBy\x12!\n" +
 	"\flost_streams\x18\x14 \x01(\x04R\vlostStreams\x12/\n" +
 	"\x04lost\x18\x15 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x04lost\"\x11\n" +
 	"\x0fListSetsRequest\"A\n" +
 	"\x10ListSetsResponse\x12-\n" +
-	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\x85\x03\n" +
+	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\x99\x03\n" +
 	"\x11ChangeSetsRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.driftproof.v1.ChangeSetsRequest.ActionR\x06action\x12\x15\n" +
 	"\x03set\x18\x02 \x01(\rH\x00R\x03set\x88\x01\x01\x120\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1a.driftproof.v1.StorageNodeR\x05nodes\x12\x19\n" +
-	"\bold_node\x18\x04 \x01(\x04R\aoldNode\"\xc2\x01\n" +
+	"\bold_node\x18\x04 \x01(\x04R\aoldNode\x12\x12\n" +
+	"\x04into\x18\x05 \x01(\rR\x04into\"\xc2\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -33,7 +33,7 @@ const (
 	SetRequest_ACTION_REPLACE SetRequest_Action = 2
 	// Move the set's slots to the others. It keeps its history.
 	SetRequest_ACTION_DRAIN SetRequest_Action = 3
-	// Have the servers copy a drained set's history and hold it from then on.
+	// Have the nodes of the set `into` copy a drained set's history and hold it from then on.
 	SetRequest_ACTION_REMOVE SetRequest_Action = 4
 	// Undo a drain.
 	SetRequest_ACTION_RESUME SetRequest_Action = 5
@@ -96,6 +96,7 @@ type SetRequest struct {
 	Action        SetRequest_Action      `protobuf:"varint,1,opt,name=action,proto3,enum=driftproof.internal.SetRequest_Action" json:"action,omitempty"`
 	Set           uint32                 `protobuf:"varint,2,opt,name=set,proto3" json:"set,omitempty"`
 	Members       []*SetMember           `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Into          uint32                 `protobuf:"varint,4,opt,name=into,proto3" json:"into,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *SetRequest) GetMembers() []*SetMember {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *SetRequest) GetInto() uint32 {
+	if x != nil {
+		return x.Into
+	}
+	return 0
 }
 
 // SetSteps is what a leader makes of the voters and of the storage nodes' reports. Apply checks each step,
@@ -269,9 +277,11 @@ type SetRecord struct {
 	SlackWanted   uint64 `protobuf:"varint,20,opt,name=slack_wanted,json=slackWanted,proto3" json:"slack_wanted,omitempty"`
 	SlackWantedMs int64  `protobuf:"varint,21,opt,name=slack_wanted_ms,json=slackWantedMs,proto3" json:"slack_wanted_ms,omitempty"`
 	// The members follow the voters.
-	OnServers bool   `protobuf:"varint,8,opt,name=on_servers,json=onServers,proto3" json:"on_servers,omitempty"`
-	Drained   bool   `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
-	Verdicts  uint64 `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	OnServers bool `protobuf:"varint,8,opt,name=on_servers,json=onServers,proto3" json:"on_servers,omitempty"`
+	// Unless it is 0, the members follow those of this set.
+	Host     uint32 `protobuf:"varint,30,opt,name=host,proto3" json:"host,omitempty"`
+	Drained  bool   `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
+	Verdicts uint64 `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The set's latest verdict when one of its nodes last restarted, perhaps without a bundle that it had given a receipt for.
 	Restarted     uint64 `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -376,6 +386,13 @@ func (x *SetRecord) GetOnServers() bool {
 		return x.OnServers
 	}
 	return false
+}
+
+func (x *SetRecord) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
 }
 
 func (x *SetRecord) GetDrained() bool {
@@ -1114,12 +1131,13 @@ var File_driftproof_internal_sets_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\n" +
-	"\x1edriftproof/internal/sets.proto\x12\x13driftproof.internal\x1a!driftproof/internal/storage.proto\"\xaa\x02\n" +
+	"\x1edriftproof/internal/sets.proto\x12\x13driftproof.internal\x1a!driftproof/internal/storage.proto\"\xbe\x02\n" +
 	"\n" +
 	"SetRequest\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.driftproof.internal.SetRequest.ActionR\x06action\x12\x10\n" +
 	"\x03set\x18\x02 \x01(\rR\x03set\x128\n" +
-	"\amembers\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\"\x8f\x01\n" +
+	"\amembers\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x12\x12\n" +
+	"\x04into\x18\x04 \x01(\rR\x04into\"\x8f\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1145,7 +1163,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\aReached\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xdd\x04\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xf1\x04\n" +
 	"\tSetRecord\x123\n" +
 	"\x05state\x18\x01 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12?\n" +
 	"\awindows\x18\x02 \x03(\v2%.driftproof.internal.SetRecord.WindowR\awindows\x12#\n" +
@@ -1157,7 +1175,8 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\fslack_wanted\x18\x14 \x01(\x04R\vslackWanted\x12&\n" +
 	"\x0fslack_wanted_ms\x18\x15 \x01(\x03R\rslackWantedMs\x12\x1d\n" +
 	"\n" +
-	"on_servers\x18\b \x01(\bR\tonServers\x12\x18\n" +
+	"on_servers\x18\b \x01(\bR\tonServers\x12\x12\n" +
+	"\x04host\x18\x1e \x01(\rR\x04host\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x1a\n" +
 	"\bverdicts\x18\n" +
 	" \x01(\x04R\bverdicts\x12\x1c\n" +

@@ -48,26 +48,43 @@ func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response
 func (r *Replica) checkChange(ctx context.Context, views []sets.View, command *pb.SetRequest, fresh []*pb.SetMember) error {
 	var size uint64
 	var removing bool
-	if set := int(command.GetSet()); set < len(views) && !views[set].OnServers {
-		for _, m := range views[set].GetMembers() {
-			if report := r.storageNode(m).report.Load(); report != nil {
-				own := report.Of(views[set].ID)
-				size = max(size, own.GetRunBytes()-own.GetArchivedBytes()+own.GetUnsortedBytes())
-			}
+	copied := []uint32{command.GetSet()}
+	if set := int(command.GetSet()); set < len(views) && !views[set].OnServers && !views[set].Removed() {
+		size = r.sizeOf(views[set])
+		for _, guest := range views[set].Guests(views) {
+			size, copied = size+r.sizeOf(guest), append(copied, uint32(guest.ID))
 		}
-		removing = command.GetAction() == pb.SetRequest_ACTION_REMOVE && views[set].Drained
+		removing = command.GetAction() == pb.SetRequest_ACTION_REMOVE && views[set].Drained && int(command.GetInto()) < len(views)
 	}
 	for _, node := range fresh {
-		if err := r.checkNewNode(ctx, node, command.GetSet(), size); err != nil {
+		if err := r.checkNewNode(ctx, node, copied, size); err != nil {
 			return err
 		}
 	}
-	for _, m := range sets.Target(views[0]) {
-		if report := r.storageNode(m).report.Load(); removing && report != nil && report.NodeReport != nil && unclaimed(report.NodeReport) < diskReserve+size {
-			return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because server %d %s: add space, or trim the set's streams", m.GetId(), lacksRoom(size))
+	if !removing {
+		return nil
+	}
+	kind := "storage node"
+	if command.GetInto() == 0 {
+		kind = "server"
+	}
+	for _, m := range sets.Target(views[command.GetInto()]) {
+		if report := r.storageNode(m).report.Load(); report != nil && report.NodeReport != nil && unclaimed(report.NodeReport) < diskReserve+size {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s %d %s: add space, trim the set's streams, or remove it into another set", kind, m.GetId(), lacksRoom(size))
 		}
 	}
 	return nil
+}
+
+// sizeOf returns what a copy of a set takes on a disk.
+func (r *Replica) sizeOf(v sets.View) (size uint64) {
+	for _, m := range v.GetMembers() {
+		if report := r.storageNode(m).report.Load(); report != nil {
+			own := report.Of(v.ID)
+			size = max(size, own.GetRunBytes()-own.GetArchivedBytes()+own.GetUnsortedBytes())
+		}
+	}
+	return size
 }
 
 func lacksRoom(size uint64) string {
@@ -75,7 +92,7 @@ func lacksRoom(size uint64) string {
 }
 
 // checkNewNode refuses a node that could not serve. A set of such nodes would stop its share of all appends.
-func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, set uint32, size uint64) error {
+func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, copied []uint32, size uint64) error {
 	if slices.ContainsFunc(r.Members(), func(m *pb.Member) bool { return m.GetId() == node.GetId() }) || node.GetId() == 0 {
 		return pb.Errorf(pb.Code_CODE_INVALID, "a storage node needs an id above 0 that no server has, and %d is not that", node.GetId())
 	}
@@ -90,7 +107,7 @@ func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, set uint
 		return r.unavailable("ran out of time while it checked the new storage nodes")
 	case err != nil:
 		trouble = fmt.Sprintf("does not answer at %s (%v): start it with `driftproof storage` first", node.GetPeerAddr(), err)
-	case slices.ContainsFunc(report.GetSets(), func(s *pb.SetReport) bool { return s.GetSet() != set }):
+	case slices.ContainsFunc(report.GetSets(), func(s *pb.SetReport) bool { return !slices.Contains(copied, s.GetSet()) }):
 		trouble = "still has the files of another set: start it on an empty folder"
 	case unclaimed(report) < diskReserve+size:
 		trouble = lacksRoom(size)

@@ -44,7 +44,7 @@ func (s *nodeSpeed) note(report *pb.NodeReport, took time.Duration) {
 // judgeNodes compares the nodes of each set that is not on the servers. Only the leader does this.
 func (r *Replica) judgeNodes(views []sets.View) {
 	for _, v := range views {
-		if v.OnServers {
+		if v.OnServers || v.Removed() {
 			continue
 		}
 		var nodes []*storageNode

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -29,7 +30,7 @@ const firstStorageID = 11
 
 func startSetsCluster(t *testing.T) *setsCluster {
 	c := &setsCluster{historyCluster: startHistoryCluster(t, nil), nodes: map[uint64]*server.Storage{}}
-	port, claim, err := local.ReservePorts(4)
+	port, claim, err := local.ReservePorts(7)
 	c.check(err)
 	c.port = port
 	for _, s := range c.layout.Servers {
@@ -130,6 +131,67 @@ func TestSetsAreAddedChangedAndRemovedUnderLoad(t *testing.T) {
 	stop.Store(true)
 	writer.Wait()
 	c.readBack()
+	c.wantAgreement()
+}
+
+func TestASetIsRemovedIntoAnotherAndFollowsIt(t *testing.T) {
+	c := startSetsCluster(t)
+	admin := c.client.Admin()
+	heldBy := func(want int, nodes ...uint64) {
+		t.Helper()
+		c.healthy()
+		all, err := admin.Sets(c.ctx)
+		c.check(err)
+		var got []uint64
+		for _, n := range all[1].Nodes {
+			if got = append(got, n.ID); n.SealedEvents == 0 {
+				t.Errorf("node %d has no events of set 1", n.ID)
+			}
+		}
+		if all[1].State != driftproof.SetRemoved || all[1].HeldBy != want || !slices.Equal(got, nodes) {
+			t.Fatalf("set 1 is %+v", all[1])
+		}
+		c.check(c.write(20))
+		c.readBack()
+	}
+	refused := func(err error) {
+		t.Helper()
+		if !errors.Is(err, driftproof.ErrInvalid) {
+			t.Fatalf("got %v, not a refusal", err)
+		}
+	}
+	c.startStorage(11, 12, 13, 14, 15, 16)
+	c.addSet()
+	_, err := admin.AddSet(c.ctx, c.member(14), c.member(15), c.member(16))
+	c.check(errors.Join(err, c.write(400), admin.DrainSet(c.ctx, 1)))
+	refused(admin.RemoveSetInto(c.ctx, 1, 1))
+	refused(admin.RemoveSetInto(c.ctx, 1, 3))
+
+	// While one of the new nodes is down, the removal cannot end.
+	c.stopStorage(16)
+	c.check(errors.Join(admin.RemoveSetInto(c.ctx, 1, 2), admin.CancelSetChange(c.ctx, 1), admin.RemoveSetInto(c.ctx, 1, 2), admin.DrainSet(c.ctx, 2)))
+	refused(admin.RemoveSetInto(c.ctx, 2, 1))
+	refused(admin.RemoveSet(c.ctx, 2))
+	c.check(admin.ResumeSet(c.ctx, 2))
+	c.startStorage(16)
+	c.healthy()
+	c.stopStorage(11, 12, 13)
+	c.check(admin.RemoveSet(c.ctx, 1))
+	heldBy(2, 14, 15, 16)
+	refused(admin.CancelSetChange(c.ctx, 1))
+	refused(admin.ResumeSet(c.ctx, 1))
+
+	c.stopStorage(14)
+	c.startStorage(17)
+	if set, err := admin.ReplaceStorageNode(c.ctx, 14, c.member(17)); set != 2 || err != nil {
+		t.Fatalf("the replacement is in set %d: %v", set, err)
+	}
+	heldBy(2, 15, 16, 17)
+
+	c.check(errors.Join(admin.DrainSet(c.ctx, 2), admin.RemoveSet(c.ctx, 2)))
+	c.healthy()
+	c.stopStorage(15, 16, 17)
+	heldBy(0, 1, 2, 3)
 	c.wantAgreement()
 }
 

@@ -24,7 +24,7 @@ func Plan(views []View, req *pb.ChangeSetsRequest) (command *pb.SetRequest, fres
 			return nil, nil, invalid("a set has 3 or 5 storage nodes, not %d", len(nodes))
 		}
 		command = &pb.SetRequest{Action: pb.SetRequest_ACTION_ADD, Set: uint32(len(views)), Members: nodes}
-		if v := Listing(views, nodes[0].GetId()); v != nil && !v.OnServers && SameNodes(v.GetMembers(), nodes) {
+		if v := Listing(views, nodes[0].GetId()); v != nil && !v.OnServers && !v.Removed() && SameNodes(v.GetMembers(), nodes) {
 			command.Set = uint32(v.ID)
 		}
 		return command, fresh, nil
@@ -39,10 +39,13 @@ func Plan(views []View, req *pb.ChangeSetsRequest) (command *pb.SetRequest, fres
 	if !known || req.Set == nil || len(nodes) > 0 {
 		return nil, nil, invalid("a change of the sets needs an action, and one that drains, resumes, removes or cancels needs a set and no nodes")
 	}
+	if req.GetInto() != 0 && action != pb.SetRequest_ACTION_REMOVE {
+		return nil, nil, invalid("only a removal names a set to remove into")
+	}
 	if set := int(req.GetSet()); action == pb.SetRequest_ACTION_RESUME && set < len(views) && views[set].Removing {
 		return nil, nil, invalid("set %d is being removed, and its nodes are still needed: to keep it, run `driftproof set cancel %[1]d` first", set)
 	}
-	return &pb.SetRequest{Action: action, Set: req.GetSet()}, nil, nil
+	return &pb.SetRequest{Action: action, Set: req.GetSet(), Into: req.GetInto()}, nil, nil
 }
 
 var wholeSetActions = map[pb.ChangeSetsRequest_Action]pb.SetRequest_Action{
@@ -72,14 +75,14 @@ func planReplacement(views []View, old uint64, node *pb.SetMember) (*pb.SetReque
 	return &pb.SetRequest{Action: pb.SetRequest_ACTION_REPLACE, Set: uint32(v.ID), Members: members}, nil
 }
 
-// Listing returns the first set that lists a node, or nil.
-func Listing(views []View, id uint64) *View {
+// Listing returns the set that a node belongs to, or else one that lists it, or nil.
+func Listing(views []View, id uint64) (found *View) {
 	for i, v := range views {
-		if Find(Nodes(v), id) != nil {
-			return &views[i]
+		if Find(Nodes(v), id) != nil && (found == nil || !v.Removed() && found.Removed()) {
+			found = &views[i]
 		}
 	}
-	return nil
+	return found
 }
 
 func invalid(format string, args ...any) error {

@@ -10,17 +10,35 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Removing reports whether the servers are taking a set over from storage nodes of its own. The servers' members
+// Removing reports whether the holder's nodes are taking a removed set over from others. The holder's members
 // change one at a time, so a set that they already hold keeps some of them.
-func Removing(onServers bool, set, servers Membership) bool {
-	isServer := func(m *pb.SetMember) bool { return Find(Nodes(servers), m.GetId()) != nil }
-	return onServers && len(set.GetNext()) > 0 && len(set.GetMembers()) >= 3 && !slices.ContainsFunc(set.GetMembers(), isServer)
+func Removing(removed bool, set, holder Membership) bool {
+	holds := func(m *pb.SetMember) bool { return Find(Nodes(holder), m.GetId()) != nil }
+	return removed && len(set.GetNext()) > 0 && len(set.GetMembers()) >= 3 && !slices.ContainsFunc(set.GetMembers(), holds)
+}
+
+// Removed reports whether another set's nodes hold the set, or are to.
+func (v View) Removed() bool { return v.Holder != v.ID }
+
+// Guests returns the sets that were removed into this one, or into one of those.
+func (v View) Guests(views []View) (guests []View) {
+	for _, other := range views {
+		if other.Host == v.ID && v.ID != 0 {
+			guests = append(append(guests, other), other.Guests(views)...)
+		}
+	}
+	return guests
+}
+
+// guestsAreChanging keeps a set's change from ending, since the nodes that leave it may be turned off then.
+func (v View) guestsAreChanging(views []View) bool {
+	return slices.ContainsFunc(v.Guests(views), func(guest View) bool { return len(guest.GetNext()) > 0 })
 }
 
 func (v View) hasCopied(s *pb.SetReport) bool { return s.GetComplete() >= v.ChangeBegan }
 
 // copiedBy reports whether a change can end once some nodes have the set's events. A majority is safe. But the operator
-// deletes all of a removed set's disks at once, so that takes every server.
+// deletes all of a removed set's disks at once, so that takes every node.
 func (v View) copiedBy(nodes []wire.Receipt) bool {
 	next := Receipts(v.GetNext())
 	return Majority(next, nodes) && (!v.Removing || !slices.ContainsFunc(next, func(n wire.Receipt) bool { return !slices.Contains(nodes, n) }))
@@ -29,10 +47,18 @@ func (v View) copiedBy(nodes []wire.Receipt) bool {
 // DescribeChange says what a change of a set's members is waiting for.
 func (v View) DescribeChange(reports map[uint64]Report) string {
 	var waits []string
+	var size uint64
+	for _, m := range v.GetMembers() {
+		size = max(size, reports[m.GetId()].Of(v.ID).GetRunBytes())
+	}
 	for _, m := range Nodes(v) {
 		r, stays := reports[m.GetId()], Find(v.GetNext(), m.GetId()) != nil
 		if trouble := v.Trouble(m, r); stays && !v.hasCopied(r.Of(v.ID)) || trouble != "" {
-			waits = append(waits, fmt.Sprintf("node %d %s", m.GetId(), cmp.Or(trouble, "is copying its events")))
+			wait := fmt.Sprintf("node %d %s", m.GetId(), cmp.Or(trouble, "is copying its events"))
+			if own := r.Of(v.ID); own != nil && own.GetRunBytes()>>20 < size>>20 && Find(v.GetMembers(), m.GetId()) == nil {
+				wait += fmt.Sprintf(" (it has %d of %d MiB)", own.GetRunBytes()>>20, size>>20)
+			}
+			waits = append(waits, wait)
 		}
 	}
 	if len(waits) == 0 {

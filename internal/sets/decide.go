@@ -23,6 +23,9 @@ type View struct {
 	// Due is an index that a node in good health is complete through, and Latest that of the last verdict.
 	Due, Latest        uint64
 	OnServers, Drained bool
+	// Host is the set that this one was removed into, or 0. Holder is the set whose nodes hold it, or are to: itself until
+	// it is removed, and then its host's holder.
+	Host, Holder wire.SetID
 	// Removing is as the function of that name says.
 	Removing bool
 	// Slots counts those whose appends the set takes.
@@ -77,7 +80,7 @@ func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb
 				break
 			}
 		}
-		if len(v.GetNext()) > 0 {
+		if len(v.GetNext()) > 0 && !v.guestsAreChanging(views) {
 			step := v.reached(v.ChangeBegan, reports, v.hasCopied)
 			if v.copiedBy(Receipts(step.GetNodes())) {
 				steps.Copied = append(steps.Copied, step)

@@ -14,7 +14,7 @@ const (
 // Describe says what the state machine knows of each set. It leaves out what only the nodes' reports can tell.
 func Describe(views []View) (all []*pb.StorageSet) {
 	for _, v := range views {
-		set := &pb.StorageSet{Id: uint32(v.ID), State: v.stage(), Slots: uint32(v.Slots)}
+		set := &pb.StorageSet{Id: uint32(v.ID), State: v.stage(), Slots: uint32(v.Slots), HeldBy: uint32(v.Holder)}
 		for _, m := range Nodes(v) {
 			node := &pb.StorageNodeStatus{Node: &pb.StorageNode{Id: m.GetId(), PeerAddr: m.GetPeerAddr()}, Role: pb.NodeMember}
 			if Find(v.GetMembers(), m.GetId()) == nil {
@@ -33,7 +33,7 @@ func (v View) stage() string {
 	switch {
 	case !v.Drained:
 		return pb.SetActive
-	case !v.OnServers || v.ID == 0:
+	case !v.Removed():
 		return pb.SetDrained
 	case v.Removing:
 		return pb.SetRemoving

@@ -29,6 +29,7 @@ func (m *Machine) takeSteps(steps *pb.SetSteps) {
 			m.beginChange(l, steps.GetVoters())
 		}
 	}
+	m.followHosts()
 	for _, r := range steps.GetRestarts() {
 		if node := m.node(r.GetNode()); node != nil && node.Incarnation == r.GetOld() && (r.GetOld() != 0 || r.GetAskedAt() >= m.listedAt(node.Id)) {
 			m.restart(r.GetNode(), r.GetNew())
@@ -129,10 +130,13 @@ func (m *Machine) changeSet(key uint64, r *pb.SetRequest) error {
 	} else if l == nil {
 		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no set %d: the sets are 0 to %d", r.GetSet(), len(m.ledgers)-1)
 	}
+	defer m.followHosts()
 	switch r.GetAction() {
 	case pb.SetRequest_ACTION_REPLACE:
 		if l.OnServers {
 			return invalid("the servers hold set %d: change its members with `driftproof member`", r.GetSet())
+		} else if l.Host != 0 {
+			return invalid("set %d is being removed: to replace its nodes, run `driftproof set cancel %[1]d` first", r.GetSet())
 		}
 		if err := m.checkMembers(l, r.GetMembers()); err != nil {
 			return err
@@ -145,38 +149,24 @@ func (m *Machine) changeSet(key uint64, r *pb.SetRequest) error {
 		l.Drained = true
 		m.balanceSlots()
 	case pb.SetRequest_ACTION_RESUME:
-		if l.OnServers && r.GetSet() != 0 {
+		if l.removed() && r.GetSet() != 0 {
 			return invalid("set %d has been removed: add a new one", r.GetSet())
 		}
 		l.Drained = false
 		m.balanceSlots()
 	case pb.SetRequest_ACTION_REMOVE:
-		if r.GetSet() == 0 {
-			return invalid("set 0 is the servers themselves: it can be drained, but not removed")
-		} else if !l.Drained {
-			return invalid("set %d still takes appends: drain it first", r.GetSet())
-		}
-		l.OnServers = true
-		m.beginChange(l, sets.Target(m.ledgers[0].State))
+		return m.removeSet(l, r)
 	case pb.SetRequest_ACTION_CANCEL:
-		if l.OnServers && !m.removing(l) {
-			return invalid("the servers hold set %d, so there is no replacement or removal to cancel", r.GetSet())
-		}
-		l.OnServers = false
-		m.beginChange(l, l.State.Members)
+		return m.cancelChange(l, r.GetSet())
 	default:
 		return invalid("a request about a set needs an action")
 	}
 	return nil
 }
 
-func (ts *setTable) removing(l *ledger) bool {
-	return sets.Removing(l.OnServers, l.State, ts.ledgers[0].State)
-}
-
 func (m *Machine) addSet(existing *ledger, r *pb.SetRequest) error {
 	switch {
-	case existing != nil && !existing.OnServers && sets.SameNodes(existing.State.Members, m.listed(r.GetMembers())):
+	case existing != nil && !existing.removed() && sets.SameNodes(existing.State.Members, m.listed(r.GetMembers())):
 		return nil
 	case int(r.GetSet()) != len(m.ledgers):
 		return invalid("the next set is number %d, not %d", len(m.ledgers), r.GetSet())
@@ -206,12 +196,17 @@ func (ts *setTable) checkMembers(own *ledger, nodes []*pb.SetMember) error {
 			return invalid("each storage node needs its own id above 0, and %d is not that", n.GetId())
 		}
 		for set, l := range ts.ledgers {
-			if known := sets.Find(sets.Nodes(l.State), n.GetId()); known != nil && (l != own || known.PeerAddr != n.GetPeerAddr()) {
+			if known := sets.Find(sets.Nodes(l.State), n.GetId()); known != nil && (!ts.sharesNode(l, own, known.Id) || known.PeerAddr != n.GetPeerAddr()) {
 				return invalid("the id %d belongs to a node of set %d", n.GetId(), set)
 			}
 		}
 	}
 	return nil
+}
+
+// sharesNode reports whether a set lists a node as one of another set's, which may be the same set or nil.
+func (ts *setTable) sharesNode(l, owner *ledger, node uint64) bool {
+	return ts.holder(l) == owner && sets.Find(sets.Nodes(owner.State), node) != nil
 }
 
 // SetCount returns the number of sets. Their ids are the numbers below it.
@@ -238,7 +233,9 @@ func (m *Machine) Due(set wire.SetID) uint64 {
 func (m *Machine) Sets() []sets.View {
 	views := make([]sets.View, len(m.ledgers))
 	for set, l := range m.ledgers {
-		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), OnServers: l.OnServers, Drained: l.Drained, Removing: m.removing(l), Latest: l.latest().Index}
+		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), Drained: l.Drained, Removing: m.removing(l), Latest: l.latest().Index}
+		v.Host, v.Holder = wire.SetID(l.Host), wire.SetID(slices.Index(m.ledgers, m.holder(l)))
+		v.OnServers = v.Holder == 0
 		if v.Slots = bytes.Count(m.slotOwners(), []byte{byte(set)}); len(m.owners) == 0 {
 			v.Slots = sets.Slots
 		}

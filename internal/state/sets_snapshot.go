@@ -56,6 +56,7 @@ func (m *Machine) loadSets(d *decoder) {
 			m.ledgers = append(m.ledgers, l)
 		}
 	}
+	d.require(m.hostsEnd(), "a removed set has no host")
 }
 
 func (l *ledger) wellFormed() bool {

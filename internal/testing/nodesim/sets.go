@@ -118,7 +118,7 @@ func (o operator) cancelChange(s *set) (now driftproof.StorageSet) {
 	o.p.rest(o.w.stormy, o.upTo(10*time.Millisecond, time.Second))
 	o.insist(fmt.Sprint("cancel the change of set ", s.id), func(ctx context.Context) error {
 		err := o.c.Admin().CancelSetChange(ctx, s.id)
-		if errors.Is(err, driftproof.ErrInvalid) && strings.Contains(err.Error(), "the servers hold") {
+		if errors.Is(err, driftproof.ErrInvalid) && strings.Contains(err.Error(), "no replacement or removal to cancel") {
 			return nil
 		}
 		return err
@@ -145,8 +145,13 @@ func (o operator) removeSet(s *set) {
 		}
 		hadRuns, harms = hadRuns && len(c.harmed) == 0, c.harms
 	})
-	o.insist(fmt.Sprint("remove set ", s.id), func(ctx context.Context) error {
-		err := o.c.Admin().RemoveSet(ctx, s.id)
+	host := pick(o.dice, c.sets...)
+	into := host.id
+	if host == s {
+		into, host = 0, nil
+	}
+	o.insist(fmt.Sprint("remove set ", s.id, " into set ", into), func(ctx context.Context) error {
+		err := o.c.Admin().RemoveSetInto(ctx, s.id, into)
 		if errors.Is(err, driftproof.ErrRefused) && !strings.Contains(err.Error(), "has no room") {
 			o.w.failf("removing set %d was refused, and not for want of room: %v", s.id, err)
 		}
@@ -160,7 +165,7 @@ func (o operator) removeSet(s *set) {
 	}
 	o.awaitSet(s, func(now driftproof.StorageSet) bool { return now.State == driftproof.SetRemoved })
 	o.w.locked(func() {
-		for _, n := range c.servers() {
+		for _, n := range c.nodesThat(func(n *node) bool { return n.id != 0 && n.set == host }) {
 			if hadRuns && c.harms == harms && !o.w.setup.Reshapes && !n.hasRuns(folder, 0) {
 				o.w.failf("set %d counts as removed, and %v has copied none of its runs", s.id, n)
 			}
