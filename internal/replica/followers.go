@@ -15,6 +15,7 @@ type followers struct {
 	streams map[wire.ShardID]*following
 	// followed counts those streams by a hash of their ids, so that an append to any other seldom needs the lock.
 	followed [1 << filterBits]atomic.Int32
+	total    atomic.Int32
 }
 
 const filterBits = 14
@@ -26,6 +27,7 @@ func (fs *followers) countOf(id wire.ShardID) *atomic.Int32 {
 func (fs *followers) remove(id wire.ShardID) {
 	delete(fs.streams, id)
 	fs.countOf(id).Add(-1)
+	fs.total.Add(-1)
 }
 
 // following is shared by all who wait on one stream, until its next append.
@@ -67,6 +69,7 @@ func (fs *followers) join(id wire.ShardID) *following {
 		f = &following{grew: make(chan struct{})}
 		fs.streams[id] = f
 		fs.countOf(id).Add(1)
+		fs.total.Add(1)
 	}
 	f.waiters++
 	return f
@@ -82,6 +85,9 @@ func (fs *followers) leave(id wire.ShardID, f *following) {
 
 // wake tells the followers of the streams that a bundle stored to.
 func (fs *followers) wake(out *state.Outcome) {
+	if fs.total.Load() == 0 {
+		return
+	}
 	for a := range out.Counted {
 		if fs.countOf(a.Shard).Load() > 0 {
 			fs.wakeStream(a.Shard, a.Seq+wire.Seq(a.Count))
