@@ -113,22 +113,6 @@ func (ap *appender) refuseBundle(l *ledger) {
 	}
 }
 
-// Vouches reports whether apply can do without the appends' secrets: each is that of its token's holder, or its
-// token has ended. Neither can ever change, so it does not matter how far the log has moved on by then.
-func (m *Machine) Vouches(appends []wire.Append) bool {
-	known := 0
-	for i := range appends { // only loads, as in applyBundle
-		known += one(m.shard(appends[i].Shard).token >= appends[i].Token)
-	}
-	for i := range appends {
-		a := &appends[i]
-		if sh := m.shard(a.Shard); sh.token == a.Token && m.live(sh) && m.writers[sh.holder].bound != a.Secret {
-			return false
-		}
-	}
-	return known == len(appends)
-}
-
 // applyBundle fences and numbers the appends of a set's bundle.
 //
 // Nearly every append misses the cache on its shard's record. The loops in the middle do nothing but load, and have no
@@ -138,7 +122,7 @@ func (m *Machine) Vouches(appends []wire.Append) bool {
 // changes is read: its phase, its holder and, if it is held, its token. The streams of blocks are never held.
 func (ap *appender) applyBundle(version uint8, set wire.SetID) {
 	m, appends := ap.m, ap.out.Bundle.Appends
-	vouched := !ap.out.Bundle.HasSecrets()
+	vouched := version < 3 && !ap.out.Bundle.HasSecrets() // a leader of version 2 checked them, and left them out of the log
 	statuses := slices.Grow(ap.out.Statuses, len(appends))[:len(appends)]
 	route, touched := m.router(), uint64(0)
 	for i := range appends {

@@ -104,13 +104,26 @@ func TestAReadNeedsOnlyTheVerdictOfItsStreamsLastAppend(t *testing.T) {
 	}
 }
 
+func TestOnlyHeadsOfVersionTwoCountWithoutSecrets(t *testing.T) {
+	const layoutAt, layoutSecrets, secretSize = 8, 0x40, 8
+	for version, want := range map[uint8]wire.Status{2: wire.Stored, 3: wire.Fenced} {
+		f := startSets(t)
+		var b wire.BundleBuilder
+		b.Add(new(f.nextAppend(0)), nil)
+		heads := b.AppendHeads(nil)
+		heads[layoutAt] &^= layoutSecrets
+		h := wire.Heads{Receipts: sets.Receipts(nodes(1, 2)), Bundle: heads[:len(heads)-secretSize]}
+		f.version = version
+		if f.apply(h.AppendEntry(nil, 0)); f.out.Statuses[0] != want {
+			t.Errorf("version %d: %v", version, f.out.Statuses[0])
+		}
+	}
+}
+
 func TestVerdictsStayUntilAMajorityHasSealedThem(t *testing.T) {
 	f := startSets(t)
 	a, fenced := f.nextAppend(0), f.nextAppend(1)
 	fenced.Secret++
-	if f.m.Vouches([]wire.Append{a, fenced}) || !f.m.Vouches([]wire.Append{a}) {
-		t.Error("the leader would drop a wrong secret, or keep a right one")
-	}
 	f.heads(0, 0, nodes(1, 2), fenced, a)
 	if got := f.heads(0, 0, nodes(1, 2), fenced, a); !slices.Equal(got, []wire.Status{wire.Fenced, wire.Repeated}) {
 		t.Fatalf("sent again: %v", got)

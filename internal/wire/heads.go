@@ -99,13 +99,3 @@ func (h *Heads) Parse(body []byte) (err error) {
 	h.Set, h.EventBytes, h.Bundle = SetID(set), int(size), r.Rest
 	return nil
 }
-
-// DropSecrets returns a KindHeads entry without its secrets, which are more than half of it. It changes the
-// entry in place. h and b are what was parsed from it. Only a leader that has checked the secrets may do this.
-func DropSecrets(entry []byte, h *Heads, b *Bundle) []byte {
-	if !b.HasSecrets() || b.HasEvents() {
-		return entry
-	}
-	h.Bundle[layoutAt] &^= layoutSecrets
-	return entry[:len(entry)-secretSize*len(b.Appends)]
-}
