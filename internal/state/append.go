@@ -134,9 +134,7 @@ func (ap *appender) applyBundle(version uint8, set wire.SetID) {
 		touched += uint64(m.shard(appends[i].Shard).holder)
 	}
 	for i := range appends {
-		if id := appends[i].Shard; statuses[i] == wire.Stored {
-			touched += uint64(m.writers[m.shard(id).holder].secret) + *m.appended.peek(uint32(id))
-		}
+		touched += uint64(m.writers[m.shard(appends[i].Shard).holder].secret)
 	}
 	for i := range appends {
 		a := &appends[i]
@@ -173,8 +171,7 @@ func (ap *appender) number(a *wire.Append, sh *shard) wire.Status {
 		return wire.CursorRequired
 	}
 	sh = ap.editShard(a.Shard)
-	sh.last += count
-	*m.appended.at(uint32(a.Shard)) = ap.index
+	sh.last, sh.appended = sh.last+count, ap.index
 	if len(a.Cursor) > 0 {
 		m.cursors.set(sh, a.Cursor)
 	}

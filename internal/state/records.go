@@ -116,9 +116,10 @@ func (m *Machine) appendShard(b []byte, id wire.ShardID) []byte {
 	if sh.token == 0 {
 		return append(b, 0)
 	}
-	b = varint.Append(b, uint64(sh.token), uint64(sh.last), uint64(sh.before), uint64(sh.trimmed),
-		uint64(sh.holder), uint64(sh.pos), uint64(sh.granted), m.LastAppend(id))
-	if sh.trimmed > 0 {
+	trimmed := m.trims.peek(uint32(id)).through
+	b = varint.Append(b, uint64(sh.token), uint64(sh.last), uint64(sh.before), uint64(trimmed),
+		uint64(sh.holder), uint64(sh.pos), uint64(sh.granted), sh.appended)
+	if trimmed > 0 {
 		b = varint.Append(b, m.recordedTrim(id))
 	}
 	save := m.saves.peek(uint32(id))
@@ -146,13 +147,13 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 		return
 	}
 	sh, last := m.editShard(id), d.count()
-	sh.token, sh.last, sh.before, sh.trimmed = token, wire.Seq(last), wire.Seq(d.upTo(last)), wire.Seq(d.upTo(last))
-	sh.holder, sh.pos, sh.granted = slot(d.uint32()), d.uint32(), d.uint32()
-	*m.appended.at(uint32(id)) = d.count()
-	if sh.trimmed > 0 && d.version >= 2 {
-		m.loadTrim(id, d.upTo(m.index))
-	} else if sh.trimmed > 0 {
-		m.loadTrim(id, 0)
+	sh.token, sh.last, sh.before = token, wire.Seq(last), wire.Seq(d.upTo(last))
+	trimmed := wire.Seq(d.upTo(last))
+	sh.holder, sh.pos, sh.granted, sh.appended = slot(d.uint32()), d.uint32(), d.uint32(), d.count()
+	if trimmed > 0 && d.version >= 2 {
+		m.loadTrim(id, trimmed, d.upTo(m.index))
+	} else if trimmed > 0 {
+		m.loadTrim(id, trimmed, 0)
 	}
 	marked := phase(d.below(int(phases) * (1 + one(d.version >= 2)))) // it is raised by phases if a save follows
 	sh.phase, sh.strikes = marked%phases, uint8(d.upTo(byNameStrikes))

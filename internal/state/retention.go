@@ -37,13 +37,20 @@ func (m *Machine) trimMany(r *pb.TrimMany) error {
 
 func (m *Machine) trim(id wire.ShardID, before wire.Seq) {
 	if first, next := m.Bounds(id); first < before && before <= next {
-		m.editShard(id).trimmed = before - 1
-		m.noteTrim(id, m.index)
+		m.editShard(id)
+		m.noteTrim(id, trim{before - 1, m.index})
 	}
 }
 
-func (m *Machine) noteTrim(id wire.ShardID, index uint64) {
-	m.lastTrim, *m.trimmedAt.at(uint32(id)) = m.index, index
+// trim is a stream's last trim. It lies apart from the shard's record, since appends do not need it.
+type trim struct {
+	// through is the number of the last deleted event. It only grows, and never passes the stream's last.
+	through wire.Seq
+	index   uint64
+}
+
+func (m *Machine) noteTrim(id wire.ShardID, t trim) {
+	m.lastTrim, *m.trims.at(uint32(id)) = m.index, t
 }
 
 // recordedTrim is LastTrimOf as a snapshot holds it. Snapshots of version 1 lack it, so servers may differ
@@ -56,8 +63,8 @@ func (m *Machine) recordedTrim(id wire.ShardID) uint64 {
 }
 
 // loadTrim takes what recordedTrim gave. For 0, the latest index at which the trim can have been stands in.
-func (m *Machine) loadTrim(id wire.ShardID, recorded uint64) {
-	m.noteTrim(id, cmp.Or(recorded, max(m.upgraded, 1)-1, m.index))
+func (m *Machine) loadTrim(id wire.ShardID, through wire.Seq, recorded uint64) {
+	m.noteTrim(id, trim{through, cmp.Or(recorded, max(m.upgraded, 1)-1, m.index)})
 }
 
 // LastTrim returns the log index of the last trim, or zero if there never was one. After Load it
@@ -65,7 +72,7 @@ func (m *Machine) loadTrim(id wire.ShardID, recorded uint64) {
 func (st *streams) LastTrim() uint64 { return st.lastTrim }
 
 // LastTrimOf returns the log index of a stream's last trim, or zero. It may be too high only for an entry of version 1.
-func (st *streams) LastTrimOf(id wire.ShardID) uint64 { return *st.trimmedAt.peek(uint32(id)) }
+func (st *streams) LastTrimOf(id wire.ShardID) uint64 { return st.trims.peek(uint32(id)).index }
 
 func compareRuns(a, b *pb.ArchivedRun) int {
 	return cmp.Or(cmp.Compare(a.GetSet(), b.GetSet()), strings.Compare(a.GetName(), b.GetName()))

@@ -16,8 +16,7 @@ const maxShards = 1 << 26
 type streams struct {
 	shardCount int
 	shards     table[shard]
-	appended   table[uint64] // the log index of its last event
-	trimmedAt  table[uint64] // that of its last trim
+	trims      table[trim]
 	saves      table[lastSave]
 	cursors    cursorSlabs
 	lastTrim   uint64 // snapshots leave it out: see LastTrim
@@ -26,7 +25,6 @@ type streams struct {
 // reserve lets goroutines append to different shards at once.
 func (st *streams) reserve() {
 	st.shards.reserve(st.shardCount)
-	st.appended.reserve(st.shardCount)
 	st.saves.reserve(st.shardCount)
 }
 
@@ -38,8 +36,8 @@ type shard struct {
 	last wire.Seq
 	// before is what last was when token was granted, so the token's numbers are (before, last].
 	before wire.Seq
-	// trimmed is the number of the last deleted event. It only grows, and never passes last.
-	trimmed wire.Seq
+	// appended is the log index of the last event.
+	appended uint64
 
 	holder  slot   // 0 exactly if the phase is vacant
 	pos     uint32 // in the holder's holding
@@ -95,8 +93,7 @@ func (st *streams) Shards() int { return st.shardCount }
 
 // Bounds returns the numbers that a stream holds: from first up to, not including, next.
 func (st *streams) Bounds(id wire.ShardID) (first, next wire.Seq) {
-	sh := st.shard(id)
-	return sh.trimmed + 1, sh.last + 1
+	return st.trims.peek(uint32(id)).through + 1, st.shard(id).last + 1
 }
 
 // Token returns a shard's latest token.
@@ -109,7 +106,7 @@ func (st *streams) TokenFirst(id wire.ShardID) wire.Seq { return st.shard(id).be
 func (st *streams) Cursor(id wire.ShardID) []byte { return st.cursors.get(st.shard(id)) }
 
 // LastAppend returns the log index of a stream's last event, or 0 if it never had one.
-func (st *streams) LastAppend(id wire.ShardID) uint64 { return *st.appended.peek(uint32(id)) }
+func (st *streams) LastAppend(id wire.ShardID) uint64 { return st.shard(id).appended }
 
 // inlineCursor is the longest cursor that fits in a shard's record.
 const inlineCursor = 16
