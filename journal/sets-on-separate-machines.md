@@ -32,7 +32,7 @@ an append of their own, since most shards are quiet. That is 3.4 million appends
   the link to the followers, and secrets make an append 21 bytes in place of 13. So the rule now asks whether apply itself is the limit (`replica/applyload.go`).
 - **No clear gain: the index of a shard's last append inside its record,** which makes that 72 bytes and saves a miss in the address cache. It gave 125 to 140 ns against 130 to 155, and was taken back.
 - **Not needed: several connections from a door to a storage node.** With 20 doors each link carries 5 to 10 MB/s.
-- **Not tried: applying different sets' bundles on different cores.** They touch different shards, so it is the next large step. Merging a shard's appends within a bundle would not help the quiet shards, which are most of the cost.
+- **Not tried then: applying different sets' bundles on different cores.** It [has since been built](parallel-apply.md). Merging a shard's appends within a bundle would not help the quiet shards, which are most of the cost.
 
 ## One, two and four sets
 
