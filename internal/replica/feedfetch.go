@@ -10,7 +10,7 @@ import (
 
 // A node that is asked for a page with a limit sends this many bytes for each event, or at least leastBytes. It cannot
 // count the events, since it does not know which streams have the prefix.
-const bytesPerEvent, leastBytes = 1 << 10, 64 << 10
+const bytesPerEvent, leastBytes = 1 << 10, 8 << 10
 
 // take adds one set's next events to the page, or none if it fails.
 func (f *feedPage) take(ctx context.Context, src source, query storage.PageQuery) error {

@@ -37,7 +37,7 @@ const (
 	callerPatience = 5 * patience
 	// maxIdle connections to one node are kept. One that has been idle for idleFor is not used again: its
 	// other end may have lost power and come back, and finding that out would fail a call.
-	maxIdle = 16
+	maxIdle = 48
 	idleFor = patience
 	// A larger request may not fit in the socket, so the caller listens for pulses while it is written.
 	smallRequest = 16 << 10
