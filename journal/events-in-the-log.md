@@ -61,4 +61,6 @@ We left idle priority out, since a starved thread holds up the collector's pause
 
 - **Erasures stalled for up to ten minutes.** The audit found it. An erasure cuts the log through its seal, and the newest events before that entry were now unsealed and held the log. The seal now cuts set 0 once more.
 - **That was only half of the cause.** A node keeps its last sealed window for readers, and that held the log too. It now lets go until the log is erased. We had landed the first fix on reasoning, and three tests still failed.
+- **A late bundle could put an erased event back in the log.** The search found one run (seed 20900289) in which a door was cut off until just before an erasure. We infer that it then sent its unanswered bundles again.
+  Small bundles always had that gap, and now all of set 0's did. A door marks each with the latest erasure that it knew of, and from an erasure's second cut on the leader turns back older ones without logging them.
 - A test of lost trims removed the bundle logs to lose some events, and on set 0 those now come back from the Raft log. The test runs on storage nodes instead, and a second one covers set 0.

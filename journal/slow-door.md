@@ -36,5 +36,5 @@ The same append now takes 3.1 s, which is two tries, under 496 MB/s at the other
 ## What is left
 
 - A door that is more than 24 windows late is still refused each time, though now with an answer.
-- An append that a paused door has not yet put in a bundle, or that travels in the Raft log, is like one that a client sends again: it can reach a disk after an erasure.
+- An append that a paused door has not yet put in a bundle is like one that a client sends again: it can reach a disk after an erasure.
 - The Spin model of storage sets has no slack.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -35,6 +36,17 @@ type layout struct {
 	nodes map[uint64]*nodeLink
 	// stopped are the sets that the leader finds unable to take appends.
 	stopped []uint32
+	// erasure is the index of the latest, of which the door has known since erasureSeen.
+	erasure     uint64
+	erasureSeen clock.Instant
+}
+
+// erasureAt returns the latest erasure that the door surely knew of at some time.
+func (l *layout) erasureAt(at clock.Instant) uint64 {
+	if at < l.erasureSeen {
+		return 0
+	}
+	return l.erasure
 }
 
 type nodeLink struct {
@@ -61,7 +73,10 @@ func (s *storageSets) onTopology(t *pb.Topology) {
 	}
 	old := s.layout.Load()
 	next := &layout{Placement: sets.PlacementOf(t.GetLayout()), lanes: slices.Clone(old.lanes), nodes: map[uint64]*nodeLink{},
-		stopped: t.GetStoppedSets()}
+		stopped: t.GetStoppedSets(), erasure: t.GetLayout().GetErasure(), erasureSeen: old.erasureSeen}
+	if next.erasure != old.erasure {
+		next.erasureSeen = s.door.cfg.Clock.Now()
+	}
 	for id, set := range t.GetLayout().GetSets() {
 		if id == len(next.lanes) {
 			next.lanes = append(next.lanes, s.newLane(wire.SetID(id)))

@@ -198,7 +198,7 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })
 		case wire.TypeBundle:
 			term, entry, err := wire.SplitID(body)
-			if err == nil {
+			if err == nil && !r.turnBackErased(l, entry) {
 				err = r.enqueue(link, term, entry)
 			}
 			if err != nil {

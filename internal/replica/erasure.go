@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // logErasedFile has the index of the latest erasure that has ended in the server's log and snapshots.
@@ -56,6 +59,17 @@ func (r *Replica) eraseLogs() {
 		}
 		failing = err != nil
 	})
+}
+
+// turnBackErased answers Busy to a bundle of set 0 that a door has held since before an erasure, and reports whether it did.
+// Its events may have been stored through another door, and trimmed. Only its clients can tell whether they are still wanted.
+func (r *Replica) turnBackErased(door *doorLink, entry []byte) bool {
+	e, _ := wire.ParseEntry(entry) // enqueue reports any error
+	appends := e.PredatesErasure(r.layout.Load().GetErasureCut())
+	if appends > 0 {
+		door.sendStatuses(e.Number, slices.Repeat([]wire.Status{wire.Busy}, appends), true)
+	}
+	return appends > 0
 }
 
 // getErasure is answered by the leader, which has the nodes' reports.

@@ -257,7 +257,10 @@ func (m *Machine) Sets() []sets.View {
 
 // Layout returns what doors need to store bundles.
 func (m *Machine) Layout() *pb.Layout {
-	layout := &pb.Layout{Owners: m.slotOwners()}
+	layout := &pb.Layout{Owners: m.slotOwners(), Erasure: m.erasure.GetIndex(), ErasureCut: m.erasure.GetDisks()}
+	if m.erasure.GetCut() != 0 {
+		layout.ErasureCut = layout.Erasure
+	}
 	for _, l := range m.ledgers {
 		layout.Sets = append(layout.Sets, &pb.Layout_Set{Members: l.State.Members, Next: l.State.Next, Window: l.window().Number, Slack: l.window().Slack,
 			Backlog: l.backlog()})

@@ -60,6 +60,19 @@ func StampEntry(entry []byte, link uint32, unixMilli int64) {
 	le.PutUint64(entry[14:], uint64(unixMilli))
 }
 
+// MarkErasure notes in a KindAppends entry the latest erasure that its door knew of when the appends arrived.
+// The mark lies where StampEntry puts the time, so only the leader sees it.
+func MarkErasure(entry []byte, index uint64) { le.PutUint64(entry[14:], index) }
+
+// PredatesErasure returns the number of appends in a door's entry if they are marked as older than an erasure, or else 0.
+func (e Entry) PredatesErasure(index uint64) (appends int) {
+	var b Bundle
+	if e.Kind != KindAppends || uint64(e.UnixMilli) >= index || b.Parse(e.Body) != nil {
+		return 0
+	}
+	return len(b.Appends)
+}
+
 // ParseEntry reads an entry's header. The body points into data.
 func ParseEntry(data []byte) (Entry, error) {
 	if len(data) < EntryHeader {
