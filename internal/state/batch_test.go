@@ -120,6 +120,12 @@ func (h *history) entryFor(set wire.SetID, age uint64, appends []wire.Append) []
 // rarely is 1 now and then, and otherwise 0.
 func (h *history) rarely() uint64 { return uint64(one(h.random.IntN(16) == 0)) }
 
+// slip is now and then one more or one less than 0.
+func (h *history) slip() uint64 {
+	more := h.rarely()
+	return more - h.rarely()
+}
+
 // someShard favours a few shards of each pool, so that entries meet on them.
 func (h *history) someShard() wire.ShardID {
 	if h.rarely() == 1 {
@@ -135,7 +141,7 @@ func (h *history) someShard() wire.ShardID {
 func (h *history) someAppend(id wire.ShardID) wire.Append {
 	sh := h.m.shard(id)
 	cursor := bytes.Repeat([]byte{byte(h.index)}, 1+h.random.IntN(wire.MaxCursorBytes))
-	a := wire.Append{Seq: sh.last + 1 + wire.Seq(h.rarely()-h.rarely()), Count: 1 + h.random.Uint32N(3), Cursor: cursor[:len(cursor)*int(1-h.rarely())]}
+	a := wire.Append{Seq: sh.last + 1 + wire.Seq(h.slip()), Count: 1 + h.random.Uint32N(3), Cursor: cursor[:len(cursor)*int(1-h.rarely())]}
 	if h.m.holdsNoEvents(id) == (h.rarely() == 0) {
 		var items []wire.Item
 		if p, block := h.m.blockAt(id); p != nil {
@@ -144,7 +150,7 @@ func (h *history) someAppend(id wire.ShardID) wire.Append {
 				items = append(items, wire.Item{Shard: int(first + h.random.Uint32N(end-first+uint32(h.rarely())))})
 			}
 		}
-		a = wire.Save{Number: h.m.Saves(id, sh.token) + 1 + h.rarely() - h.rarely(), Next: sh.last + 1, Cursor: cursor}.Head(nil, items)
+		a = wire.Save{Number: h.m.Saves(id, sh.token) + 1 + h.slip(), Next: sh.last + 1, Cursor: cursor}.Head(nil, items)
 	}
 	a.Shard, a.Token, a.Secret = id, sh.token-wire.Token(h.rarely()), h.m.writers[sh.holder].bound+wire.Secret(h.rarely())
 	return a
