@@ -73,5 +73,11 @@ Commit b36bb3c still has it. With four sets, in two runs each:
 It undid the gain of parallel apply. The released rule did not save it: entries that wait for the check leave apply idle, so it seldom counted as swamped.
 
 The price is 8 bytes an append to each follower. That is nothing on set 0, whose entries were never stripped, and 4 MB/s with storage sets at 500,000 appends a second. At 7 million it is 56 MB/s, on top of about 90.
-**A link between servers that carries less than 150 MB/s is therefore the next limit,** and the tunnels of our VMs are near that. If it matters, a bundle could name each of its sessions once, which needs no look at the state.
+**A link between servers that carries less than 150 MB/s is therefore the next limit,** and the tunnels of our VMs are near that. We have not yet run it there.
 Entries of version 2 without secrets still replay as they did. From version 3 such appends are fenced.
+
+## The split of `Machine`
+
+`Machine` had 274 methods. Its fields are now in embedded parts (`streams`, `sessionTable`, `poolTable`, `waitLists`, `keyring`, `ruleBook`, `setTable`), each with the methods that need no other part,
+and appends belong to `appender`. About 200 methods remain, since a grant changes a stream, a session, a pool and a ledger in one step. Types that only point back at the machine would have lowered the count and made nothing plainer.
+The stories and the snapshots did not change.

@@ -33,7 +33,7 @@ type Verdict struct {
 	// The coded name and the checksum of a bundle that the set has stored, if any of its appends counted.
 	Name []byte `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	Sum  uint64 `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
-	// In place of those, the body of a bundle that rode with its heads.
+	// In place of those, before version 3, the body of a bundle that was in its log entry.
 	Body []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
 	// The places in the bundle, from 0 and ascending, of the appends that did not count.
 	Skipped []uint32 `protobuf:"varint,7,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`

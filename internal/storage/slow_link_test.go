@@ -69,7 +69,7 @@ func (l *slowLink) firstUpdate(verdicts ...*pb.Verdict) *pb.LedgerUpdate {
 		After: catalog.Origin, Through: catalog.Origin + uint64(len(verdicts)), Verdicts: verdicts}
 }
 
-// largestEvent returns an event that does not compress, and a verdict in which it rides.
+// largestEvent returns an event that does not compress, and a verdict that holds it.
 func largestEvent(t *testing.T) ([]byte, *pb.Verdict) {
 	event := make([]byte, wire.MaxEventBytes)
 	_, err := io.ReadFull(rand.NewChaCha8([32]byte{}), event)
