@@ -131,15 +131,8 @@ func (c serverCmd) Run(a *app) error {
 	return a.runUntilStopped(s, node.Logger)
 }
 
-// runningNode is a server, a storage node or a gateway.
-type runningNode interface {
-	Stop() error
-	Done() <-chan struct{}
-	Err() error
-}
-
 // runUntilStopped stops a node at a signal, or when it has failed.
-func (a *app) runUntilStopped(n runningNode, logger *slog.Logger) error {
+func (a *app) runUntilStopped(n server.Running, logger *slog.Logger) error {
 	select {
 	case <-a.ctx.Done():
 		logger.Info("stopping")

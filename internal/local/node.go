@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -59,6 +60,8 @@ type Node struct {
 	LogFile         string
 	// Env and Args are added at each Start.
 	Env, Args []string
+	// Program, if set, takes the place of the cluster's at the next Start.
+	Program string
 
 	kind    kind
 	cluster *Cluster
@@ -71,12 +74,13 @@ func (n *Node) Member() *pb.Member { return &pb.Member{Id: n.ID, PeerAddr: n.Pee
 // Command returns the command line that runs the node.
 func (n *Node) Command() []string {
 	c := n.cluster
-	args := []string{c.config.Program, "gateway", "--listen", n.Door}
+	program := cmp.Or(n.Program, c.config.Program)
+	args := []string{program, "gateway", "--listen", n.Door}
 	switch n.kind {
 	case storageKind:
-		args = []string{c.config.Program, "storage", "--id", strconv.FormatUint(n.ID, 10), "--dir", n.Dir, "--peer-addr", n.Peer, "--listen", n.Door}
+		args = []string{program, "storage", "--id", strconv.FormatUint(n.ID, 10), "--dir", n.Dir, "--peer-addr", n.Peer, "--listen", n.Door}
 	case serverKind:
-		args = []string{c.config.Program, "server", "--id", strconv.FormatUint(n.ID, 10), "--dir", n.Dir, "--witness-dir", n.WitnessDir}
+		args = []string{program, "server", "--id", strconv.FormatUint(n.ID, 10), "--dir", n.Dir, "--witness-dir", n.WitnessDir}
 	}
 	args = append(args, "--cluster", c.ID)
 	for _, m := range c.members() {

@@ -277,6 +277,7 @@ type load struct {
 	t         *testing.T
 	shards    []string
 	confirmed []atomic.Uint64
+	longest   atomic.Int64 // wait of an append
 	stop      func()
 }
 
@@ -300,6 +301,7 @@ func (c cluster) load(batch int, shards ...string) *load {
 					events[j] = payload(shard, next+driftproof.Seq(j))
 				}
 				last := uint64(next) + uint64(len(events)) - 1
+				began := time.Now()
 				if seq, err := lease.Append(fmt.Append(nil, last), events...); c.t.Context().Err() != nil {
 					return
 				} else if err != nil || seq != next {
@@ -307,6 +309,9 @@ func (c cluster) load(batch int, shards ...string) *load {
 					return
 				}
 				l.confirmed[i].Store(last)
+				for wait := int64(time.Since(began)); wait > l.longest.Load(); {
+					wait = max(wait, l.longest.Swap(wait))
+				}
 			}
 		})
 	}

@@ -47,6 +47,13 @@ type Node struct {
 	Program version.Program
 }
 
+// Running is a server, a storage node or a gateway that has started.
+type Running interface {
+	Stop() error
+	Done() <-chan struct{}
+	Err() error
+}
+
 // running is a storage node or a gateway that has started.
 type running struct {
 	stop     func() error
