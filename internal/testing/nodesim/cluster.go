@@ -21,6 +21,7 @@ import (
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const doorPort, peerPort = 7400, 7401
@@ -70,6 +71,9 @@ type node struct {
 	gone     bool
 	// keptDown holds back its next start, and hurried brings it forward.
 	keptDown, hurried bool
+	// program is what its next process runs, and ranNext says that some process has run nextRelease.
+	program version.Program
+	ranNext bool
 }
 
 // found makes a cluster and starts it. It begins with a backup, unless that is nil.
@@ -85,8 +89,13 @@ func (w *world) found(id string, servers, gateways int, b *backup.Backup) *clust
 	for range servers {
 		c.newServer()
 	}
+	founder := thisRelease
+	if b != nil && w.setup.Upgrades {
+		founder = nextRelease
+		w.locked(func() { w.raising = true })
+	}
 	for _, n := range c.nodes {
-		w.must(server.Found(n.name, server.Founding{Cluster: id, ID: n.id, Members: c.members(), Genesis: genesis, Backup: b, FS: n.data.Mem}), "founding")
+		w.must(server.Found(n.name, server.Founding{Cluster: id, ID: n.id, Members: c.members(), Genesis: genesis, Backup: b, FS: n.data.Mem, Program: founder}), "founding")
 	}
 	for i := range gateways {
 		c.nodes = append(c.nodes, &node{host: w.newHost(fmt.Sprintf("%s-gateway%d", id, i+1)), c: c})
@@ -149,22 +158,24 @@ func (c *cluster) noteFiles() {
 func (n *node) start(p *process, data, witness mount) (stop func() error, failed func() error, _ error) {
 	w, s := n.c.w, n.c.w.setup
 	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host, n.tempt)}
+	w.locked(func() { common.Program = n.chooseProgram() })
 	if n.id == 0 {
-		g, err := server.StartGateway(server.GatewayConfig{Node: common})
-		return g.Stop, nil, err
+		return supervise(server.StartGateway(server.GatewayConfig{Node: common}))
 	}
 	store := storage.Options{SegmentBytes: s.SegmentBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second}
 	if s.Archive {
 		store.Bucket, store.KeepLocal = archive.Folder{FS: mount{p: p, drive: w.archive}, Dir: n.c.id}, time.Second
 	}
 	if n.isStorage() {
-		running, err := server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Storage: store})
-		return running.Stop, nil, err
+		return supervise(server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Storage: store}))
 	}
 	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Storage: store,
 		Limits: replica.Limits{WindowBytes: s.WindowBytes, SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
 			Log: consensus.Limits{TailBytes: 8 << 10, ApplyBytes: s.ApplyBytes, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
-	running, err := server.Start(config)
+	return supervise(server.Start(config))
+}
+
+func supervise(running server.Running, err error) (stop func() error, failed func() error, _ error) {
 	return running.Stop, func() error {
 		<-running.Done()
 		return running.Err()
@@ -193,14 +204,12 @@ func (n *node) launch() {
 				p.awake()
 				n.stop = stop
 			})
-			if failed == nil {
-				return
-			} else if err = failed(); err == nil {
+			if err = failed(); err == nil {
 				return
 			}
 		}
 		w.locked(func() {
-			if p.awake(); !n.mayExit {
+			if p.awake(); !n.outdated(err) && !n.mayExit {
 				w.failf("%v failed for no reason: %v", n, err)
 			}
 			w.notef("%v has failed: %v", n, err)

@@ -153,6 +153,9 @@ func (w *world) startOperators() {
 	if s.Keys {
 		w.operate("keeper of keys", operator.revokeKey)
 	}
+	if s.Upgrades {
+		w.spawn("the upgrade to finish", func() { w.newOperator("upgrader").upgrade() })
+	}
 	if s.Reshapes {
 		w.operate("keeper of members", operator.reshape)
 	}

@@ -65,6 +65,8 @@ type setup struct {
 	Restarts bool
 	// BacksUp has backups taken and checked during the faults, even if none will be restored.
 	BacksUp bool
+	// Upgrades has the nodes move between two releases during the faults, and the cluster's version raised.
+	Upgrades bool
 }
 
 // forever is a time that no run reaches.
@@ -116,6 +118,7 @@ func newSetup(d dice) setup {
 	if s.BacksUp = d.chance(0.3); s.LargeBytes == floodBytes {
 		s.Read = 0 // or the disks could not keep up with the flood
 	}
+	s.Upgrades = d.chance(0.3) && !s.Sheltered
 	return s
 }
 
@@ -147,6 +150,8 @@ type world struct {
 	// readingBack has reads of the disks take no time, since a whole history in small runs could not be read back within patience.
 	readingBack bool
 	oldLogs     *oldLogs
+	// raising says that the cluster may have the version of nextRelease.
+	raising bool
 	// jolts asks for a fault at once.
 	jolts chan struct{}
 
