@@ -48,9 +48,10 @@ whose design has been replaced since, in that change or another.
 | [history-store](history-store.md) | Sorted runs, and the stores that were tried instead | In part, by [storage-node](storage-node.md): the tail, and sealing on every server |
 | [abandoned-runs](abandoned-runs.md) | Runs of a history that was given up | |
 | [deletion-gate](deletion-gate.md) | Every place that deletes events, the fact that allows it, and the losses that the list found | |
+| [upkeep](upkeep.md) | The least that merging, reclaiming, retention and erasure can cost, and making each cost what it touches | |
 | [hard-links](hard-links.md) | Reusing files that have another hard link | |
 | [full-disks](full-disks.md) | Getting out of a full disk | |
-| [archive-and-retention](archive-and-retention.md) | Object storage, and deleting old events | In part, by [archive-checks](archive-checks.md): when a node may drop its copy |
+| [archive-and-retention](archive-and-retention.md) | Object storage, and deleting old events | In part, by [archive-checks](archive-checks.md): when a node may drop its copy; and by [upkeep](upkeep.md): the sweeps |
 | [archive-checks](archive-checks.md) | When to trust that the archive has a run | |
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
 | [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next two |
@@ -91,6 +92,7 @@ whose design has been replaced since, in that change or another.
 | [credit](credit.md) | Credit for each storage set, in place of refusals and parking | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [slow-doors](slow-doors.md) | Who decides that a door is slow, and how its clients leave | |
+| [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals | |
 | [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |
 | **Speed** | | |
 | [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md): bundles in the Raft log |

@@ -45,7 +45,7 @@ A file that is set aside stays until an operator or an erasure deletes it. That 
 
 ## Relatives that the list found
 
-None of these was seen in a run. Each but the last has a test and a planted bug.
+None of these was seen in a run. Each but the last in the list has a test and a planted bug.
 
 - **Confirming a bundle that is about to be dropped.** After a vouch, doors name earlier windows again. A storage node that had not yet been fed the new ledger synced such a bundle,
   gave a receipt that still counted, and dropped it within 200 ms. The floor that refuses old names was in force only after an erasure. It now always is.
@@ -59,11 +59,17 @@ None of these was seen in a run. Each but the last has a test and a planted bug.
 
 The known fault of retention was a merge that restarted the walk after some bytes had been reported. Failing the sweep instead would starve it on a busy set. The node now reports once, at the end.
 
+Two more came later. Two changes of the rules under one stamp had one version, so a sweep could outlive its rule. And a run that was installed again while its replaced copy was being removed
+would have lost both files. [Upkeep](upkeep.md) tells of one that we made ourselves.
+
 ## Two failures of the long search
 
 **Seed 11702589 never ended, and was found in the planner.** Its story was not kept. Every loop in `plan.Decide` advances, so we looked for a cycle through it that takes no virtual time.
-There was one: a task that found a run wrong got no rest, even if removing the run had failed, as it does on a stopped disk. That this was the seed's cause is an inference.
-A sort whose run is then set aside could cycle too. So every task now rests for 500 ms before it is repeated, whatever its outcome.
+There was one: a task that found a run wrong got no rest, even if removing the run had failed, as it does on a stopped disk. A sort whose run is then set aside could cycle too.
+So every task now rests for 500 ms before it is repeated, whatever its outcome.
+
+That was probably not the seed's cause. A later run timed out in the planner too, in a set that could not seal and had thousands of small windows. The planner compared each with every offer.
+It now looks offers up by extent, and one decision with 4,000 windows takes 7 ms instead of 84. Which of the two the seed met is not known.
 
 **Seed 12701171 could not write a run after a loss.** Accepting a loss puts a mark for a stream's last lost event in a lost piece of each set that may have held it. In a set where the stream had
 held events on the wrong side of that piece, the mark broke the order of numbers. The survey now keeps each set's stretches apart, and marks only a piece that lies between them.

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// A sweep by size, or one that failed, rests this many times as long as it worked, but no longer than
+	// A sweep rests as long as it worked. One by size, or one that failed, rests this many times as long. None rests longer than
 	// maxSweepRest, since a clock that jumps makes any sweep seem long.
 	sweepRest    = 4
 	maxSweepRest = 10 * time.Minute
@@ -141,9 +141,10 @@ func (t *retention) repeat(failing *atomic.Int32, rests bool, do func(*sweep) er
 					failing.Add(-1)
 				}
 			}
-			if rest = upkeepPause; rests || failed {
-				rest = min(max(sweepRest*t.cfg.Clock.Now().Sub(began), rest), maxSweepRest)
+			if rest = t.cfg.Clock.Now().Sub(began); rests || failed {
+				rest *= sweepRest
 			}
+			rest = min(max(rest, upkeepPause), maxSweepRest)
 		}
 	})
 }
