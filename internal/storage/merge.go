@@ -20,6 +20,8 @@ const (
 	topLevel = 2
 	// smallGroup is the size up to which a group is merged at once.
 	smallGroup = 64 << 20
+	// Runs are hollow if their indexes have this much for each event. A larger group is opened to see that only if it has few events.
+	hollowIndexBytes, fewEvents = 32, 1 << 18
 	// maxUnmerged runs of one level may wait. Those of all levels can stay open together.
 	maxUnmerged = 240
 	_           = uint(catalog.MaxOpen - topLevel*maxUnmerged)
@@ -120,8 +122,7 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 	if unmerged > maxUnmerged {
 		return true
 	}
-	// Runs that retention has emptied keep a mark for each stream, and a merge joins those.
-	cheap := group.Bytes() <= smallGroup || !slices.ContainsFunc(group, func(r catalog.Run) bool { return r.Events > 0 })
+	cheap := group.Bytes() <= smallGroup || eventsIn(group) <= fewEvents && isHollow(group, s.indexBytes)
 	if s.node.archive == nil {
 		return cheap
 	}
@@ -131,6 +132,32 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 	}
 	h, err := s.header(group[len(group)-1])
 	return cheap || err == nil && h.EndMilli <= s.serviceTime()-s.cfg.KeepLocal.Milliseconds()
+}
+
+func eventsIn(runs catalog.Runs) (events int64) {
+	for _, r := range runs {
+		events += int64(r.Events)
+	}
+	return events
+}
+
+// isHollow reports whether runs are little but the marks of trimmed spans. Each has one for every stream, and a merge joins those.
+func isHollow(runs catalog.Runs, indexBytes func(catalog.Run) int64) bool {
+	left := eventsIn(runs) * hollowIndexBytes
+	for i := 0; i < len(runs) && left > 0; i++ {
+		left -= indexBytes(runs[i])
+	}
+	return left <= 0
+}
+
+// indexBytes returns the size of a run's index, or zero if it cannot be opened.
+func (s *set) indexBytes(r catalog.Run) int64 {
+	h, err := s.catalog.Hold(r)
+	if err != nil {
+		return 0
+	}
+	defer h.Release()
+	return r.Bytes - h.IndexOffset()
 }
 
 func joined(parts catalog.Runs, level uint8) run.Extent {

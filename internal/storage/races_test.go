@@ -44,8 +44,13 @@ func TestAnErasureSweepsAwayNoRunThatAMergeIsInstalling(t *testing.T) {
 	n.seal()
 	var sweeping sync.WaitGroup
 	sweep := func() {
-		swept := make(chan error, 1)
-		sweeping.Go(func() { swept <- n.catalog.Sweep(h.last()) })
+		swept := make(chan struct{})
+		sweeping.Go(func() {
+			defer close(swept)
+			if err := n.catalog.Sweep(h.last()); err != nil {
+				t.Error(err)
+			}
+		})
 		select { // it must wait for the merge
 		case <-swept:
 		case <-time.After(100 * time.Millisecond):

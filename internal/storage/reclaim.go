@@ -20,8 +20,6 @@ const (
 	sampleSize = 64
 	// After a trim, a round looks at the samples of so many runs: the oldest, where retention works, and as many others by turns.
 	oldestPerRound = 32
-	// A run is little but marks of trimmed spans if its index has this much for each event.
-	hollowIndexBytes = 32
 )
 
 // firstKept returns a stream's first kept number.
@@ -143,7 +141,8 @@ func (e *estimate) count(trims Trims) {
 // mergeHollow merges fully merged or archived runs further once they are little but marks, so that those do not pile up.
 func (r round) mergeHollow() (failure error) {
 	for group := range r.settled().Groups(r.cfg.FanIn) {
-		if group[0].Level < topLevel && !group[0].Archived || !r.isHollow(group) {
+		if group[0].Level < topLevel && !group[0].Archived || !isHollow(group, r.estimates.indexBytes) ||
+			slices.ContainsFunc(group, func(in catalog.Run) bool { return !r.mayRewrite(in) }) {
 			continue
 		}
 		if c := r.claim(group); c != nil {
@@ -157,17 +156,14 @@ func (r round) mergeHollow() (failure error) {
 	return failure
 }
 
-func (r round) isHollow(group catalog.Runs) bool {
-	var events, indexBytes int64
-	for _, in := range group {
-		if !r.mayRewrite(in) {
-			return false
-		} else if e := r.estimates.byRun[in.Info]; e != nil {
-			indexBytes += e.indexBytes
-		}
-		events += int64(in.Events)
+// indexBytes returns the size of a run's index, or zero if it has not been read. It opens no file.
+func (e *estimates) indexBytes(in catalog.Run) int64 {
+	if known := e.byRun[in.Info]; known != nil {
+		return known.indexBytes
+	} else if in.Events == 0 {
+		return in.Bytes
 	}
-	return events*hollowIndexBytes <= indexBytes
+	return 0
 }
 
 // shrink rewrites a claimed run without its trimmed events, if the disk has room for what it keeps.

@@ -135,3 +135,23 @@ func TestANodeSaysWhenItsUpkeepIsBehind(t *testing.T) {
 		t.Errorf("it reports %q at first, and %q later", soon, late)
 	}
 }
+
+// Retention leaves each run a mark for every stream, and the events of any stream that has no rule.
+func TestLargeRunsThatAreMostlyMarksAreDueForMerging(t *testing.T) {
+	t.Parallel()
+	h := newHistory(5, 400)
+	n := newNode(t, h, newMem(1), unmerged)
+	h.grow(200)
+	n.seal()
+	hollow := func() bool { return isHollow(n.runs(), n.indexBytes) }
+	if hollow() {
+		t.Error("runs that have lost nothing are hollow")
+	}
+	for id := range wire.ShardID(399) {
+		h.trim(id+1, 1<<40)
+	}
+	n.apply()
+	if n.reclaim(false); !hollow() || eventsIn(n.runs()) == 0 {
+		t.Errorf("with %d events left in %d bytes, the runs are hollow: %v", eventsIn(n.runs()), n.runs().Bytes(), hollow())
+	}
+}

@@ -70,8 +70,9 @@ func ParseName(name string) (i Info, ok bool) {
 	var numbers [len(nameFields)]uint64
 	rest := name
 	for n := 0; n < len(numbers) && rest != ""; n++ {
-		f, field := nameFields[n], ""
-		field, rest, _ = strings.Cut(rest, "-")
+		field, after, _ := strings.Cut(rest, "-")
+		f := nameFields[n]
+		rest = after
 		numbers[n], _ = strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(field, "L"), f.after), f.base, 64)
 	}
 	i = Info{Extent{numbers[0], numbers[1], uint8(numbers[2]), numbers[6], numbers[7]}, numbers[3], int64(numbers[4]), uint32(numbers[5])}
