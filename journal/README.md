@@ -36,7 +36,7 @@ whose design has been replaced since, in that change or another.
 | [node-connections](node-connections.md) | Connections between nodes, and their certificates | |
 | **Storage sets** | | |
 | [event-path-roofline](event-path-roofline.md) | The least that an event can cost with storage sets | |
-| [storage-sets-authority](storage-sets-authority.md) | How the Raft log stays the only authority on events that it does not hold | |
+| [storage-sets-authority](storage-sets-authority.md) | How the Raft log stays the only authority on events that it does not hold | In part, by [parallel-apply](parallel-apply.md): stripping secrets |
 | [storage-node](storage-node.md) | The bundle log, and sorting each event once in a set | |
 | [operating-sets](operating-sets.md) | The commands that add, change and remove sets | |
 | [retiring-sets](retiring-sets.md) | Removing a set into another | |
@@ -103,6 +103,7 @@ whose design has been replaced since, in that change or another.
 | [events-in-the-log](events-in-the-log.md) | One sync in series on the servers' own set, and the spacing of bundles | |
 | [snapshots-from-followers](snapshots-from-followers.md) | Why the leader copies a snapshot instead of writing one | |
 | [sets-on-separate-machines](sets-on-separate-machines.md) | Storage sets under full load on separate machines | |
+| [parallel-apply](parallel-apply.md) | Applying several sets' appends at once, and why the log keeps secrets | |
 | [fleet-on-separate-machines](fleet-on-separate-machines.md) | 40,000 worker processes on separate machines | |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes | In part, by [storage-node](storage-node.md): unpacking on every server |
 | [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server | By [storage-sets-authority](storage-sets-authority.md) |
