@@ -10,6 +10,8 @@ import (
 const (
 	// No proposal is taken during a handover, so it is given up after handoverLimit.
 	handoverLimit = 300 * time.Millisecond
+	// A slow leader must first get its queue of entries to the successor, and clients wait for that queue anyway.
+	slowHandoverLimit = time.Second
 	// A handover that an operator asks for is tried this often.
 	handoverTries = 15
 	// A server waits between handovers for illness, twice as long each time, in case all are ill alike.
@@ -53,7 +55,11 @@ func (c *Core) unfit() bool {
 }
 
 func (h *handover) tick(c *Core) {
-	if h.to != 0 && c.time.since(h.startedAt) >= handoverLimit {
+	limit := handoverLimit
+	if h.rest != 0 {
+		limit = slowHandoverLimit
+	}
+	if h.to != 0 && c.time.since(h.startedAt) >= limit {
 		h.abort(c)
 	}
 	if h.to != 0 || c.time.age < h.nextAt {

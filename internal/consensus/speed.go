@@ -22,7 +22,7 @@ const (
 	speedPeriod = 400 * time.Millisecond
 	lateFactor  = 3
 	lateMargin  = 3 * time.Millisecond
-	// A verdict changes after this many periods in a row that contradict it.
+	// A verdict changes once the periods that contradict it are this many ahead of those that agree.
 	verdictPeriods = 5
 	// A peer that has sent no probe or answer in this many periods is away, which is not slow.
 	awayPeriods = 3
@@ -30,7 +30,7 @@ const (
 
 // Verdict is what one server has found of another's speed.
 type Verdict struct {
-	// Late is about the latest period, and Slow about several in a row.
+	// Late is about the latest period, and Slow about several.
 	Late, Slow bool
 }
 
@@ -45,7 +45,7 @@ type peerSpeed struct {
 	silent  int           // periods
 
 	ours, theirs Verdict
-	contrary     int // periods in a row that contradict ours.Slow
+	contrary     int // how far the periods that contradict ours.Slow are ahead
 	busy         bool
 
 	// The peer's probe of round owed is answered once the log is synced and applied this far.
@@ -184,7 +184,7 @@ func (p *peerSpeed) endPeriod(elapsed time.Duration) bool {
 
 func (p *peerSpeed) judge(isLate bool) {
 	if p.ours.Late = isLate; isLate == p.ours.Slow {
-		p.contrary = 0
+		p.contrary = max(p.contrary-1, 0)
 	} else if p.contrary++; p.contrary == verdictPeriods {
 		p.ours.Slow, p.contrary = isLate, 0
 	}

@@ -29,7 +29,7 @@ func eachSlowdown(t *testing.T, test func(t *testing.T, w *world, slow func(*ser
 			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
 				t.Parallel()
 				w := newLightWorld(t, size)
-				w.run(shortestRest)
+				w.run(4 * time.Second)
 				test(t, w, slow)
 			})
 		}
@@ -121,7 +121,7 @@ func TestHandoversDoNotFeedOnThemselves(t *testing.T) {
 	if n := w.overload(time.Minute, func() bool { return true }); n != 1 {
 		t.Errorf("a steady overload caused %d handovers", n)
 	}
-	// The rests are 4, 8, 16, 32 and 64 s. Without them, each of the 12 waves would cause one.
+	// The rests are 2, 8, 16, 32 and 64 s. Without them, each of the 12 waves would cause one.
 	w = newLightWorld(t, 3)
 	if n := w.overload(2*time.Minute, func() bool { return w.now%(10*time.Second) > 6*time.Second }); n > 4 {
 		t.Errorf("waves of overload caused %d handovers", n)
@@ -198,7 +198,7 @@ func TestALeadersOwnWorkDoesNotMakeItSlow(t *testing.T) {
 	for _, s := range w.all() {
 		s.delay = ms
 	}
-	w.run(shortestRest)
+	w.run(4 * time.Second)
 	leader := w.leader()
 	w.entryBytes, leader.delay = 1000, 12*ms // the load arrives, and fills the leader's link
 	if n := w.electionsIn(func() { w.run(30 * time.Second) }); n != 0 {

@@ -4,7 +4,9 @@ import "time"
 
 const (
 	// A leader hands over for slowness only after a rest, which doubles while such handovers follow each other.
-	shortestRest = 4 * time.Second
+	// One that was elected for another reason only waits for a verdict on itself as the leader.
+	electedRest  = verdictPeriods * speedPeriod
+	shortestRest = 8 * time.Second
 	longestRest  = 10 * time.Minute
 	// A leader that its peers have not found late for this long has shown that a leader can be quick.
 	provenAfter = 3 * time.Second
@@ -24,7 +26,7 @@ type tenure struct {
 }
 
 func (t *tenure) begin(c *Core) {
-	next := tenure{began: c.time.age, lateAt: c.time.age, rest: shortestRest, proven: true}
+	next := tenure{began: c.time.age, lateAt: c.time.age, rest: electedRest, proven: true}
 	if t.offered != 0 && t.offeredIn+1 == c.state.Term {
 		next.rest, next.proven = min(t.offered, longestRest), false
 	}
@@ -47,9 +49,9 @@ func (t *tenure) over(c *Core) bool {
 // nextRest returns the rest of a successor that takes over for this leader's slowness.
 func (t *tenure) nextRest(c *Core) time.Duration {
 	if c.time.since(t.began) >= longestRest && t.proven {
-		return 2 * shortestRest
+		return shortestRest
 	}
-	return 2 * t.rest
+	return max(2*t.rest, shortestRest)
 }
 
 // quickerSuccessor returns the voter that answers soonest, of those that find this server slow and have room to lead. It may be zero.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -29,24 +28,23 @@ func TestReadersLeaveASlowNode(t *testing.T) {
 			pause.Unlock()
 		}
 	})
-	r.until("the node says that it is slow", func() bool {
-		r.call(read("far"))
-		return slow.speed.said.Load()
+	r.until("the status names the node", func() bool {
+		return slices.Equal(r.describeSlow(r.standing.Load().View), []string{"storage node 11"})
 	})
-	if names := r.describeSlow(r.standing.Load().View); !slices.Equal(names, []string{"storage node 11"}) {
-		t.Errorf("the slow nodes are %q", names)
-	}
-	var asked atomic.Int32
+	var asked atomic.Bool
 	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error {
-		if host := ctx.Value(hostKey{}).(storage.Host); host == slow.impatient.(bentHost).Host {
-			asked.Add(1)
-		}
+		asked.Store(ctx.Value(hostKey{}) == slow.impatient.(bentHost).Host)
 		return nil
 	}})
-	for range 12 {
-		r.call(read("far"))
-	}
-	if asked.Load() > 0 {
-		t.Errorf("%d reads went to the slow node", asked.Load())
-	}
+	// On a busy machine all nodes can be slow for a moment, and then none stands out.
+	reads := 0
+	r.until("twelve reads in a row find the node slow", func() bool {
+		before := slow.speed.said.Load()
+		if r.call(read("far")); !before || !slow.speed.said.Load() {
+			reads = 0
+		} else if reads++; asked.Load() {
+			t.Fatal("a read went to the slow node")
+		}
+		return reads == 12
+	})
 }
