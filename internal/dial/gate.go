@@ -38,7 +38,7 @@ func (g *gate) pass(now clock.Instant, connecting time.Duration) bool {
 	}
 	g.fade(now)
 	// From calm the first two gaps are alike, since whatever silenced one door may have silenced another.
-	g.gap = min(max(2*g.gap, shortestShut/2, tripsToWait*connecting), longestShut)
+	g.gap = min(max(2*g.gap, shortestShut/2, min(tripsToWait*connecting, outageGap)), longestShut)
 	shut := max(g.gap, shortestShut)
 	g.until = now.Add(shut - rand.N(shut/4))
 	return true

@@ -1,6 +1,10 @@
 package door
 
-import "github.com/driftproof/driftproof/internal/wire"
+import (
+	"cmp"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
 
 // A door tells each connection how many bytes of appends it may have unanswered in each set: its credit. A backlog
 // thus waits in the clients, unsent, and nothing is refused and sent again. Clients then go at the pace at which
@@ -10,12 +14,24 @@ import "github.com/driftproof/driftproof/internal/wire"
 // hot shard among them gets nothing. Beyond it the lane refuses a connection that has twice its credit.
 const creditBytes = calmBytes
 
-// creditFor returns a connection's new credit, or 0 if the last still holds. The lane is locked.
-//
-// Each may have half of what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even
-// share. Credit falls at once but only doubles with each answer, or a crowd would all take the same free room.
+// fairCredit is half of what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even share.
+func (l *appendLane) fairCredit() int {
+	return min(max((creditBytes-l.bytes)/2, creditBytes/max(l.senders, 1)), wire.MostCredit)
+}
+
+// cutCredit does not wait for an answer to stop a connection that is taking too much. In a surge the answers are
+// seconds behind, and by then the lane would be full. The lane is locked.
+func (l *appendLane) cutCredit(c *sender) {
+	if credit := l.fairCredit(); c.out != nil && c.bytes >= credit/2 && credit <= cmp.Or(c.credit, wire.MostCredit)/2 {
+		c.credit = credit
+		c.out.Send(wire.TypeCredit, wire.Credit{Set: l.set, Bytes: credit}.AppendTo)
+	}
+}
+
+// creditFor returns the credit that goes with an answer, or 0 if the last still holds. It only doubles each time,
+// or a crowd would all take the same free room. The lane is locked.
 func (l *appendLane) creditFor(c *sender) int {
-	credit := min(max((creditBytes-l.bytes)/2, creditBytes/max(l.senders, 1)), wire.MostCredit)
+	credit := l.fairCredit()
 	if c.credit > 0 {
 		credit = min(credit, 2*c.credit)
 	}

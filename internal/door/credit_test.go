@@ -55,3 +55,21 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 	}
 	want("in the end", send(), -1)
 }
+
+func TestCreditIsCutBeforeAnyAnswerComes(t *testing.T) {
+	r := newRig(t)
+	c := r.greet()
+	for seq := range wire.Seq(4) {
+		c.append(1+seq, 1<<20)
+	}
+	c.sync()
+	for range creditBytes >> 20 {
+		other := r.greet()
+		other.append(1, 1<<20)
+		other.sync()
+	}
+	c.append(5, 100)
+	if credit := must(wire.ParseCredit(c.expect(wire.TypeCredit))); credit.Bytes > 1<<20 {
+		t.Fatalf("the credit is %d", credit.Bytes)
+	}
+}

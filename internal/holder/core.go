@@ -220,7 +220,7 @@ func (c *Core) Frame(t wire.Type, body []byte) (err error) {
 		if err != nil {
 			return err
 		}
-		f := c.flowTo(uint8(credit.Set)) // the acks that follow make use of it
+		f := c.flowTo(uint8(credit.Set)) // it rises only ahead of acks, which make use of it
 		f.credit, f.credited = credit.Bytes, true
 	case wire.TypeProbed:
 		c.probed(wire.ParseProbed(body))

@@ -26,6 +26,7 @@ type flow struct {
 	blocked []*Session // those owed a Writable
 	ready   []*Lease   // those that wait for maySend, in turn
 
+	pending  int // bytes of the batches in its arena
 	inFlight int // bytes of the copies that await an answer
 	// credit is the door's bound on inFlight. A move keeps it until the new door has answered, so that a fleet's
 	// backlog does not arrive there at once.
@@ -102,9 +103,16 @@ func (f *flow) maySend(now clock.Instant) bool {
 	return !f.turnedBack && (f.inFlight == 0 || f.inFlight < min(f.allowed, f.credit) && !lingers)
 }
 
+// fits reports whether the pending batches fill less than so many quarters of the flow's room. That is twice the
+// credit, which is one flight on its way and one gathering. Any further backlog stays with the caller, who
+// can make larger batches of it, and those cost everyone less.
+func (f *flow) fits(quarters int) bool {
+	return f.arena.used < windowBytes*quarters/4 && f.pending <= 2*f.credit*quarters/4
+}
+
 // admit reports whether the flow has room for one more batch. If not, the session is owed a Writable.
 func (f *flow) admit(s *Session) bool {
-	if f.arena.used < windowBytes {
+	if f.fits(4) {
 		return true
 	}
 	if !slices.Contains(s.blockedIn, f) {

@@ -39,7 +39,7 @@ func (h *harness) credit(set wire.SetID, bytes int) {
 func (h *harness) wantNothingLeft() {
 	h.Helper()
 	for set, f := range h.core.window.flows {
-		h.want("nothing is left", f.arena.used == 0 && f.inFlight == 0, set)
+		h.want("nothing is left", f.arena.used == 0 && f.pending == 0 && f.inFlight == 0, set)
 	}
 }
 
@@ -106,6 +106,7 @@ func TestCreditBoundsOnlyItsOwnSet(t *testing.T) {
 	h.credit(1, 20<<10)
 	taken := h.fill(slow)
 	flight := h.copies()
+	h.want("the caller keeps what is beyond twice the credit", taken == 5, taken)
 	h.want("the slow set gets its credit, and less than a batch more", len(flight) == 3, len(flight))
 	more := h.fill(well)
 	h.want("the other gets all", len(h.copies()) == more && more > wholeWindow/2, more)
@@ -116,6 +117,7 @@ func TestCreditBoundsOnlyItsOwnSet(t *testing.T) {
 	h.credit(1, wire.MostCredit)
 	h.ack(wire.Stored, h.copies()...)
 	h.want("then the rest, and each once", len(h.copies()) == taken-4)
+	h.want("the caller is woken, and has a window again", h.count(Writable) == 1 && h.fill(slow) > wholeWindow/2)
 }
 
 func TestANewDoorGetsNoMoreThanTheLastAllowedUntilItAnswers(t *testing.T) {
@@ -139,8 +141,8 @@ func TestAppendsFollowASlotThatLeavesAStoppedSet(t *testing.T) {
 	taken := h.fill(l)
 	h.answerAll(wire.SetStopped)
 	h.core.Place(nil)
-	h.want("the writer is woken, and has the new set's window", h.count(Writable) == 1 && h.fill(l) == taken)
+	h.want("the writer is woken, and has the new set's window", h.count(Writable) == 1 && h.fill(l) > wholeWindow/2)
 	h.pass(longestPause)
-	h.want("all are stored", h.answerAll(wire.Stored) == 2*taken && !l.Pending())
+	h.want("all are stored", h.answerAll(wire.Stored) > taken+wholeWindow/2 && !l.Pending())
 	h.wantNothingLeft()
 }

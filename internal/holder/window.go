@@ -9,8 +9,6 @@ const (
 	// An append of any size is taken while those pending for its set fill less memory than this, so a large one cannot
 	// starve. The largest then still leaves the total under the 8 MiB that a door allows.
 	windowBytes = 3584 << 10
-	// Blocked writers are woken at this level, so that each wake-up finds room for many appends.
-	writableBytes = windowBytes * 3 / 4
 
 	// An item's tag and head are at most this long, apart from the cursor.
 	headRoom = 56
@@ -73,11 +71,13 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 
 	a.Secret, a.Token, a.Shard = l.session.secret, l.Token, l.ID
 	set := c.setOf(l)
-	ch := c.flowTo(set).arena.reserve(headRoom + len(a.Cursor) + int(a.Size))
+	f := c.flowTo(set)
+	ch := f.arena.reserve(headRoom + len(a.Cursor) + int(a.Size))
 	start := len(ch.bytes)
 	head := wire.AppendTagged(ch.bytes, uint32(at), a)
 	ch.bytes = head[:len(head)+int(a.Size)]
 	w.slots[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count, heldBy: set}
+	f.pending += cap(w.slots[at].item)
 
 	l.session.pending++
 	if l.head == none {
@@ -113,6 +113,7 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	}
 	l.session.pending--
 	f := w.flows[b.heldBy]
+	f.pending -= cap(b.item)
 	f.arena.release(b.chunk)
 	*b = batch{}
 	if w.firstFree == none {
@@ -123,7 +124,7 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	w.lastFree = at
 	c.host.Answered(a)
 
-	if len(f.blocked) > 0 && f.arena.used <= writableBytes {
+	if len(f.blocked) > 0 && f.fits(3) { // so that each wake-up finds room for many appends
 		f.wakeWriters()
 	}
 	if !l.Pending() {
