@@ -42,13 +42,13 @@ var rulePrefixes = []string{"named/", pool + "/", blockPool + "/"}
 func (o operator) retain() {
 	shard, l := pick(o.dice, allShards...), o.w.ledger
 	none, shards := driftproof.Retention{Name: shard}, []string{shard}
-	if o.chance(0.5) {
+	if o.chance(0.7) {
 		none = driftproof.Retention{Name: pick(o.dice, rulePrefixes...), IsPrefix: true}
 		shards = slices.DeleteFunc(slices.Clone(allShards), func(name string) bool { return !strings.HasPrefix(name, none.Name) })
 	}
 	rule := none
-	if o.chance(0.3) {
-		rule.MaxAge = pick(o.dice, time.Second, 3*time.Second)
+	if o.chance(0.4) {
+		rule.MaxAge = pick(o.dice, time.Second, 3*time.Second, 5*time.Second)
 	} else {
 		rule.MaxBytes = pick[uint64](o.dice, 100, 3000, 6000, 12000)
 	}

@@ -144,6 +144,9 @@ func (w *world) startOperators() {
 		w.operate("keeper of rules", operator.retain)
 		w.operate("eraser", operator.erase)
 	}
+	if s.Moves {
+		w.operate("mover of slots", operator.moveSlots)
+	}
 	if s.Adopts {
 		w.spawn("the pool of blocks to grow", w.growBlocks)
 	}

@@ -49,8 +49,9 @@ func (o operator) backUpFrom(n *node, timeout time.Duration) bool {
 		err = errors.New(resp.Trailer.Get(backup.ErrorTrailer))
 	}
 	if o.w.notef("%v: take backup %d from %v: %v", o.p.host, len(o.w.backups), n, err); err == nil {
-		_, err = backup.Open(context.Background(), bytes.NewReader(data))
+		b, err := backup.Open(context.Background(), bytes.NewReader(data))
 		o.w.must(err, "opening a backup")
+		o.w.must(b.Whole(), "checking a backup")
 		o.w.backups = append(o.w.backups, saved{data, was})
 	}
 	return err == nil

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/clock"
 )
 
 // scheduler keeps the true time, which moves on only when no goroutine of the program can run.
@@ -115,6 +117,17 @@ func (s *scheduler) run() {
 		e.do()
 		s.mu.Unlock()
 	}
+}
+
+// panicIfStill ends the program if virtual time stands still for two minutes of real time, as when a goroutine spins.
+func (s *scheduler) panicIfStill(at time.Duration) {
+	clock.System{}.AfterFunc(2*time.Minute, func() {
+		if s.now() == at {
+			debug.SetTraceback("all")
+			panic("virtual time stands still")
+		}
+		s.panicIfStill(s.now())
+	})
 }
 
 var stacks = make([]byte, 16<<20)

@@ -78,8 +78,7 @@ func TestSeeds(t *testing.T) {
 
 // child returns the process in which a test plays one seed.
 func child(test string, seed uint64) *exec.Cmd {
-	// The timeout is for a goroutine that spins, which stops virtual time.
-	cmd := exec.Command(os.Args[0], "-test.run=^"+test+"$", "-test.timeout=5m")
+	cmd := exec.Command(os.Args[0], "-test.run=^"+test+"$", "-test.timeout=30m")
 	if dir := flag.Lookup("test.gocoverdir").Value.String(); dir != "" {
 		cmd.Args = append(cmd.Args, "-test.gocoverdir="+dir)
 	}

@@ -55,9 +55,7 @@ func (o operator) changeSets() {
 	case s.drained && o.chance(0.6):
 		o.removeSet(s)
 	case !s.drained && o.chance(0.2):
-		o.drain(0)
-		o.p.rest(o.w.stormy, o.outage())
-		o.resume(0)
+		o.drainAWhile(0)
 	case s.drained:
 		o.resume(s.id)
 		s.drained = false
@@ -87,6 +85,14 @@ func (o operator) drain(set int) {
 func (o operator) resume(set int) {
 	o.insist(fmt.Sprint("resume set ", set), func(ctx context.Context) error { return o.c.Admin().ResumeSet(ctx, set) })
 }
+
+func (o operator) drainAWhile(set int) {
+	o.drain(set)
+	o.p.rest(o.w.stormy, o.outage())
+	o.resume(set)
+}
+
+func (o operator) moveSlots() { o.drainAWhile(o.IntN(len(o.w.setup.Sets) + 1)) }
 
 func (o operator) replaceNode(s *set) {
 	c := o.w.cluster

@@ -295,3 +295,45 @@ func TestAStaleHolderIsRefusedBeforeTheNewOneWrites(t *testing.T) {
 		w.store(d, next.Lease)
 	})
 }
+
+func TestALostDiskFormsNoNewHistory(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		h := w.nextHolder(time.Minute, 1)
+		for _, empty := range []bool{false, true} {
+			// A, the leader, and the Bs store an append while the Cs are down.
+			a := w.leader()
+			others := slices.DeleteFunc(w.cluster.serversNow(), func(n *node) bool { return n == a })
+			bs, cs := others[:len(others)/2], others[len(others)/2:]
+			keepDown := func(down bool, nodes ...*node) {
+				for _, n := range nodes {
+					w.locked(func() {
+						if n.keptDown = down; down {
+							n.kill(false)
+						}
+					})
+				}
+			}
+			for _, b := range bs {
+				w.locked(func() { b.oldCopies = []*drive{{Mem: b.data.Clone()}} })
+			}
+			keepDown(true, cs...)
+			w.store(d, h.Lease)
+
+			keepDown(true, append([]*node{a}, bs...)...)
+			for _, b := range bs {
+				w.locked(func() {
+					if b.kill(d.chance(0.5)); empty {
+						b.data = newDrive(d)
+					} else {
+						rollBack(b)
+					}
+				})
+			}
+			keepDown(false, others...)
+			w.sleep(10 * time.Second)
+			w.assert(w.cluster.status.Leader == 0, "the servers that lack the append elected a leader")
+			keepDown(false, a)
+			w.store(d, h.Lease)
+		}
+	})
+}

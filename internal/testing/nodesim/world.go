@@ -67,6 +67,8 @@ type setup struct {
 	BacksUp bool
 	// Upgrades has the nodes move between two releases during the faults, and the cluster's version raised.
 	Upgrades bool
+	// Moves has the streams go from set to set all the time, so that rules and trims meet histories that are in pieces.
+	Moves bool
 }
 
 // forever is a time that no run reaches.
@@ -119,6 +121,7 @@ func newSetup(d dice) setup {
 		s.Read = 0 // or the disks could not keep up with the flood
 	}
 	s.Upgrades = d.chance(0.3) && !s.Sheltered
+	s.Moves = len(s.Sets) > 0 && s.Deletes && !s.ChangesSets && d.chance(0.5)
 	return s
 }
 
@@ -184,6 +187,7 @@ func simulate(seed uint64, s setup, dir string, story io.Writer, play func(*worl
 		play(w)
 		w.stopped.Store(true)
 	}()
+	w.panicIfStill(w.now())
 	w.run()
 
 	w.notef("%d events were confirmed", w.ledger.confirmedEvents.Load())
