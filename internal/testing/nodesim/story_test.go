@@ -337,3 +337,19 @@ func TestALostDiskFormsNoNewHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAppendWaitsForSyncs(t *testing.T) {
+	const sync = 100 * time.Millisecond
+	tell(t, func(w *world, d dice) {
+		h := w.nextHolder(time.Minute, 1)
+		for _, n := range w.cluster.serversNow()[:w.setup.Servers/2+1] {
+			w.locked(func() { n.data.syncDelay = sync })
+		}
+		for range 5 {
+			began := w.now()
+			w.must(w.appendSome(d, h.Lease), "appending")
+			w.assert(w.now()-began >= sync, "an append was confirmed in %v, and every majority has a disk that takes %v", w.now()-began, sync)
+			w.sleep(d.upTo(time.Second))
+		}
+	})
+}
