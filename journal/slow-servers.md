@@ -16,7 +16,7 @@ syncs took 50 ms raised it to 250, for as long as the fault lasted. A leader who
 
 A probe is answered once the peer has synced and applied what it had, and the answer queues behind the entries that it sends. So one number covers disk, CPU,
 delay, loss and a full link. There is one probe under way for each peer, at most every 50 ms and every 8 entries, so delay adds none and an idle cluster sends almost none.
-A peer is slow after five periods of 400 ms in which it took over three times as long as the others, and 3 ms more. Most of the other voters must say so.
+A peer is late in a period of 400 ms if it took over three times as long as the others, and 3 ms more. It is slow once its late periods are five ahead of the others. Most of the other voters must say so.
 
 A storage node has no probes. The leader polls it ten times a second anyway, adds the time of its latest write, and applies [the rule for doors](slow-doors.md).
 
@@ -28,11 +28,22 @@ A leader has more work than a follower, so in an overload each leader in turn is
 
 - Nobody hands over to a server whose apply is busy for over half of the time.
 - A successor that is never quick for 3 s concludes that the load is the cause, and stays for ten minutes. In made-up time, a steady overload causes one handover.
-- The rest between such handovers doubles from 4 s. Twelve waves of overload in two minutes cause at most four.
+- The rest between such handovers doubles from 8 s. Twelve waves of overload in two minutes cause at most four.
 
 **That was not enough.** With 40,000 processes on five equal VMs, at 486,000 events/s, there were three handovers for slowness and one failed attempt in 125 s: one 2 s after the load began,
 and the rest while the servers held the gateways' clients. Sending every event to four followers makes a leader about three times later than its peers even in the calm.
-So each judge now learns a leader's usual extra time, and allows three times that. While the log grows twice as fast as usual it blames nobody, since a fault adds no load.
+So each judge now learns a leader's usual extra time, and allows for it. It excuses the leader while the log grows twice as fast as usual, or while the other peers
+have slowed down too, since a leader's fault causes neither.
+
+**The first allowance was too generous.** We logged every judge's periods on five VMs at 500,000 events/s, and replayed them under other rules.
+In the calm, followers answered in about 4 ms and the leader in 9. Delayed by 10 ms each way, the leader took 26 to 30.
+
+| Allowance | Verdict on that delay | Verdict on a leader whose host slowed down, unplanned |
+| --- | --- | --- |
+| Three times the usual extra time | Never: the p50 stayed at 56 ms, against 15 | After 9 s |
+| **The usual extra time** | **After 2.0 s** | **After 3 s** |
+
+One handover from a leader with 900 ms of entries in its queue failed, since it was given up after 300 ms. A handover for slowness now gets a second.
 
 ## Answering ahead of the leader's disk
 
@@ -55,6 +66,32 @@ The model of unsure servers had assumed that a leader syncs at once. With `LATE_
 | The leader's network, with the handover | 128 | 130 | 31 | 31 | 18 |
 | The leader's disk, with the handover | 260 | 335 | 325 | 20 | 26 |
 | The leader's disk, also answering ahead | 22 | 20 | 20 | 24 | 19 |
+
+## Separate machines
+
+Five servers of 8 cores, six gateways and 4,800 workers on 48 connections, with TLS, at 500,000 events/s. One run for each row, in which every event was read back and no promise was broken.
+The traffic went through tunnels. A calm second had a p50 of about 13 ms and a p99 of 20 to 40, and now and then of 150.
+
+| Fault | p99 of the first 3 s, ms | Of the later seconds | Handovers |
+| --- | --- | --- | --- |
+| The leader's network, 10 ms each way | 70 to 92 | 18 to 25 | One, after 2.3 s |
+| The leader's syncs, 50 ms | 31 to 33 | 23 to 48 | One, after 2.2 s |
+| The leader has one core | 98 to 367 | 23 to 50 | One, after 2.4 s |
+| A gateway, 25 ms each way | up to 120 | 20 to 44, and once 152 | None |
+| Every server has two cores | 39 to 65 | 28 to 90 | None |
+
+| Longest wait, ms | Runs | Aim |
+| --- | --- | --- |
+| The leader killed | 158, 179, 130 | 300 |
+| The leader frozen | 393, 366, **3,074** | 500 |
+
+In the last of those, the server that was elected sat on a VM that could not carry a leader's traffic, as another run also showed. It was found slow after 2.3 s,
+and then waited out a rest of 4 s. An elected leader now rests for 2 s, and the other two figures are from after that VM was replaced. Nothing can know such a machine before it has led.
+These runs had 48 connections, so they do not replace [the figures for 40,000](fleet-on-separate-machines.md).
+
+**The stall of 3 s when a server came back did not recur.** With three servers, a follower that had been down for 20 s caught up in about 20 s. The seconds' p50 was then 12 to 56 ms and their
+p99 29 to 206, against 12 to 39 and 31 to 176 while it was down. The longest wait was 218 ms. Nothing paces a catch-up, so on a link with no room to spare it would slow the commits.
+A follower that was delayed by 50 ms each way left the p50 at 11 to 20 ms, but for one second.
 
 ## Also found
 

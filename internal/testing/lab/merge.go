@@ -98,6 +98,7 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access, 
 	}
 	r.FillPhases(phases)
 	run.fillFaults(r)
+	r.FillLasting()
 	for _, field := range slices.Sorted(maps.Keys(s.Expect)) {
 		r.Expect(field, s.Expect[field].Min, s.Expect[field].Max)
 	}

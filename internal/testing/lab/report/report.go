@@ -47,6 +47,7 @@ type Report struct {
 	Rebuild  Rebuild  `json:"rebuild"`
 	Phases   []Phase  `json:"phases"`
 	Overload Overload `json:"overload"`
+	Lasting  Lasting  `json:"lasting"`
 
 	EventsChecked     int64 `json:"events_checked"`
 	EventsCompared    int64 `json:"events_compared"`

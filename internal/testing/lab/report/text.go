@@ -76,6 +76,9 @@ func (r *Report) summary() (rows [][2]string) {
 	if b := r.Rebuild; b.Count > 0 {
 		add("rebuild", "%s MiB in %s s: %s MiB and %s events a second; worst second's p99 %s ms", b.MiB, b.Seconds, b.MiBPerS, b.EventsPerS, b.WaitP99Ms)
 	}
+	if l := r.Lasting; l.TimesCalm > 0 {
+		add("lasting", "p99 %s ms from 3 s into the worst fault, %s times the calm one", l.P99Ms, l.TimesCalm)
+	}
 	if o := r.Overload; o.PeakPerS > 0 {
 		for _, p := range r.Phases {
 			add(fmt.Sprintf("from %d s", p.StartS), "%s offered and %s confirmed a second; worst second's p99 %s ms", p.OfferedPerS, p.ConfirmedPerS, p.WorstP99Ms)
