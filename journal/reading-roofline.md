@@ -32,7 +32,7 @@ Worse, a page ended after 4 MiB of *bundles*, whoever had unpacked them and whoe
 | Change | What it gains by itself | Other options |
 | --- | --- | --- |
 | Heads and payloads are compressed apart. If the server drops no event, it passes the payloads on untouched | 250 to 86 bytes on each hop | Compressing each hop whole costs the server 0.85 µs more. MinLZ without Huffman saves 0.22 µs and adds 16 bytes, which on these links cost more |
-| The server fetches a feed's next page as soon as it has one that is full | The node and the first hop overlap with the server and the second | Preparing the whole reply ahead would deliver events that were trimmed meanwhile. The node's answer never changes, so it can wait |
+| The server fetches two pages ahead. A node says where a page ends before it compresses it, so the next can start on another node | The nodes and the first hop overlap with each other, the server and the second hop | Preparing the whole reply ahead would deliver events that were trimmed meanwhile. The node's answer never changes, so it can wait |
 | The client asks for the next page before it handles this one, if the last took under 50 ms | The handler and the unpacking overlap with the rest | Always asking early hides a slow handler from the service, which then makes pages [too large to finish](page-sizes.md). Below one tick the service cannot tell the difference. A slower body drops the early page |
 | A share asks for its next page while it saves | One commit less in series | Handling that page before the save is confirmed could repeat two pages after a crash, not one |
 | A cached bundle is sorted by share once, and unpacking counts as work only for the reader that does it | A share costs what it holds | |

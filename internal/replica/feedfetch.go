@@ -22,6 +22,7 @@ func (f *feedPage) take(ctx context.Context, src source, query storage.PageQuery
 	if err != nil {
 		return err
 	}
+	query.Placed = func(next *pb.FeedPlace, events int) { f.askAhead(src, query, next, events) }
 	return f.ask(ctx, src, f.local, func(h storage.History) (err error) {
 		before, fetched := f.contents(), ahead
 		if fetcher, ok := h.(storage.Fetcher); ok && fetched == nil {
@@ -33,7 +34,7 @@ func (f *feedPage) take(ctx context.Context, src source, query storage.PageQuery
 		if fetched == nil {
 			next, err = h.Page(ctx, src.at, query, f)
 		} else {
-			f.askAhead(src, query, fetched)
+			f.askAhead(src, query, fetched.Place, fetched.Events)
 			next, err = fetched.Place, f.replay(fetched, before)
 		}
 		switch f.endStream(); {
@@ -58,11 +59,11 @@ func (f *feedPage) room(size, events int) int {
 	return min(f.pageBytes-size, max((f.limit-events)*bytesPerEvent, leastBytes))
 }
 
-// askAhead starts on what follows a fetched page, unless the feed's next page is likely to begin elsewhere.
-func (f *feedPage) askAhead(src source, query storage.PageQuery, fetched *storage.Fetched) {
-	if f.packed && fetched.Place.GetAfter() < query.Goal && len(f.sources) > 1 && (f.limit == 0 || f.events+2*fetched.Events <= f.limit) {
-		query.From, query.Bytes = fetched.Place, f.room(0, 0)
-		f.fetchAhead(f.aheadKey(src.set, query), src, query)
+// askAhead starts on what follows a fetched page of so many events, unless the feed's next page is likely to begin elsewhere.
+func (f *feedPage) askAhead(src source, query storage.PageQuery, next *pb.FeedPlace, events int) {
+	if f.packed && len(f.sources) > 1 && (f.limit == 0 || f.events+2*events <= f.limit) {
+		query.Bytes = f.room(0, 0)
+		f.fetchAhead(f.aheadKey(src.set, query), src, query, next, aheadOfAFeed)
 	}
 }
 

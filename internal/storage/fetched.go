@@ -20,6 +20,9 @@ const (
 	itemStretch        // after, through and the service time
 )
 
+// placedFrom bytes of payloads take long enough to send that the caller should hear first where the page ends.
+const placedFrom = 256 << 10
+
 // pageCoder is the PageSink of a node that answers a server.
 type pageCoder struct {
 	items, payloads, packed []byte
@@ -69,6 +72,9 @@ func (c *historyCall) page(ctx context.Context) error {
 	coder := newPageCoder()
 	defer pageCoders.Put(coder)
 	place, err := c.Page(ctx, c.at, q, coder)
+	if err == nil && len(coder.payloads) >= placedFrom {
+		err = c.conn.Send(typePlace, wire.AppendMessage(varint.Append(nil, uint64(coder.events)), place))
+	}
 	c.result = coder.finish(place)
 	return err
 }
@@ -95,7 +101,15 @@ func (h remote) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, error)
 	for _, id := range q.Ranges {
 		args.Ranges = append(args.Ranges, uint32(id))
 	}
-	r, err := h.call(ctx, typePage, at, args, nil, nil)
+	r, err := h.call(ctx, typePage, at, args, nil, func(t wire.Type, body []byte) error {
+		r, next := varint.Reader{Rest: body}, new(pb.FeedPlace)
+		events := int(r.Next())
+		err := errors.Join(garbledUnless(t == typePlace && !r.Bad), wire.ParseMessage(r.Rest, next))
+		if err == nil && q.Placed != nil {
+			q.Placed(next, events)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ func packedPage(events int) (heads []byte, payloads [][]byte, want []string) {
 		if i%3 == 0 {
 			h.Name = fmt.Append(nil, "scans/", i)
 		}
-		heads, data, want = h.Append(heads), append(data, payload...), append(want, fmt.Sprint(h, payload))
+		heads, data, want = h.Append(heads), append(data, payload...), append(want, fmt.Sprint(h, string(payload)))
 	}
 	return Pack(nil, heads), [][]byte{Pack(nil, data[:len(data)/3]), Pack(nil, data[len(data)/3:])}, want
 }
@@ -24,7 +24,7 @@ func TestAPackedPageComesBackWholeOrNotAtAll(t *testing.T) {
 	for _, events := range []int{5, 100, 20_000} {
 		heads, payloads, want := packedPage(events)
 		var got []string
-		if err := UnpackPage(heads, payloads, func(h PageHead, payload []byte) { got = append(got, fmt.Sprint(h, payload)) }); err != nil || !slices.Equal(got, want) {
+		if err := UnpackPage(heads, payloads, func(h PageHead, payload []byte) { got = append(got, fmt.Sprint(h, string(payload))) }); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%d events came back as %d others: %v", events, len(got), err)
 		}
 		for _, wrong := range [][][]byte{payloads[:1], append(payloads, payloads[0])} {
