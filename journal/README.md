@@ -62,6 +62,7 @@ whose design has been replaced since, in that change or another.
 | [feed-positions](feed-positions.md) | A position that is good on every server | In part, by [truth-for-readers](truth-for-readers.md) and storage sets: the position's format |
 | [truth-for-readers](truth-for-readers.md) | Cases in which a reader got too little, and no error | |
 | [consumer-groups](consumer-groups.md) | Dealing a feed's shares as a pool's shards | |
+| [reading-roofline](reading-roofline.md) | What reading can cost, and compressed pages that are fetched ahead | |
 | [page-sizes](page-sizes.md) | Pages that a recalled consumer can finish, and three silent skips | |
 | [moving-positions](moving-positions.md) | Seeing and freeing a stuck share or block, and saves that need no storage set | |
 | [abusive-readers](abusive-readers.md) | Readers that hurt writers | |
