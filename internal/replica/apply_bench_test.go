@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,14 +19,15 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // The load of BenchmarkLeader. A renewal entry comes as often as it would at 7 million appends a second.
 const (
-	benchShards, benchWorkers, benchDoors = 2_000_000, 40_000, 20
-	benchAppends, benchBundle, benchSkew  = 12_000_000, 200, 0.9
-	appendsPerRenewalEntry, renewalsEach  = 7000, 12
+	benchShards, benchDoors, shardsPerWorker = 2_000_000, 20, 50
+	appendsPerShard, benchBundle, benchSkew  = 6, 200, 0.9
+	appendsPerRenewalEntry, renewalsEach     = 7000, 12
 	// benchWindow is the bytes that all doors together have in flight.
 	benchWindow = 2 << 20
 )
@@ -40,7 +42,7 @@ func BenchmarkLeader(b *testing.B) {
 	}{{"sets=1", 1, 0, false}, {"sets=4", 4, 0, false}, {"sets=8", 8, 0, false}, {"followed", 4, 1000, false}, {"snapshots", 4, 0, true}} {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
-				l := newBenchLeader(c.sets)
+				l := newBenchLeader(b, c.sets, benchShards)
 				for i := range c.followed {
 					l.followers.join(wire.ShardID(benchShards + i)) // never woken, so they stay
 				}
@@ -56,7 +58,7 @@ func BenchmarkLeader(b *testing.B) {
 				l.fail(nil)
 				snapshots.Wait()
 				stored := float64(l.machine.Stats().Appends)
-				if stored < 0.99*benchAppends { // the last bundles were not full
+				if stored < 0.99*appendsPerShard*benchShards { // the last bundles were not full
 					b.Fatalf("%v appends were stored", stored)
 				}
 				b.ReportMetric(stored/took.Seconds()/1e6, "Mappends/s")
@@ -66,8 +68,37 @@ func BenchmarkLeader(b *testing.B) {
 	}
 }
 
+func TestALeaderOfFourSetsStoresEveryAppendAndWakesItsFollowers(t *testing.T) {
+	l := newBenchLeader(t, 4, 20_000)
+	entries := l.doorsEntries()
+	var sent uint64
+	followed := map[wire.ShardID]*following{}
+	for _, entry := range slices.Concat(entries[:]...) {
+		var heads wire.Heads
+		var bundle wire.Bundle
+		if e := must(wire.ParseEntry(entry)); e.Kind == wire.KindHeads && heads.Parse(e.Body) == nil && bundle.Parse(heads.Bundle) == nil {
+			id := bundle.Appends[0].Shard
+			sent, followed[id] = sent+uint64(len(bundle.Appends)), l.followers.join(id)
+		}
+	}
+	var snapshots sync.WaitGroup
+	snapshots.Go(l.snapshotForEver)
+	l.run(entries)
+	l.fail(nil)
+	snapshots.Wait()
+	if stored := l.machine.Stats().Appends; stored != sent || sent == 0 || l.sample.taken == 0 {
+		t.Errorf("%d of %d appends were stored, and %d sampled", stored, sent, l.sample.taken)
+	}
+	for id, f := range followed {
+		if f.next != 2 {
+			t.Errorf("the follower of shard %d was told that %d is next", id, f.next)
+		}
+	}
+}
+
 type benchLeader struct {
 	*Replica
+	shards   int
 	sessions []*pb.Session
 }
 
@@ -76,8 +107,10 @@ type discardingConn struct{ io.Writer }
 func (discardingConn) Close() error { return nil }
 
 // newBenchLeader returns a replica without consensus or storage, whose workers hold all the shards.
-func newBenchLeader(setCount int) *benchLeader {
-	r := &Replica{cfg: Config{Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)}, started: make(chan struct{}), machine: state.New(nil)}
+func newBenchLeader(tb testing.TB, setCount, shards int) *benchLeader {
+	network := transport.New(transport.Config{Cluster: "test", Self: 1, SelfAddr: "self"})
+	tb.Cleanup(network.Close)
+	r := &Replica{cfg: Config{Net: network, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)}, started: make(chan struct{}), machine: state.New(nil)}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	close(r.started)
 	r.standing.Store(r.newStanding(consensus.View{}))
@@ -86,7 +119,7 @@ func newBenchLeader(setCount int) *benchLeader {
 	for range benchDoors {
 		r.doors.add(&r.doors.links, &doorLink{out: wire.NewOutbox(discardingConn{io.Discard}, maxDoorSend)})
 	}
-	l := &benchLeader{Replica: r}
+	l := &benchLeader{Replica: r, shards: shards}
 	for set := range uint64(setCount) {
 		var members []*pb.SetMember
 		steps := &pb.SetSteps{}
@@ -101,14 +134,14 @@ func newBenchLeader(setCount int) *benchLeader {
 		}
 		l.do(&pb.Request{Body: &pb.Request_SetSteps{SetSteps: steps}})
 	}
-	l.do(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "p", Shards: benchShards}}})
-	for secret := range uint64(benchWorkers) {
+	l.do(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "p", Shards: uint32(shards)}}})
+	for secret := range uint64(shards / shardsPerWorker) {
 		open := &pb.OpenSessionRequest{Secret: secret + 1, LeaseMs: uint32(wire.MaxLease.Milliseconds())}
 		s := l.do(&pb.Request{Body: &pb.Request_OpenSession{OpenSession: open}}).GetUpdate().GetSession()
 		l.do(&pb.Request{Body: &pb.Request_JoinPool{JoinPool: &pb.JoinPoolRequest{Session: s, Counter: 1, Pool: "p"}}})
 		l.sessions = append(l.sessions, s)
 	}
-	for r.machine.Stats().Held < benchShards {
+	for r.machine.Stats().Held < shards {
 		l.applyAlone(wire.TickEntry(wire.TickCap))
 		for r.machine.HasWork() {
 			l.applyAlone(wire.BeginEntry(nil, wire.KindDeal, 0))
@@ -136,11 +169,11 @@ func (l *benchLeader) do(r *pb.Request) *pb.Response {
 // doorsEntries returns what each door will send.
 func (l *benchLeader) doorsEntries() (entries [benchDoors][][]byte) {
 	m, random := l.machine, rand.New(rand.NewPCG(1, 2))
-	placement, next := sets.PlacementOf(m.Layout()), make([]wire.Seq, benchShards)
+	placement, next := sets.PlacementOf(m.Layout()), make([]wire.Seq, l.shards)
 	builders := make([][benchDoors]wire.BundleBuilder, m.SetCount())
-	for n := range benchAppends {
-		rank := math.Pow(1+random.Float64()*(math.Pow(benchShards, 1-benchSkew)-1), 1/(1-benchSkew))
-		id := wire.ShardID(uint64(rank) * 1_000_003 % benchShards)
+	for n := range appendsPerShard * l.shards {
+		rank := math.Pow(1+random.Float64()*(math.Pow(float64(l.shards), 1-benchSkew)-1), 1/(1-benchSkew))
+		id := wire.ShardID(uint64(rank) * 1_000_003 % uint64(l.shards))
 		set, secret := placement.SetOf(id), m.Holder(id)
 		door := secret % benchDoors
 		builder := &builders[set][door]
@@ -154,7 +187,7 @@ func (l *benchLeader) doorsEntries() (entries [benchDoors][][]byte) {
 		if n%appendsPerRenewalEntry == 0 {
 			var renewals []*pb.Request
 			for range renewalsEach {
-				renew := &pb.RenewRequest{Session: l.sessions[random.IntN(benchWorkers)], Number: uint64(n + 1), Heard: uint64(n), Have: benchShards / benchWorkers}
+				renew := &pb.RenewRequest{Session: l.sessions[random.IntN(len(l.sessions))], Number: uint64(n + 1), Heard: uint64(n), Have: shardsPerWorker}
 				renewals = append(renewals, &pb.Request{Body: &pb.Request_Renew{Renew: renew}})
 			}
 			entries[door] = append(entries[door], wire.CommandsEntry(wire.KindRenewals, uint64(n), renewals...))
