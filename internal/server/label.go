@@ -25,13 +25,13 @@ type label struct {
 
 var (
 	labelName   = regexp.MustCompile(`^driftproof\.v([0-9]+)(?:\+([^.]*))?\.([^.]*)\.([^.]*)$`)
-	notForLabel = regexp.MustCompile(`[^A-Za-z0-9+()-]`)
+	notForLabel = regexp.MustCompile(`[^A-Za-z0-9+-]`)
 )
 
 const maxReleaseInLabel = 100
 
 func (l label) name() string {
-	release := notForLabel.ReplaceAllString(l.release, "_")
+	release := notForLabel.ReplaceAllString(strings.Trim(l.release, "()"), "_")
 	return fmt.Sprintf("driftproof.v%d+%s.%s.%s", l.version, release[:min(len(release), maxReleaseInLabel)], l.cluster, l.id)
 }
 

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -23,6 +26,22 @@ func TestALabelThatAKilledProcessMadeOutlivesAPowerCut(t *testing.T) {
 		}
 		if fs.Crash(); len(fs.Files()) == 0 {
 			t.Fatal("the label is gone")
+		}
+	}
+}
+
+func TestAFolderOpensOnlyUnderAProgramThatSupportsItsVersion(t *testing.T) {
+	program := func(release string, newest uint8) version.Program {
+		return version.Program{Release: release, Oldest: max(newest-1, version.First), Newest: newest}
+	}
+	fs := disk.NewMem(rand.New(rand.NewPCG(1, 0)))
+	founding := Founding{Cluster: "test", ID: 1, Members: []*pb.Member{{Id: 1, PeerAddr: "a:1", DoorAddr: "a:2"}}, FS: fs, Program: program("v2.0.1-rc.1", 4)}
+	if err := Found("data", founding); err != nil {
+		t.Fatal(err)
+	}
+	for newest, want := range map[uint8]string{3: "run release v2.0.1-rc.1, or another that supports version 4", 4: "<nil>", 5: "<nil>", 6: "one version at a time"} {
+		if _, err := openFolder("data", fs, "test", 1, program("other", newest)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("a program for versions up to %d gave %v", newest, err)
 		}
 	}
 }

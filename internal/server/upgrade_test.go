@@ -31,23 +31,25 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/remains"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
-// oldCluster is the cluster of testdata/v1, on disks in memory.
+// oldCluster is the cluster of testdata/v1 or testdata/v2, on disks in memory.
 type oldCluster struct {
 	historyCluster
 	kept fs.FS
 	// Its manifest.
-	Cluster, Admin, Reader string
-	Peers, Doors           []string
-	Position               []byte
-	Streams                map[string]*oldStream
+	Cluster, Admin, Reader     string
+	Peers, Doors, StoragePeers []string
+	Position                   []byte
+	Streams                    map[string]*oldStream
 
 	random           *rand.Rand
 	sockets          movedPorts
 	disks, witnesses []*disk.Mem
 	bucket           *disk.Mem
-	servers          []*server.Server
+	servers          []server.Running
+	program          version.Program
 }
 
 type oldStream struct {
@@ -71,14 +73,20 @@ func (m movedPorts) Listen(addr *net.TCPAddr) (net.Listener, error) {
 }
 
 func openOldCluster(t *testing.T, seed uint64) *oldCluster {
+	c := openKeptCluster(t, "testdata/v1/cluster.zip", seed)
+	c.bucket = c.load("archive")
+	return c
+}
+
+func openKeptCluster(t *testing.T, file string, seed uint64) *oldCluster {
 	c := &oldCluster{historyCluster: historyCluster{t: t}, random: rand.New(rand.NewPCG(seed, 1))}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
-	packed, err := zip.OpenReader("testdata/v1/cluster.zip")
+	packed, err := zip.OpenReader(file)
 	c.check(err)
 	c.kept = packed
 	c.check(json.Unmarshal(c.read("manifest.json"), c))
-	port, claim, err := local.ReservePorts(6)
+	port, claim, err := local.ReservePorts(9)
 	c.check(err)
 	t.Cleanup(func() {
 		c.stopAll()
@@ -86,12 +94,14 @@ func openOldCluster(t *testing.T, seed uint64) *oldCluster {
 		c.check(errors.Join(claim.Close(), packed.Close()))
 	})
 	c.sockets.to = map[string]*net.TCPAddr{}
-	for i, addr := range slices.Concat(c.Doors, c.Peers) {
+	for i, addr := range slices.Concat(c.Doors, c.Peers, c.StoragePeers) {
 		c.sockets.to[addr] = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port + i}
 	}
-	c.bucket = c.load("archive")
 	for i := range c.Doors {
 		c.disks, c.witnesses = append(c.disks, c.load(fmt.Sprint("server-", i+1))), append(c.witnesses, c.load(fmt.Sprint("witness-", i+1)))
+	}
+	for i := range c.StoragePeers {
+		c.disks = append(c.disks, c.load(fmt.Sprint("storage-", local.FirstStorageID+i)))
 	}
 	return c
 }
@@ -129,11 +139,20 @@ func (c *oldCluster) members() (members []*pb.Member) {
 }
 
 func (c *oldCluster) startAll() (failure error) {
-	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets}
-	for i := range c.Doors {
+	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets, Program: c.program}
+	options := storage.Options{FanIn: 3}
+	if c.bucket != nil {
+		options.Bucket = archive.Folder{FS: c.bucket, Dir: c.Cluster}
+	}
+	for i, mem := range c.disks {
+		var s server.Running
+		var err error
 		node.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", i+1)
-		s, err := server.Start(server.Config{Node: node, ID: uint64(i + 1), FS: c.disks[i], Witness: c.witnesses[i],
-			Storage: storage.Options{FanIn: 3, Bucket: archive.Folder{FS: c.bucket, Dir: c.Cluster}}})
+		if j := i - len(c.Doors); j < 0 {
+			s, err = server.Start(server.Config{Node: node, ID: uint64(i + 1), FS: mem, Witness: c.witnesses[i], Storage: options})
+		} else {
+			s, err = server.StartStorage(server.StorageConfig{Node: node, ID: uint64(local.FirstStorageID + j), PeerAddr: c.StoragePeers[j], FS: mem, Storage: options})
+		}
 		if failure = errors.Join(failure, err); err == nil {
 			c.servers = append(c.servers, s)
 		}
@@ -148,6 +167,28 @@ func (c *oldCluster) stopAll() {
 	}
 	stopping.Wait()
 	c.servers = nil
+}
+
+// halt ends the nodes with no further change to their disks.
+func (c *oldCluster) halt() {
+	for _, mem := range c.disks {
+		mem.StopAfter(0)
+	}
+	c.stopAll()
+}
+
+// revive makes the disks work again, as after a power cut or else a kill.
+func (c *oldCluster) revive(powerCut bool) {
+	for _, mem := range c.disks {
+		if powerCut {
+			mem.Crash()
+		} else {
+			mem.Restart()
+		}
+	}
+	for i := 0; i < len(c.witnesses) && powerCut; i++ {
+		c.witnesses[i] = c.newDisk()
+	}
 }
 
 func (c *oldCluster) door(i int, key string) *driftproof.Client {
@@ -295,21 +336,11 @@ func TestACrashAtAnyStepOfTheUpgradeLosesNothing(t *testing.T) {
 			c.until("two disks have stopped", func() bool {
 				return len(slices.DeleteFunc(slices.Clone(c.disks), (*disk.Mem).Stopped)) <= 1
 			})
-			for _, mem := range c.disks {
-				mem.StopAfter(0)
-			}
-			c.stopAll()
+			c.halt()
 			if step == steps-1 && !slices.ContainsFunc(c.disks, hasLastOldRun) {
 				t.Errorf("the upgrade takes more than %d steps", steps)
 			}
-			for i, mem := range c.disks {
-				if step%3 == 0 {
-					mem.Restart()
-				} else {
-					mem.Crash()
-					c.witnesses[i] = c.newDisk()
-				}
-			}
+			c.revive(step%3 != 0)
 			c.check(c.startAll())
 			c.wantWhole()
 		})
