@@ -86,6 +86,7 @@ whose design has been replaced since, in that change or another.
 | [monitoring](monitoring.md) | Metrics and alerts | |
 | [deployment-files](deployment-files.md) | The files for systemd, Docker and Kubernetes, read against those tools | |
 | [fresh-reports](fresh-reports.md) | Making "healthy", "ready" and "can be stopped" true | |
+| [rolling-upgrades](rolling-upgrades.md) | A version committed in the log, so that nodes upgrade one at a time and can go back | |
 | **Overload** | | |
 | [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing | |
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |
