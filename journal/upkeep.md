@@ -82,6 +82,7 @@ From 90 s on, a node had 251 to 268 runs in 32 to 34 MiB. The erasure took 7 s, 
 - **We made a loss of our own.** An erasure ends by removing the files in `runs` that are not current. With merging beside it, that met a merged run that had its name and was not yet current,
   and the merge then removed its parts. The whole-node simulation found it in 3 of 51 runs, before it was merged. The removal now takes the catalog's lock.
 - **The new status failed a simulated run, and was right.** With 40 tiny windows a second, 2,000 runs waited. Each merge asked every peer about every waiting group. One listing now serves for half a second.
+  Another run then fell behind with 55 windows a second, by copying one merged run at a time. Groups of up to 1 MiB now go four at once.
 
 ## What is left
 

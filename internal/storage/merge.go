@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A merge writes every event again on every node, and filters make unmerged runs cheap to pass over. So runs are
@@ -22,6 +27,8 @@ const (
 	smallGroup = 64 << 20
 	// Runs are hollow if their indexes have this much for each event. A larger group is opened to see that only if it has few events.
 	hollowIndexBytes, fewEvents = 32, 1 << 18
+	// A tiny group takes its time in round trips and syncs, so several are merged at once.
+	tinyGroup, tinyAtOnce = 1 << 20, 4
 	// maxUnmerged runs of one level may wait. Those of all levels can stay open together.
 	maxUnmerged = 240
 	_           = uint(catalog.MaxOpen - topLevel*maxUnmerged)
@@ -57,6 +64,14 @@ type peerList struct {
 func (r round) mergeAll(level uint8) (failure error) {
 	if r.Last == 0 {
 		r.First = nil
+	} else {
+		var asking sync.Mutex // a remote caller's table serves one goroutine at a time
+		first := r.First
+		r.First = func(id wire.ShardID) wire.Seq {
+			asking.Lock()
+			defer asking.Unlock()
+			return first(id)
+		}
 	}
 	m := merger{round: r, level: level, began: r.cfg.Clock.Now()}
 	for merged := true; merged && m.hasTime(); {
@@ -71,7 +86,11 @@ func (m *merger) hasTime() bool {
 }
 
 // pass goes through the groups once, and reports whether it merged any.
-func (m *merger) pass() (merged bool, failure error) {
+func (m *merger) pass() (bool, error) {
+	var merged atomic.Bool
+	var tasks errgroup.Group
+	tasks.SetLimit(tinyAtOnce)
+	var failure error
 	runs, unmerged := m.settled(), 0
 	for _, in := range runs {
 		if in.Level == m.level && !in.Archived {
@@ -89,12 +108,23 @@ func (m *merger) pass() (merged bool, failure error) {
 			continue
 		}
 		whole := joined(group, m.level+1)
-		if waiting[whole] = cmp.Or(before[whole], m.cfg.Clock.Now()); m.hasTime() {
-			done, err := m.merge(group, whole, m.cfg.Clock.Now().Sub(waiting[whole]))
-			merged, failure = merged || done, cmp.Or(failure, err)
+		if waiting[whole] = cmp.Or(before[whole], m.cfg.Clock.Now()); !m.hasTime() {
+			continue
+		}
+		t := m.take(group, whole, m.cfg.Clock.Now().Sub(waiting[whole]))
+		merge := func() error {
+			done, err := m.merge(t)
+			merged.CompareAndSwap(false, done)
+			return err
+		}
+		if t != nil && t.bytes <= tinyGroup {
+			tasks.Go(merge)
+		} else if t != nil {
+			failure = cmp.Or(failure, merge())
 		}
 	}
-	return merged, failure
+	failure = cmp.Or(tasks.Wait(), failure)
+	return merged.Load(), failure
 }
 
 // peerLists says what the peers have and are merging. One answer serves for many small merges.
@@ -165,18 +195,41 @@ func joined(parts catalog.Runs, level uint8) run.Extent {
 	return run.Extent{After: first.After, Through: last.Through, Level: level, AfterDigest: first.AfterDigest, Digest: last.Digest}
 }
 
-func (m *merger) merge(group catalog.Runs, whole run.Extent, waited time.Duration) (done bool, _ error) {
-	c := m.claim(group)
-	if c == nil {
-		return false, nil
+// mergeTask is a claimed group, and the ways to get its merged run.
+type mergeTask struct {
+	*claim
+	group catalog.Runs
+	whole run.Extent
+	// offers are peers' runs that cover the group. ownTurn says that the node merges it itself if it can copy none.
+	offers  []mergeOffer
+	ownTurn bool
+}
+
+type mergeOffer struct {
+	catalog.Run
+	from *pb.Member
+}
+
+// take claims a group, and returns nil if there is nothing to do for it yet.
+func (m *merger) take(group catalog.Runs, whole run.Extent, waited time.Duration) *mergeTask {
+	t := &mergeTask{claim: m.claim(group), group: group, whole: whole}
+	if t.claim == nil {
+		return nil
 	}
-	defer m.release(c)
 	// With too little room the runs just stay as they are.
-	if !m.catalog.Has(group[0]) || !m.hasRoomBeside(c, c.bytes+mergeReserve) {
-		return false, nil
+	if m.catalog.Has(group[0]) && m.hasRoomBeside(t.claim, t.bytes+mergeReserve) {
+		m.findWays(t, waited)
 	}
+	if len(t.offers) == 0 && !t.ownTurn {
+		m.release(t.claim)
+		return nil
+	}
+	return t
+}
+
+func (m *merger) findWays(t *mergeTask, waited time.Duration) {
 	var up []plan.Peer
-	taken := false
+	whole, taken := t.whole, false
 	for _, peer := range m.peerLists(whole.After) {
 		up, taken = append(up, peer.Peer), taken || peer.Able && slices.Contains(peer.merging, whole.Through)
 		theirs, _ := peer.Runs.Next(whole.After)
@@ -185,25 +238,33 @@ func (m *merger) merge(group catalog.Runs, whole run.Extent, waited time.Duratio
 		}
 		// An archived one comes through the ledger. Of a wider one, this node's runs must show that it is of this history.
 		parts := m.set.settled().Overlap(theirs.After, theirs.Through)
-		if len(parts) == 0 || joined(parts, theirs.Level) != theirs.Extent || theirs.Archived || !m.widen(c, parts) {
+		if len(parts) == 0 || joined(parts, theirs.Level) != theirs.Extent || theirs.Archived || !t.Covers(theirs.Extent) && !m.widen(t.claim, parts) {
 			taken = true
-			continue
-		}
-		j := job{set: m.set, ctx: m.ctx, from: peer.member, progressed: func() {}}
-		if j.fetch(theirs, func(d *catalog.Draft) error { return d.Verify(m.ctx) }) == nil {
-			return true, nil
+		} else {
+			t.offers = append(t.offers, mergeOffer{theirs, peer.member})
 		}
 	}
 	state := m.layout.Load().state
 	members, joining := nodesOf(state)
 	before := plan.Before(m.cfg.ID, plan.Turns(members, joining, m.spared(state), hash(whole.Through)), up)
-	if taken || waited < time.Duration(before)*mergeStepIn {
+	t.ownTurn = !taken && waited >= time.Duration(before)*mergeStepIn
+}
+
+func (m *merger) merge(t *mergeTask) (done bool, _ error) {
+	defer m.release(t.claim)
+	for _, o := range t.offers {
+		j := job{set: m.set, ctx: m.ctx, from: o.from, progressed: func() {}}
+		if j.fetch(o.Run, func(d *catalog.Draft) error { return d.Verify(m.ctx) }) == nil {
+			return true, nil
+		}
+	}
+	if !t.ownTurn {
 		return false, nil
 	}
 	m.mu.Lock()
-	c.Extent, c.merging = whole, true
+	t.Extent, t.merging = t.whole, true
 	m.mu.Unlock()
-	_, err := m.rewrite(m.ctx, group, whole.Level, m.First)
+	_, err := m.rewrite(m.ctx, t.group, t.whole.Level, m.First)
 	return err == nil, err
 }
 
