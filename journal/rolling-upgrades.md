@@ -40,8 +40,8 @@ It also restores a raise that was lost with the end of the log.
   It upgrades each node by the manual's commands, kills that node and the leader, takes nodes of each kind back, refills a server from the other release, and raises the version. No lease was lost.
 - In the whole-node simulation, 3 runs in 10 move nodes between two releases during the faults, and ask for the raise at any time. The first 141 such runs passed.
   Of 22 whose stories we read, 13 raised the version, and in 4 an outdated node stopped.
-- The changelog's steps were followed on a secure cluster of 3835a9c with a storage set, a gateway and a group. It was killed under load with 526,500 events confirmed.
-  Its six writers kept their leases, all 886,500 events were read once and in order, and a feed resumed from its old position.
+- The changelog's steps were followed on a secure cluster of 3835a9c with a storage set, a gateway and a group. It was killed under load with 530,174 events confirmed.
+  Its six writers and its consumer, all on the released client, kept their leases. Reads, the group, and a feed from its old position each gave all 898,500 events once and in order.
 
 ## What remains
 

@@ -3,7 +3,7 @@ package version
 import "fmt"
 
 // A cluster has one version, which is committed in its log. It decides the formats that the nodes speak and write,
-// and the rules by which the log is applied. CONTRIBUTING.md says how to add one.
+// and the rules by which the log is applied. docs/architecture.md says how to add one.
 const (
 	// First is the version that a cluster of an earlier release takes by itself. Every later one is the operator's choice.
 	First = 3
