@@ -36,6 +36,7 @@ Worse, a page ended after 4 MiB of *bundles*, whoever had unpacked them and whoe
 | The client asks for the next page before it handles this one, if the last took under 50 ms | The handler and the unpacking overlap with the rest | Always asking early hides a slow handler from the service, which then makes pages [too large to finish](page-sizes.md). Below one tick the service cannot tell the difference. A slower body drops the early page |
 | A share asks for its next page while it saves | One commit less in series | Handling that page before the save is confirmed could repeat two pages after a crash, not one |
 | A cached bundle is sorted by share once, and unpacking counts as work only for the reader that does it | A share costs what it holds | |
+| Sixteen or more shares that keep up all ask the same node | In a profile, unpacking and sorting with 64 shares took 3.3 s against 0.8 s with one, since each of three nodes did all of it | Doing so for few shares would put a busy group on one node's link |
 | A waiting share falls 1 ms behind for each other share, up to 250 ms | A group asks for about 1,000 pages a second, and 4,000 with 1,024 shares | The client cannot do this, since a consumer does not know the number of shares, and released clients would not |
 | A cursor jumps to the next range of the prefix, or the share's next run of ids | One index page for each run, in place of all of them | |
 | For a feed that is behind, the server turns the prefix into exact ranges of ids | The same for streams that are in no pool, whose names the state cannot rule out | Doing so for every feed would make each of thousands of live ones scan all names |

@@ -12,12 +12,16 @@ import (
 // count the events, since it does not know which streams have the prefix.
 const bytesPerEvent, leastBytes = 1 << 10, 8 << 10
 
+// With manyShares, a feed that keeps up reads from one node of a set. Fewer shares gain more from three nodes' links.
+const manyShares = 16
+
 // take adds one set's next events to the page, or none if it fails.
 func (f *feedPage) take(ctx context.Context, src source, query storage.PageQuery) error {
 	if f.at.At.After == f.at.To.Index {
 		return nil
 	}
 	query.From, query.Goal, query.Bytes = f.at.At.message(), f.at.To.Index, f.room(f.page.size(), f.events)
+	src.together = query.Share.Of >= manyShares && !f.behind()
 	ahead, err := f.awaitAhead(ctx, src, query)
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ type feedPage struct {
 // fill codes the page's events, and returns its other fields.
 func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (*pb.FeedResponse, error) {
 	f.page, f.kept, query.Ranges = p, 0, f.ranges
-	if len(f.ranges) > 0 && f.nowMs-f.at.oldestMilli() > narrowAfterMilli {
+	if len(f.ranges) > 0 && f.behind() {
 		query.Ranges = f.narrow(f.prefix, f.ranges)
 	}
 	if query.Share, query.Full = f.at.Share, f.full; f.packed {
@@ -146,6 +146,9 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 	}
 	return err
 }
+
+// behind reports whether the feed is too far back to share its bundles with those that keep up.
+func (f *feedPage) behind() bool { return f.nowMs-f.at.oldestMilli() > time.Second.Milliseconds() }
 
 func (f *feedPage) caughtUp() bool { return f.at.To.Index == 0 && f.at.At.After >= f.index }
 

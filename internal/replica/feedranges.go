@@ -12,8 +12,7 @@ import (
 // The state can rule out whole pools for a prefix, but not single streams, and a node does not know names. So for a
 // feed that is behind, the server goes through the names once, and tells the node which ids are worth reading.
 const (
-	// narrowAfterMilli behind, a feed starts on the names. Each turn takes namesPerTurn, with the lock held for namesAtOnce.
-	narrowAfterMilli          = 1000
+	// Each turn of such a feed takes namesPerTurn, with the lock held for namesAtOnce.
 	namesPerTurn, namesAtOnce = 1 << 18, 1 << 10
 	// Ranges that lie closer than leastGap are joined, and so are all after mostRanges.
 	leastGap, mostRanges = 16, 1024

@@ -138,10 +138,12 @@ type source struct {
 	set   wire.SetID
 	state *pb.SetState
 	at    storage.At
+	// together says that many readers want the same bundles, which each node that is asked would unpack anew.
+	together bool
 }
 
 func sourceOf(m *state.Machine, set wire.SetID) source {
-	return source{set, m.SetState(set), storage.At(m.Latest(set))}
+	return source{set: set, state: m.SetState(set), at: storage.At(m.Latest(set))}
 }
 
 func allSources(m *state.Machine) (all []source) {
@@ -220,7 +222,7 @@ func (r *Replica) ask(ctx context.Context, s source, local bool, question func(s
 	// A node that refused may well answer the next try. A crowd that waited for a silent one instead would take
 	// all of turns.MaxAside, and leave no reader able to ask the others.
 	answersLast := func(n *storageNode) bool { return (!refused || n.questions.Load() == 0) && answersAs(n, n.Host) }
-	_ = slices.ContainsFunc(r.othersInTurn(s.state), answersFirst) || slices.ContainsFunc(shunned, answers) || slices.ContainsFunc(silent, answersLast)
+	_ = slices.ContainsFunc(r.othersInTurn(s), answersFirst) || slices.ContainsFunc(shunned, answers) || slices.ContainsFunc(silent, answersLast)
 	return err
 }
 
@@ -241,8 +243,13 @@ func (r *Replica) probe(n *storageNode) {
 
 // othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on, and slow ones last. A node that
 // has stopped answering would otherwise soon hold every reader, until their patience ends.
-func (r *Replica) othersInTurn(set *pb.SetState) (others []*storageNode) {
-	members, turn := sets.Nodes(set), r.nodes.turn.Add(1)
+// Readers that belong together all ask the first node, while it has fewer than fewQuestions.
+func (r *Replica) othersInTurn(s source) (others []*storageNode) {
+	const fewQuestions = 24
+	members, turn, least := sets.Nodes(s.state), r.nodes.turn.Add(1), int32(0)
+	if s.together {
+		turn, least = 0, fewQuestions
+	}
 	for i := range uint64(len(members)) {
 		if m := members[(turn+i)%uint64(len(members))]; m.GetId() != r.cfg.ID {
 			n := r.storageNode(m)
@@ -250,6 +257,6 @@ func (r *Replica) othersInTurn(set *pb.SetState) (others []*storageNode) {
 			others = append(others, n)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b *storageNode) int { return cmp.Compare(a.burden(), b.burden()) })
+	slices.SortStableFunc(others, func(a, b *storageNode) int { return cmp.Compare(max(a.burden(), least), max(b.burden(), least)) })
 	return others
 }
