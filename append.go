@@ -33,7 +33,7 @@ func (l *Lease) Append(cursor []byte, events ...[]byte) (Seq, error) {
 // later one is.
 //
 // Send waits only while the lease is suspended, or about 4 MiB of the client's appends to the
-// shard's storage set are unanswered. Any error, from ctx too, is an *AppendError and means that nothing was sent.
+// shard's storage set are unanswered, or less under overload. Any error, from ctx too, is an *AppendError and means that nothing was sent.
 func (l *Lease) Send(ctx context.Context, cursor []byte, events ...[]byte) error {
 	return l.send(ctx, &batch{cursor: cursor, events: events}, nil)
 }

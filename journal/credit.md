@@ -24,5 +24,22 @@ These were reasoned, not compared. We had rejected a window for each set because
 The budget was first 16 MiB for each door and set. In `doors-short` with TLS, where answers took 0.4 s even before the fault, a crowd needs about 13 MB of that, and the longest wait was 16 s.
 We inferred that the hot shard had too little credit, and doubled the budget to the level at which refusals begin.
 
-Credit does not bound the door's memory by itself. A client learns of it only with an answer, and may always send one batch. In `surge` lanes still reached 40 to 77 MB, and 1 to 3% of appends were refused.
-So the refusals stay, as they must for other clients. Released clients ignore the new frame.
+With that and the change below, the longest wait was 4.9 s, and the scenario passed.
+
+### Credit must reach the caller
+
+4,000 workers on 4 cores of a busy machine, with TLS. The load steps up from 20,000 events/s. The rates are averages over 20 s, of one run each.
+
+| Offered | Credit only with answers, and only for sending | Cut at once, and for taking appends too (187d20a) |
+| --- | --- | --- |
+| 200,000 | 179,000, on a VM | 179,000, which is all |
+| 400,000 | 84,000 | 320,000 |
+| 1,000,000 | not run | 99,000 |
+
+A client learned of lower credit only with an answer, which by then was 8 s behind, so lanes filled to 128 MiB and a fifth of the answers were refusals. Meanwhile it had bound 3.5 MiB of backlog to batches of one event,
+which can never be merged. The door now cuts credit as appends arrive, and the client takes no more than twice its credit, so the caller makes larger batches. The two were not measured apart.
+
+## Left
+
+**The confirmed rate still falls at the highest offer.** We did not trace that run. A client with nothing unanswered may always send one batch, and 4,000 batches of up to 128 KiB are more than a lane holds, so we suspect refusals.
+A credit of nothing, with a grant when it is the client's turn, would be the next step. The refusals stay in any case, for other clients. Released Go clients ignore the new frame.

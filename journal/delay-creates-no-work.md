@@ -52,9 +52,46 @@ from a server, which tried both paused gateways in quick turn and shut the gate 
 Patience costs most where calm waits are long: on separate machines calm waits reach 0.9 s, which would explain the 4 s that it took to leave a gateway that was cut off. A swamped door's kernel still acknowledges packets
 and a lost machine's does not, so the client asks TCP. `TCP_USER_TIMEOUT` would be simpler, but it also ends a connection whose door has only stopped reading.
 
+## At full size
+
+One run each, with TLS, on 32 cores or 16 of them. No run broke a promise or lost a healthy lease, and only one had an election without a fault.
+
+| Scenario | Cores | Commit | Result |
+| --- | --- | --- | --- |
+| `doors-short` | 32 | 187d20a | Passed. One second at 92,000 events/s and one at 304,000 |
+| `doors-short` | 16 | 6667254 | 466,000 of 500,000 a second, and four seconds under 350,000 after the fault |
+| `surge` | 32 | 187d20a | 468,000 a second on average, and no second under 300,000 with a backlog. Recovery takes 40 s, against 20 |
+| `surge` | 32 | 6667254 | 100,000 to 200,000 a second for 45 s, and one election. It was a fresh VM's first run, whose processors waited 113 s for their host, probably for memory |
+| `surge` | 16 | 6667254 | 447,000 a second. Recovery takes 40 s |
+| `thousand-nodes` | 32 | 187d20a | Six seconds under 170,000 of 200,000 after the gateway dies. **The longest takeover is 19.8 s, against 13.** At a fifth of the size on 6 cores it was 11.9 s, and we did not find the cause |
+| `zone-returns` | 32 | 6667254 | Keeps up, with takeover in 11.7 s and six suspensions under 50 ms. A healthy shard waits 1.4 s, and the feed lags by 59 s |
+| `paused-holders`, `rolling-deploy` | 32 | 187d20a | Passed, with takeovers of 11.3 and 0.5 s |
+
+40,000 processes on [separate machines](fleet-on-separate-machines.md), at 485,000 events/s, in two runs:
+
+| Fault | Result |
+| --- | --- |
+| 12 of 16 gateways lost for 35 s, and then all for 5 s | No lease lost, 3.8 dials for each worker, and calm waits 17 s after the gateways return |
+| Six gateways and a server cut off | No lease lost. The longest wait is 4.2 and 4.8 s, against an aim of 2, leaving out the hot shard |
+| The load stops | Within 2 s the servers are down to the 0.3 to 1 core that renewals cost, apart from one busier second |
+
+Both runs also had handovers of a leader that was only busier than its peers.
+In the second run one client took 15 s to find a door. We suspect a lost SYN, which made connecting look slow and so shut the gate for long. That now counts for 2 s at most, which we did not run again.
+With `fleet work -send`, a shard's waits are recorded only once it has caught up, so they overstate the hot shard's.
+
+Reader abuses on three servers of 2 cores, without TLS, cost no lease and at most 524 MiB. But they raised the appends' p99 more than the 2 times that we aim for:
+
+| Load | Calm p99, ms | Under it |
+| --- | --- | --- |
+| 1,000 feeds that match nothing | 4.9 | 22 |
+| 100 feeds that catch up | 9.4 | 42 |
+| 2,000 stuck gRPC readers | 4.6 | 15 |
+| 10,000 watchers | 4.8 | 7.4 |
+| A flood of tiny events | 1.5 | 25, and 144 at first |
+
 ## Left
 
-Most handshakes in a storm are still wasted: 35,000 were begun for some 9,000 clients that needed one. A door serves them oldest first, by which time their clients are trying a second door.
-
-With 14,000 workers in 50 processes on 4 slow cores, offered 3 to 15 times what those can carry, leases were still lost: 309, 2,213 and 13,426, against 76,011 and 91,871 at 3835a9c. The leader's apply was prompt in the
-run that we traced. The workers' own processes had 1,000 to 2,000 runnable goroutines each, and renewed late. The confirmed rate no longer fell with the offer: 52,000 to 78,000 events/s at 400,000, and 64,000 at a million.
+- **Released clients still collapse** in the small case, against the new nodes too: 1,019 and 4,256 events/s, with no lease lost. Their own handshakes fill their cores. The nodes held no election.
+- Most handshakes in a storm are still wasted: 35,000 were begun for some 9,000 clients that needed one. A door serves them oldest first, by which time their clients are trying a second door.
+- With 14,000 workers on 4 slow cores, offered 400,000 or a million events/s, 309 to 23,156 leases were lost until [credit reached the caller](credit.md#credit-must-reach-the-caller). 3835a9c lost 76,011 at 200,000, and 91,871 at a million.
+  The workers' own processes had 1,000 to 2,000 runnable goroutines each. One run since, on another machine, lost none.

@@ -136,6 +136,22 @@ func TestAWaitThroughAnElectionDoesNotDelayTheNextFailover(t *testing.T) {
 	h.want("silent", h.core.Door() == DoorSilent)
 }
 
+func TestAClientWhoseDoorsAllAnswerNothingLeavesEachLater(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	var last time.Duration
+	for door := range 3 {
+		came := h.boot
+		for h.passAnswering(100*time.Millisecond, true) != DoorCutOff {
+			h.want("it leaves in the end", h.boot.Sub(came) < 30*time.Second, door)
+		}
+		stayed := h.boot.Sub(came)
+		h.want("it stays longer", stayed > last+2*time.Second, door, stayed, last)
+		last = stayed
+		h.core.Connected()
+	}
+}
+
 func TestAPatientClientStillLeavesAMachineThatAcknowledgesNothing(t *testing.T) {
 	const delay = 700 * time.Millisecond
 	for _, unreachable := range []bool{false, true} {
