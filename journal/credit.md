@@ -41,5 +41,8 @@ which can never be merged. The door now cuts credit as appends arrive, and the c
 
 ## Left
 
-**The confirmed rate still falls at the highest offer.** We did not trace that run. A client with nothing unanswered may always send one batch, and 4,000 batches of up to 128 KiB are more than a lane holds, so we suspect refusals.
-A credit of nothing, with a grant when it is the client's turn, would be the next step. The refusals stay in any case, for other clients. Released Go clients ignore the new frame.
+**The confirmed rate still falls at the highest offer.** In a second run, lanes reached 128 MiB and doors refused more appends than clients were then sending, so those had been sent earlier. Each client
+begins a surge with the calm credit of 4 MiB, and a door that is behind with its reading cuts it too late. Once that had drained, after some 18 s, the refusals ended. The next step is to tie calm credit to
+the number of connections and to each one's use, and to measure what that costs a burst.
+
+The refusals stay in any case, for other clients. Released Go clients ignore the new frame.
