@@ -49,6 +49,17 @@ The sets must not meet on any data. These are the places where they did:
 `TestBatchesLeaveWhatEntriesAppliedInTurnDo` compares every outcome, and the snapshot after every 50 entries, with a serial apply of the same random log. It has all the cases of the table,
 moves slots, ends sessions, and keeps snapshots open throughout. It passes under the race detector, and catches the planted bugs `later-saved-record-counts` and `batch-passes-other-entries`.
 
+## The result
+
+Million appends a second, in one run each, one after the other. The serial program gave 6.2 to 10.1 without snapshots in other runs, and the parallel one only 10 with four sets while the machine was overloaded.
+
+| | One set | Four sets | Eight sets | Four, with 1,000 streams followed | Four, with a snapshot always open |
+| --- | --- | --- | --- | --- | --- |
+| Serial, as at f194b88 | 7.1 | 7.1 | 7.5 | 6.8 | 3.3 |
+| With all of this page, as at 7586384 | 8.9 | 19.0 | 22.2 | 18.2 | 10.4 |
+
+So the goroutines give 2.1 times with four sets, and the serial changes about 1.25. This is the leader's own path. It does not show that a cluster sustains 10 million events a second.
+
 ## Serial gains
 
 | Change | Its own gain |
