@@ -67,6 +67,8 @@ The model of unsure servers had assumed that a leader syncs at once. With `LATE_
 | The leader's disk, with the handover | 260 | 335 | 325 | 20 | 26 |
 | The leader's disk, also answering ahead | 22 | 20 | 20 | 24 | 19 |
 
+A later run of the whole scenario had a lasting p99 of 1.1 times the calm one. It missed the bound of 300 ms on the longest wait, with 329, in the 2 s before clients had left the slow gateway.
+
 ## Separate machines
 
 Five servers of 8 cores, six gateways and 4,800 workers on 48 connections, with TLS, at 500,000 events/s. One run for each row, in which every event was read back and no promise was broken.
@@ -80,6 +82,9 @@ The traffic went through tunnels. A calm second had a p50 of about 13 ms and a p
 | A gateway, 25 ms each way | up to 120 | 20 to 44, and once 152 | None |
 | Every server has two cores | 39 to 65 | 28 to 90 | None |
 
+Ten calm minutes at that load, with every server's feed read and trimmed, had no handover and no election. Each follower found the leader late in 24 to 73 of 1,500 periods, and nobody became slow.
+The followers counted as busy in 3% to 59% of the periods, so that rule is close to holding back a handover at full load.
+
 | Longest wait, ms | Runs | Aim |
 | --- | --- | --- |
 | The leader killed | 158, 179, 130 | 300 |
@@ -88,6 +93,9 @@ The traffic went through tunnels. A calm second had a p50 of about 13 ms and a p
 In the last of those, the server that was elected sat on a VM that could not carry a leader's traffic, as another run also showed. It was found slow after 2.3 s,
 and then waited out a rest of 4 s. An elected leader now rests for 2 s, and the other two figures are from after that VM was replaced. Nothing can know such a machine before it has led.
 These runs had 48 connections, so they do not replace [the figures for 40,000](fleet-on-separate-machines.md).
+
+**A run with three servers and a connection for each worker was overloaded from the start,** probably in the tunnels of its four worker VMs: the p50 was 100 ms and the p99 about 900.
+It broke no promise and had no needless handover. But a leader delayed by 10 ms each way stayed, and one with a single core went only after about 4 s. We did not find out which rule held them.
 
 **The stall of 3 s when a server came back did not recur.** With three servers, a follower that had been down for 20 s caught up in about 20 s. The seconds' p50 was then 12 to 56 ms and their
 p99 29 to 206, against 12 to 39 and 31 to 176 while it was down. The longest wait was 218 ms. Nothing paces a catch-up, so on a link with no room to spare it would slow the commits.
