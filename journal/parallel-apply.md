@@ -10,7 +10,7 @@ and the answers. It has 2 million shards with a skew of 0.9, 40,000 sessions, on
 go test ./internal/replica -run '^$' -bench Leader -benchtime 1x
 ```
 
-Unless a table says otherwise, its figures are from 9 cores of a shared AMD EPYC VM that was busy with other work. CPU times varied by about 10% there, and rates by far more.
+Apart from [the result](#the-result), the figures are from 9 cores of a shared AMD EPYC VM that was busy with other work. CPU times varied by about 10% there, and rates by far more.
 
 ## The roofline
 
@@ -51,14 +51,17 @@ moves slots, ends sessions, and keeps snapshots open throughout. It passes under
 
 ## The result
 
-Million appends a second, in one run each, one after the other. The serial program gave 6.2 to 10.1 without snapshots in other runs, and the parallel one only 10 with four sets while the machine was overloaded.
+Million appends a second on an AMD EPYC VM of 32 cores that ran nothing else. Each is the median of three runs, taken in turn.
 
 | | One set | Four sets | Eight sets | Four, with 1,000 streams followed | Four, with a snapshot always open |
 | --- | --- | --- | --- | --- | --- |
-| Serial, as at f194b88 | 7.1 | 7.1 | 7.5 | 6.8 | 3.3 |
-| With all of this page, as at 7586384 | 8.9 | 19.0 | 22.2 | 18.2 | 10.4 |
+| Serial, f194b88 | 5.9 | 5.4 (4.9 to 5.9) | 5.7 | 4.8 | 2.9 |
+| With all of this page, ea8af2c | 8.5 | 12.7 (11.6 to 14.5) | 14.9 | 11.9 | 6.8 |
 
-So the goroutines give 2.1 times with four sets, and the serial changes about 1.25. This is the leader's own path. It does not show that a cluster sustains 10 million events a second.
+Four sets gained 2.3 times. One set gained 1.45 times, from the serial changes and the end of stripping secrets, so the goroutines give only about 1.5 by themselves, and not the roofline's 2.9.
+On 9 cores of the shared VM, one run each gave 8.9 with one set, 19.0 with four and 22.2 with eight, against 7.1 to 7.5 before. We did not find out why the quiet VM gained less. Its cores may be slower to wake, or share less cache.
+
+This is the leader's own path. It does not show that a cluster sustains 10 million events a second.
 
 ## Serial gains
 
