@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/testing/lab/record"
 )
 
 func (o operator) trim() {
@@ -38,14 +39,26 @@ func (o operator) trimBelow(shard string, before seq) {
 // rulePrefixes are all that retention rules are set for.
 var rulePrefixes = []string{"named/", pool + "/", blockPool + "/"}
 
-// retain sets a rule and removes it. It may delete only what is past its limit, and afterward nothing more.
-func (o operator) retain() {
-	shard, l := pick(o.dice, allShards...), o.w.ledger
-	none, shards := driftproof.Retention{Name: shard}, []string{shard}
-	if o.chance(0.7) {
-		none = driftproof.Retention{Name: pick(o.dice, rulePrefixes...), IsPrefix: true}
-		shards = slices.DeleteFunc(slices.Clone(allShards), func(name string) bool { return !strings.HasPrefix(name, none.Name) })
+// keepRules has one operator set rules for single streams and prefixes, or else one for each prefix.
+func (w *world) keepRules() {
+	if !w.setup.Moves {
+		w.operate("keeper of rules", func(o operator) {
+			o.retain(pick(o.dice, driftproof.Retention{Name: pick(o.dice, allShards...)}, driftproof.Retention{Name: pick(o.dice, rulePrefixes...), IsPrefix: true}),
+				o.upTo(50*time.Millisecond, 3*time.Second, 15*time.Second))
+		})
+		return
 	}
+	for _, prefix := range rulePrefixes {
+		w.operate("keeper of the rule for "+prefix, func(o operator) {
+			o.retain(driftproof.Retention{Name: prefix, IsPrefix: true}, o.upTo(30*time.Second))
+		})
+	}
+}
+
+// retain sets a rule for a while. It may delete only what is past its limit, and afterward nothing more.
+func (o operator) retain(none driftproof.Retention, lasts time.Duration) {
+	l := o.w.ledger
+	shards := slices.DeleteFunc(slices.Clone(allShards), func(name string) bool { return !strings.HasPrefix(name, none.Name) })
 	rule := none
 	if o.chance(0.4) {
 		rule.MaxAge = pick(o.dice, time.Second, 3*time.Second, 5*time.Second)
@@ -59,7 +72,7 @@ func (o operator) retain() {
 		})
 	}
 	o.try(fmt.Sprintf("put %+v", rule), func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, rule) })
-	end := o.w.now() + o.upTo(50*time.Millisecond, 3*time.Second, 15*time.Second)
+	end := o.w.now() + lasts
 	for o.p.rest(o.w.stormy, min(end-o.w.now(), 250*time.Millisecond)) && o.w.now() < end {
 		o.w.list(o.w.stormy, o.p.host.name, o.c, none.Name)
 	}
@@ -71,8 +84,8 @@ func (o operator) retain() {
 		})
 	}
 	rules, err := o.c.Admin().Retention(context.Background())
-	if o.w.must(err, "listing the rules"); len(rules) > 0 {
-		o.w.failf("the rules are %+v, after the last one was removed", rules)
+	if o.w.must(err, "listing the rules"); slices.ContainsFunc(rules, func(r driftproof.Retention) bool { return r.Name == none.Name || !o.w.setup.Moves }) {
+		o.w.failf("the rules are %+v, after that for %s was removed", rules, none.Name)
 	}
 }
 
@@ -84,6 +97,17 @@ func (l *ledger) checkAge(who, shard string, s *stream, first seq) {
 	if age := l.w.now() - s.offers[first-2].at; age < s.maxAge*10/11 {
 		l.w.failf("%s found number %d of %s deleted, which is at most %v old, under a limit of %v", who, first-1, shard, age, s.maxAge)
 	}
+}
+
+// appendSeldom gives a stream long silences, in which no new event makes up for one that was deleted too early.
+func (o operator) appendSeldom() {
+	l, err := o.c.Acquire(o.w.stormy, pick(o.dice, probeShard, busyShard))
+	if !o.w.expect(o.w.stormy, err, "acquiring a quiet shard", driftproof.ErrSessionEnded) {
+		return
+	}
+	o.w.ledger.granted(l, record.At(epoch))()
+	_ = o.w.appendSome(o.dice, l)       // the ledger has the answers
+	_ = l.Release(context.Background()) // it may have been revoked
 }
 
 // An offer sums up the events that were sent with one number: when the first was sent, and the size of the largest.

@@ -268,6 +268,9 @@ func (s storm) reset(h *host, share float64) {
 func (s storm) misdirect() {
 	meant, reached := s.victim().host, pick(s.dice, s.victim(), s.victim(), s.stranger.nodes[0]).host
 	way := detour{from: pick(s.dice, nil, s.anyNode().host), to: meant}
+	if reached == s.stranger.nodes[0].host && len(s.cluster.servers()) == 1 && meant == s.cluster.servers()[0].host {
+		way.from = s.anyNode().host // a client that met only the stranger for 5 s would rightly take its cluster for replaced
+	}
 	s.net.detours[way] = reached
 	s.reset(meant, 1)
 	s.lasting(func() { delete(s.net.detours, way) }, "the address of %v leads %v to %v", meant, way.from, reached)

@@ -1,11 +1,15 @@
 package nodesim
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"path"
 	"strings"
+	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/wal"
 )
@@ -16,19 +20,35 @@ type oldLogs struct {
 	was   map[string]bounds
 }
 
-// copyLogs copies nothing while a disk is harmed.
-func (w *world) copyLogs() {
-	old := &oldLogs{map[*node]*disk.Mem{}, w.ledger.bounds()}
-	w.locked(func() {
-		for _, n := range w.cluster.servers() {
-			old.disks[n] = n.data.Clone()
-			old.disks[n].Crash()
+// copyLogs tries until it has copies whose entries were all committed in the end. An entry that was replaced may name a bundle
+// that has rightly been dropped since, and to bring that back is to lose events.
+func (w *world) copyLogs(c *driftproof.Client) {
+	ctx := context.Background()
+	// committedIn commits an entry, and returns the term afterward. It returns 0 if there is no leader, or if that is not the given term.
+	committedIn := func(term uint64) uint64 {
+		w.must(c.Admin().ResumePool(ctx, pool), "committing an entry")
+		if status, _ := w.cluster.askStatus(ctx, c); status.Totals == driftproof.TotalsCurrent && cmp.Or(term, status.Term) == status.Term {
+			return status.Term
 		}
-		if len(w.cluster.harmed) == 0 {
-			w.notef("the servers' logs are copied")
+		return 0
+	}
+	for w.oldLogs == nil {
+		term, old := committedIn(0), &oldLogs{map[*node]*disk.Mem{}, w.ledger.bounds()}
+		w.locked(func() {
+			for _, n := range w.cluster.servers() {
+				old.disks[n] = n.data.Clone()
+				old.disks[n].Crash()
+			}
+			if w.notef("the servers' logs are copied"); len(w.cluster.harmed) > 0 {
+				term = 0
+			}
+		})
+		if term != 0 && committedIn(term) != 0 {
 			w.oldLogs = old
+		} else {
+			w.sleep(500 * time.Millisecond)
 		}
-	})
+	}
 }
 
 // loseLogs puts every server's log back, and leaves the events on the disks. That is beyond the fault model, and

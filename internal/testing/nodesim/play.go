@@ -48,7 +48,7 @@ func (w *world) play() {
 	go storm{w, newDice(w.seed, "storm")}.rage()
 	early := d.upTo(s.Length)
 	if w.sleep(early); s.LosesLog {
-		w.copyLogs()
+		w.spawn("the logs to be copied", func() { w.copyLogs(c) })
 	}
 	w.sleep(s.Length - early)
 
@@ -72,6 +72,7 @@ func (w *world) play() {
 		k.stopped = w.await(k.name + " to stop")
 	}
 	endLoad()
+	w.spawn("the cluster to be healthy after the load", w.awaitHealth)
 	w.settle()
 
 	if s.Restarts {
@@ -141,11 +142,12 @@ func (w *world) startOperators() {
 	}
 	if s.Deletes {
 		w.operate("trimmer", operator.trim, operator.trim, operator.trim, operator.trimMost)
-		w.operate("keeper of rules", operator.retain)
+		w.keepRules()
 		w.operate("eraser", operator.erase)
 	}
 	if s.Moves {
 		w.operate("mover of slots", operator.moveSlots)
+		w.operate("occasional writer", operator.appendSeldom)
 	}
 	if s.Adopts {
 		w.spawn("the pool of blocks to grow", w.growBlocks)
