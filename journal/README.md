@@ -121,8 +121,9 @@ whose design has been replaced since, in that change or another.
 | [figures-of-version-1](figures-of-version-1.md) | The first release's figures, and its comparison with etcd and NATS | Measured before storage sets |
 | [figures-after-storage-sets](figures-after-storage-sets.md) | Old against new, and the scenarios that fail on one machine | |
 | **Checking** | | |
-| [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | |
+| [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
+| [wider-search](wider-search.md) | Why the search missed a loss, what finds it now, and the end of the second simulation | |
 | [unsure-model](unsure-model.md) | Model checking the rule for unsure servers, and lease timing | |
 | [storage-model](storage-model.md) | Model checking storage sets | |
 | [driftlab](driftlab.md) | Scenarios on one machine and on many | |

@@ -8,7 +8,7 @@ scripts/plant-bugs.sh                  # all; fails if a named check passes
 scripts/plant-bugs.sh no-fence-check   # one
 ```
 
-CI only sees that the patches still apply and compile. A dash means that the check was not tried, or does not run that code. The bugs that need whole nodes are in [their own table](whole-node-simulation.md#planted-bugs).
+CI only sees that the patches still apply and compile. A dash means that the check was not tried, or does not run that code. The simulation in this table has since been [replaced](wider-search.md#the-simulation-of-the-pure-cores-is-gone). The bugs that need whole nodes are in [their own table](whole-node-simulation.md#planted-bugs).
 
 | Bug | Unit or property test | Simulation | `driftlab`, with a scenario of `scenarios/ci` |
 | --- | --- | --- | --- |

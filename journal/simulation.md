@@ -1,5 +1,7 @@
 # Deterministic simulation
 
+This simulation was [deleted](wider-search.md#the-simulation-of-the-pure-cores-is-gone) in d838bb1.
+
 ## Problem
 
 The bugs that break the promises need three or four faults in the right order within milliseconds. Real

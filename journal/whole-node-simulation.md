@@ -25,7 +25,7 @@ count before it enters the other: 6 of 117 seeds, all of them writing certificat
 every goroutine's state, and 498 seeds of 498 passed.
 
 The product's own randomness is not passed in. The order of goroutines, maps and `select` is free anyway, so it would not make a seed replay.
-The price is that a failure may not come back, so each prints its whole story. `internal/testing/sim` stays, since it replays exactly.
+The price is that a failure may not come back, so each prints its whole story. `internal/testing/sim` stayed for that reason, until [the search was widened](wider-search.md).
 
 ## What is checked
 

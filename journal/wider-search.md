@@ -1,0 +1,110 @@
+# Searching where two features meet
+
+## Problem
+
+Release 3835a9c had been through 35,448 runs of [the whole-node simulation](whole-node-simulation.md), and still lost confirmed events. The search had found one of the fourteen faults
+in the table below, the slow door, in one run. The question was why, and the answer was seldom that the search had been too short.
+
+| Why it missed a fault | What it has now |
+| --- | --- |
+| Every fault ended within 5 s, and progress was demanded only afterward. So a cluster that waited for a fault to end looked like one that worked around it | A **hardship** is one fault that stays until the cluster has shown that it works: a hung disk, a dead node, a slow node, a slow door, a full set, or a worker with no TCP while the doors restart |
+| A clock's backward step was undone, with a comment that timers would wait otherwise. That comment described the bug | The step stays |
+| While a retention rule was set, any deletion passed | The ledger works out what would not fit under a size limit, and how old an event can be at most |
+| A loss showed only if every copy went | A run may leave a sound disk only once another file there covers it |
+| Reads of a disk took no time, so no merge fell inside a sweep, a replay or a backup | In half of the runs they take up to 1 or 10 ms. Backups are taken slowly, or from a server that is paused |
+| Runs were merged by twos to fours, so few were rewritten as they were sealed | A quarter of the runs merge by 16, an operator trims most streams at once, and all nodes restart at the end |
+| The operator trusted `verify`, and never the status | One operator empties each disk of a set as soon as the status is healthy. No status is healthy while a member has been down since before the question |
+| Nobody adopted streams, grew a pool, lost an object, or used a restored cluster for long | They do. Every run ends with a backup, and every backup is checked for holes |
+
+## What it finds
+
+Each figure is the lowest seed that failed in one search from seed 1, so it is also how many seeds that search needed. No story was written for any of these.
+The first column of figures is from release 3835a9c itself. There, the faults that had been found were left out of the next search, since they ended runs early.
+The second is from the fixed product with one patch of `scripts/bugs`. Seeds change their meaning as the setup grows, so the two columns do not match.
+
+| Fault | 3835a9c | Patch | Seed | Seen as |
+| --- | --- | --- | --- | --- |
+| A restart deletes sealed runs | 127 | `sealed-run-deleted` | 16 | A run left a sound disk |
+| An adopted pool grows | 2 | `added-block-ends-token` | not in 30 | No backup could be taken. A second fix makes this patch harmless by itself |
+| Size retention counts bytes twice | not in 300 | `sweep-counts-twice` | 288 | An event that fitted was deleted |
+| An age limit trims a moved stream early | not in 300 | `sweep-trims-unseen` | 30 | An event of 4.3 s was deleted under a limit of 5 s |
+| A backup has a hole | not in 300 | `export-drops-trim` | 494 | The backup lacked 8 events |
+| Restored runs overlap | not in 300 | `restored-runs-overlap` | 1 | The restored cluster could not merge |
+| A hung disk stops a set | 45 | `stuck-callee-pulses` | 103 | No backup could be taken |
+| A slow door starves | 210 | `slow-door-starves` | 3 | Its appends never ended |
+| A backward step freezes sleeps | not tried | `step-back-freezes-sleeps` | 316 | No leader was elected |
+| A stale "healthy" | 22 | `stale-healthy` | 8 | A node was down. On the release, seed 63 went on to lose a confirmed bundle |
+| A lost object | 39 | `lost-object-unsurveyed` | 20 | Never healthy after `accept-loss` |
+| A set counts as removed too early | not tried | `removal-ends-on-majority` | 27 | A server had none of its runs |
+| Passes die with the doors | 29 | `passes-forgotten` | 85 | The lease was lost |
+| A full set stops a group | 31 | `share-saves-in-its-set` | 31 | The group stood still |
+
+It cannot reach what only the command line prints, S3's listing of uploads, or an archive that is not mounted.
+
+Two first attempts found nothing in 330 seeds. A slow door beside the ordinary load got through sooner or later, in a pause of the other writers, so a steady writer now runs beside it.
+And a disk that hung a few changes after its next run was nearly always hung before it had offered that run. It now hangs at a chosen kind of access to a chosen folder, which can be the peer's first read.
+
+The two faults of retention took three attempts. Exact limits alone found neither in 1,000 and 1,500 seeds. Nor did streams that move from set to set all the time, in 1,500 and 2,500.
+Counting showed that 28 of 93 sweeps did begin again, so the fault was there and unseen: on a busy stream, new events made up for the ones deleted early within a moment.
+With two quiet streams, and a rule on every prefix for most of the run, both fell at once.
+
+## New bugs
+
+| Bug | Seen as | Fix |
+| --- | --- | --- |
+| With every entry compacted, the log dropped its old segment although the first write to the new one had failed. That was the only record of the term and the vote. 3835a9c has this too | A lone server, with a full disk during an erasure, had "lost writes" after a restart and stayed down. This may be the release's "the cluster stayed down", whose stories were not kept | b4f1afe keeps the segment with the last write |
+| A survey for `accept-loss` that took over 4 s outlasted the client's patience with its door. The answer went to the old connection, the copy was refused as late, and the client began again. 3835a9c has this too | `FindLoss` never returned | 557a3b0: the leader gives every copy the first one's answer. A longer patience for this call would have hidden a dead door for as long |
+| A server that started on a full disk never saved its secret for passes | A worker with no TCP lost its lease at the next restart | 3096c1d tries again |
+| A share's page size was rounded down, so a consumer that needed more than a sixth of the lease for any page stayed at one event | A group that had been moved to the start never caught up | 2eeea9e, see [page-sizes](page-sizes.md) |
+| Only the leading node put a lost object back, and it might already have dropped its copy | The others could never archive again | dcd6bb9 |
+| Tiny runs were merged or copied one group at a time | Under a flood, a node stayed "behind with merging" | 4812056 takes four at once |
+
+## Checks that were wrong
+
+Each of these demanded something in a case that the manual excludes, or while a fault still had effect.
+
+| Check | What it overlooked | Now |
+| --- | --- | --- |
+| With no fault, no node "is copying" | A cut of 21 ms holds a packet for up to 2.2 s, as TCP would, so a node rightly lacked a bundle | It waits for held packets first (bef3261). It does not wait for connections that a power cut has left silent |
+| An erasure leaves no trimmed event | An HTTP append that was 8 s late arrived after the erasure. The manual excepts an event that a client sends again | The same wait (7df2cfa). That seed had failed 2 runs of 29, and then passed 80 |
+| A worker that stops hands its shards on | The operator had turned its door off 0.7 s before, after the faults had ended. A worker that reaches nobody for a lease gives up, as documented. This may be the release's three such failures | Every worker must first append after the last command (84f58ff) |
+| After every log goes back, the cluster serves what the old logs have | The copies could hold a deposed leader's entries, which the true history had replaced, and whose bundles had rightly been dropped. That is a loss, and the nodes said so. This may be the release's four such failures | A copy counts only if its term went on to commit another entry, and is otherwise taken again. That seed had failed 13 runs of 58, and then passed 24 |
+| The cluster is healthy under load | Windows of 4 KiB are cut up to 60 times a second, which disks with syncs of 20 ms cannot merge, and merging [slows no appends](braking-for-a-set.md). 6 of 3,000 seeds said so | With those windows or a flood, that one reason is allowed while the load lasts. Every run must now be wholly healthy after the load |
+| A client outlives a wrong address | Two such faults in a row led the only server's address to a stranger for over 5 s, after which a client gives up, as documented | Only nodes are led to the stranger from a lone server's address |
+| The cluster is healthy | A status that had been asked for earlier could answer | It must have been asked for since, which is stricter |
+| A run ends within 5 minutes of real time | A busy machine | Virtual time must move within 2 minutes, and the run end within 30 |
+
+Reads that take time were too much in three places: under the flood of 64 MiB, in reading a whole history back, and for a verification that had only 3 s.
+Each was still moving when it failed. The first two now have disks that read at once, and the third has 75 s once the faults have ended.
+
+## The simulation of the pure cores is gone
+
+| Option | For | Against |
+| --- | --- | --- |
+| Keep it | A seed replayed exactly, and cost 70 ms | 3,300 lines of stand-ins for the door, the replica and the storage node, which every change to those had to follow. It could not have found any fault above |
+| **Delete it** (d838bb1) | One simulation of the system | A failure must be found again by repeats. In the cases above that took 1 to 21 runs, and the story alone was enough for the rest |
+
+Its ten stories are now in `nodesim/story_test.go`, on whole nodes, and in the tests of `consensus`. That package keeps its own small world, which replays exactly and holds some 80 scripted cases.
+These planted bugs were the old simulation's:
+
+| Caught by | Bugs |
+| --- | --- |
+| The search, at this seed | `cursor-apart` 1, `cursor-left-behind` 1, `retry-stored-twice` 1, `no-sync` 4, `no-fence-check` 8, `census-of-most` 11, `any-window` 18 |
+| A story, with no search tried | `old-receipt`, `no-drift-margin`, `count-from-reply`, `read-without-majority` |
+| A story, and not by 100 to 150 seeds | `confirm-before-sync`, `old-disk-votes`, `unsure-votes` |
+| Only a unit test, and not by 150 seeds | `change-not-joint` |
+
+The last two rows are the price: the old search found `old-disk-votes`, `unsure-votes` and `change-not-joint` within its 400 seeds.
+One ported story found a fault at once: a leader's power cut counted as a needless election, and slowed the next failover (e6d1268).
+
+## Cost
+
+`perf` works where Go's profiler does not, since it needs no goroutine. The profile is flat, and the scheduler takes 6% of it. Three things stood out: `fmt.Sscanf` on the names of runs
+(5 to 10%, in the product), a regular expression in the search for erased events (6%), and collecting garbage (5 to 13%). The first two are gone, and the heap may now grow by 64 MiB between collections.
+One seed in forty is a flood, which costs as much as 10 to 100 others, most of it in the planner's passes over thousands of tiny runs.
+
+The 120 fixed seeds and the stories cover these shares of the statements. The seeds take 80 to 110 s on six cores of a busy machine.
+
+| door | replica | consensus | storage | plan | window | run | bundlelog | catalog | archive | sets | transport | wal | state | holder | client | backup | server | web |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 86 | 93 | 91 | 91 | 99 | 90 | 89 | 93 | 87 | 42 | 96 | 92 | 87 | 87 | 94 | 80 | 52 | 73 | 39 |
