@@ -33,9 +33,10 @@ type renewalEntry struct {
 }
 
 type place struct {
-	request  []byte // coded, with its tag and length
-	number   uint64
-	response *pb.Response
+	request wire.CodedRenewal
+	// connected says that one of its requests came on a connection. The state must learn that, even if a datagram was later.
+	connected bool
+	response  *pb.Response
 }
 
 func (l *renewalLane) add(data []byte) {
@@ -53,18 +54,19 @@ func (l *renewalLane) add(data []byte) {
 
 func (l *renewalLane) placeFor(r wire.CodedRenewal) (_ *place, isNew bool) {
 	if r.Number == 0 { // an open, a close, or a renewal that apply refuses
-		return &place{request: r.Coded}, true
+		return &place{request: r}, true
 	}
 	if p := l.latest[r.Renewer]; p != nil {
-		if r.Number > p.number {
-			p.request, p.number = r.Coded, r.Number
+		if r.Number > p.request.Number {
+			p.request = r
 		}
+		p.connected = p.connected || !r.ByDatagram
 		return p, false
 	}
 	if l.latest == nil {
 		l.latest = map[wire.Renewer]*place{}
 	}
-	p := &place{request: r.Coded, number: r.Number}
+	p := &place{request: r, connected: !r.ByDatagram}
 	l.latest[r.Renewer] = p
 	return p, true
 }
@@ -83,7 +85,11 @@ func (l *renewalLane) take(out [][]byte) [][]byte {
 		if e.asked != nil {
 			data = slices.Clone(data[:wire.EntryHeader])
 			for _, p := range e.logged {
-				data = append(data, p.request...)
+				if p.connected && p.request.ByDatagram {
+					data = p.request.AppendConnected(data)
+				} else {
+					data = append(data, p.request.Coded...)
+				}
 			}
 		}
 		out, l.proposedBytes = append(out, data), l.proposedBytes+len(data)
@@ -110,7 +116,7 @@ func (l *renewalLane) applied(data []byte, responses []*pb.Response) ([]*pb.Resp
 		return nil, false
 	}
 	for i, p := range e.logged {
-		p.request, p.response = nil, responses[i]
+		p.request.Coded, p.response = nil, responses[i]
 	}
 	responses = make([]*pb.Response, len(e.asked))
 	for i, p := range e.asked {

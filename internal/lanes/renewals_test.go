@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -87,5 +89,30 @@ func TestRenewalsFromBeforeALossOfLeadershipAreNotAnswered(t *testing.T) {
 	l.Next(0, false)
 	if _, ok := l.Answer(wire.KindRenewals, first, nil); ok {
 		t.Fatal("it was answered as if it were the new term's")
+	}
+}
+
+// Or else a backlog would make the state take connected workers for ones that only datagrams reach, and deal them nothing.
+func TestMergedRenewalsCountAsDatagramsOnlyIfAllWere(t *testing.T) {
+	datagram := func(number uint64) *pb.Request {
+		r := renewal(1, 1, number)
+		r.ByDatagram = true
+		return r
+	}
+	for name, c := range map[string]struct{ first, second, logged *pb.Request }{
+		"the copy comes first":  {datagram(5), renewal(1, 1, 5), renewal(1, 1, 5)},
+		"a later copy":          {renewal(1, 1, 5), datagram(6), renewal(1, 1, 6)},
+		"the connection lags":   {datagram(6), renewal(1, 1, 5), renewal(1, 1, 6)},
+		"a later renewal":       {datagram(5), renewal(1, 1, 6), renewal(1, 1, 6)},
+		"nothing but datagrams": {datagram(5), datagram(6), datagram(6)},
+	} {
+		l, first := heldUpLanes()
+		l.Add(wire.KindRenewals, wire.CommandsEntry(wire.KindRenewals, 1, c.first, c.second))
+		l.Answer(wire.KindRenewals, first, nil)
+		var logged pb.Commands
+		err := wire.ParseMessage(l.Next(0, false)[0][wire.EntryHeader:], &logged)
+		if err != nil || !proto.Equal(&logged, &pb.Commands{Requests: []*pb.Request{c.logged}}) {
+			t.Errorf("%s: the log gets %v: %v", name, &logged, err)
+		}
 	}
 }

@@ -14,7 +14,8 @@ type Renewer struct{ Key, Secret, Opened, Have uint64 }
 // CodedRenewal is one request of a KindRenewals entry. Its Number is 0 if it opens or closes a session.
 type CodedRenewal struct {
 	Renewer
-	Number uint64
+	Number     uint64
+	ByDatagram bool
 	// Coded is a pb.Commands with only this request. Several, one after another, are one with them all.
 	Coded []byte
 }
@@ -39,6 +40,7 @@ func fieldOf(m proto.Message, name protoreflect.Name) field {
 
 var (
 	keyField, renewField     = fieldOf(&pb.Request{}, "key_id"), fieldOf(&pb.Request{}, "renew")
+	datagramField            = fieldOf(&pb.Request{}, "by_datagram")
 	sessionField             = fieldOf(&pb.RenewRequest{}, "session")
 	numberField, haveField   = fieldOf(&pb.RenewRequest{}, "number"), fieldOf(&pb.RenewRequest{}, "have")
 	secretField, openedField = fieldOf(&pb.Session{}, "secret"), fieldOf(&pb.Session{}, "opened")
@@ -57,9 +59,17 @@ func ScanRenewals(body []byte) (requests []CodedRenewal) {
 		renew := renewField.messageIn(request)
 		session := sessionField.messageIn(renew)
 		who := Renewer{keyField.numberIn(request), secretField.numberIn(session), openedField.numberIn(session), haveField.numberIn(renew)}
-		requests, body = append(requests, CodedRenewal{who, numberField.numberIn(renew), body[:size]}), body[size:]
+		requests, body = append(requests, CodedRenewal{who, numberField.numberIn(renew), datagramField.numberIn(request) != 0, body[:size]}), body[size:]
 	}
 	return requests
+}
+
+// AppendConnected appends the request as if it had come on a connection. Of a field that is coded twice, the last value counts.
+func (r CodedRenewal) AppendConnected(b []byte) []byte {
+	_, _, tag := protowire.ConsumeTag(r.Coded)
+	request, _ := protowire.ConsumeBytes(r.Coded[tag:])
+	b = protowire.AppendVarint(append(b, r.Coded[:tag]...), uint64(len(request)+protowire.SizeTag(datagramField.number)+1))
+	return append(protowire.AppendTag(append(b, request...), datagramField.number, datagramField.kind), 0)
 }
 
 // valueIn returns the field's coded value, or nil.

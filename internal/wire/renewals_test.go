@@ -11,7 +11,7 @@ import (
 // FuzzScanRenewals compares the scan with decoding, for whatever a door could make of a client's bytes.
 func FuzzScanRenewals(f *testing.F) {
 	f.Add(AppendMessage(nil, &pb.Commands{Requests: []*pb.Request{
-		{KeyId: 3, Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: &pb.Session{Secret: 1 << 63, Opened: 5}, Number: 7, Heard: 6, Have: 9}}},
+		{KeyId: 3, ByDatagram: true, Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: &pb.Session{Secret: 1 << 63, Opened: 5}, Number: 7, Heard: 6, Have: 9}}},
 		{Body: &pb.Request_CloseSession{CloseSession: &pb.CloseSessionRequest{Session: &pb.Session{Secret: 1}}}},
 		{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{}}},
 	}}))
@@ -32,7 +32,8 @@ func FuzzScanRenewals(f *testing.F) {
 		for i, request := range sent.Requests {
 			r, alone := request.GetRenew(), new(pb.Commands)
 			want := Renewer{request.GetKeyId(), r.GetSession().GetSecret(), r.GetSession().GetOpened(), r.GetHave()}
-			if got := scanned[i]; got.Renewer != want || got.Number != r.GetNumber() || ParseMessage(got.Coded, alone) != nil || !proto.Equal(alone.Requests[0], request) {
+			if got := scanned[i]; got.Renewer != want || got.Number != r.GetNumber() || got.ByDatagram != request.GetByDatagram() ||
+				ParseMessage(got.Coded, alone) != nil || !proto.Equal(alone.Requests[0], request) {
 				t.Fatalf("request %d is %v, and was scanned as %+v", i, request, got)
 			}
 		}
