@@ -143,6 +143,9 @@ func TestADeposedLeaderServesNothingOld(t *testing.T) {
 		pinned, h := w.cluster.connect(context.Background(), w.observer,
 			driftproof.Config{Addrs: []string{old.addr(doorPort)}, NoDiscovery: true, LocalReads: true}), w.nextHolder(time.Minute, 1)
 		w.store(d, h.Lease)
+		const lease = 2 * time.Second
+		var stranded *driftproof.Lease
+		w.within("a grant", func() { stranded = w.acquire(pinned, busyShard, lease) })
 
 		// The leader sleeps, with its clock stopped, while the others elect a new one and store more.
 		var heals []func()
@@ -157,6 +160,8 @@ func TestADeposedLeaderServesNothingOld(t *testing.T) {
 			w.describe(ctx, "a client of the deposed leader", pinned, probeShard)
 			cancel()
 		}
+		w.sleep(lease)
+		w.assert(!stranded.Held(), "promise 5: the deposed leader confirms renewals")
 		w.locked(func() { old.process.setClock(0, 1) })
 		all(heals...)()
 		w.within("the true end", func() { w.describe(context.Background(), "a client of the deposed leader", pinned, probeShard) })
@@ -169,23 +174,28 @@ func TestElectionsDoNotKeepADeadWorkerAlive(t *testing.T) {
 	tell(t, func(w *world, d dice) {
 		deposed := 0
 		go func() {
-			for ; ; deposed++ {
+			for {
 				w.sleep(5 * time.Second)
 				w.locked(func() {
 					if id := w.cluster.status.Leader; id != 0 {
 						w.reboot(w.cluster.servers()[id-1], d.chance(0.5))
+						deposed++
 					}
 				})
 			}
 		}()
 		w.locked(w.keepServersExact)
+		_, c := w.newClient("bystander")
+		var live *driftproof.Lease
+		w.within("a grant", func() { live = w.acquire(c, busyShard, lease) })
 		for h := w.nextHolder(lease, 1); w.now() < time.Minute; { // each dies just after its first renewal, the worst moment
 			w.locked(func() { h.p.kill(true) })
 			died := w.now()
 			h = w.nextHolder(lease, 1)
 			w.assert(w.now()-died <= onTime, "the takeover took %v", w.now()-died)
 		}
-		w.assert(deposed >= 11, "only %d leaders were killed", deposed)
+		w.assert(deposed >= 12, "only %d leaders were killed", deposed)
+		w.assert(live.Held(), "a live worker has lost its lease")
 	})
 }
 
