@@ -88,3 +88,8 @@ From 90 s on, a node had 251 to 268 runs in 32 to 34 MiB. The erasure took 7 s, 
 
 - A stream that is at its size limit has all its kept entries read at each sweep in which it has grown. With millions of such streams and a week of history, a sweep still takes minutes.
 - Archived runs are merged only once, so a week leaves 16,000 of them. That shape was not measured.
+
+## Found later
+
+The audit's upgrade from 59b2783 left a cluster degraded for good, with "a page's spans are malformed". A cursor that jumped over pages still compared the next span with the last one that it had read.
+Within one stream that looked like a gap, which a run of version 1 may not have. No fixture of that version had a stream long enough to span pages. A jump now forgets the last span.

@@ -17,8 +17,10 @@ func (c *FileCursor) SkipTo(shard wire.ShardID) {
 	}
 }
 
-// jump leaves the current page for a later one.
-func (c *FileCursor) jump(page int) { c.nextPage, c.page.Rest, c.group.left = page, nil, 0 }
+// jump leaves the current page for a later one, whose first span does not follow the current one.
+func (c *FileCursor) jump(page int) {
+	c.nextPage, c.page.Rest, c.group.left, c.span = page, nil, 0, Span{}
+}
 
 // pageOfBlock returns the page that lists the block at an offset.
 func (r *Reader) pageOfBlock(offset int64) int {

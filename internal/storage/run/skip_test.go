@@ -107,3 +107,32 @@ func TestARewriteCopiesNoDamagedBlock(t *testing.T) {
 		t.Error("it wrote a run")
 	}
 }
+
+// A run of version 1 may have no gap within a stream, and a jump over its pages must not look like one.
+func TestAJumpWithinOneStreamIsNoGap(t *testing.T) {
+	var list []piece
+	for seq := range wire.Seq(200_000) { // every other event is trimmed, so that few bytes fill many pages
+		p := piece{Span: Span{Shard: 1, First: seq + 1, End: seq + 2, LastIndex: 11, Trimmed: seq%2 == 0}}
+		if !p.Trimmed {
+			p.Bytes, p.events = 1, []Event{{Seq: p.First, Index: 11, Data: []byte{byte(seq)}}}
+		}
+		list = append(list, p)
+	}
+	file, info := write(t, list, nil)
+	r, err := Open(info, bytes.NewReader(file))
+	if err != nil || info.chained() || r.spans.len() < 16 {
+		t.Fatalf("the run %v has too few pages, or a later version: %v", info, err)
+	}
+	if sampled, err := r.Sample(4); err != nil || len(sampled) != 4 {
+		t.Errorf("the sample is %v: %v", sampled, err)
+	}
+	if spans := spansOf(t, r.SeekStreams(nil, []wire.ShardID{2})); len(spans) > 0 {
+		t.Errorf("a stream that is not there has %v", spans)
+	}
+	c := r.Seek(nil, 0, 0)
+	c.Next()
+	c.SkipTo(2)
+	if spans := spansOf(t, c); len(spans) > 0 {
+		t.Errorf("%v follow the only stream", spans)
+	}
+}
