@@ -193,7 +193,8 @@ func (m *Machine) cutIdle() {
 	since := func(ms int64) time.Duration { return m.clock.now - time.Duration(ms)*time.Millisecond }
 	for _, l := range m.ledgers {
 		weight := l.open().Weight
-		due := weight > 0 && since(l.OpenedMs) >= windowAge || (weight >= someWeight || l.StoredBefore) && since(l.ActiveMs) >= windowPause
+		holdsLog := m.version >= 3 && l == m.ledgers[0] && l.Drained && l.open().Stored // while the other sets make it grow fast
+		due := weight > 0 && since(l.OpenedMs) >= windowAge || (weight >= someWeight || l.StoredBefore || holdsLog) && since(l.ActiveMs) >= windowPause
 		if due && l.hasRoom() {
 			m.verdict(l).Cut = true
 		}

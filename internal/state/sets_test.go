@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -302,5 +303,23 @@ func TestASlowDoorsBundleCountsOnceTheSetHasSeenOneComeLate(t *testing.T) {
 	f.m.clock.now, f.twin = f.m.clock.now+slackLasts, nil
 	if got := f.m.nextSlack(l, f.m.index); got != 0 {
 		t.Errorf("with no slow door left, the next window gets a slack of %d", got)
+	}
+}
+
+// Every server would otherwise keep all that the other sets log in the next ten minutes.
+func TestTheLastEventsOfADrainedSetZeroDoNotHoldTheLog(t *testing.T) {
+	f := startSets(t)
+	f.apply(bundleEntry(f.nextAppend(0)))
+	logged := f.index
+	f.must(&pb.SetRequest{Action: pb.SetRequest_ACTION_ADD, Set: 1, Members: nodes(11, 12, 13)})
+	f.must(&pb.SetRequest{Action: pb.SetRequest_ACTION_DRAIN})
+	if f.m.LogNeededAfter() != logged-1 {
+		t.Fatalf("the event in entry %d holds the log after entry %d", logged, f.m.LogNeededAfter())
+	}
+	for began := f.m.ServiceTime(); f.m.ServiceTime() < began+windowPause+time.Second; {
+		f.apply(wire.TickEntry(wire.TickCap))
+	}
+	if f.report(nodes(1, 2, 3), nodes(1, 2, 3)); f.m.LogNeededAfter() < logged {
+		t.Errorf("the log is still held after entry %d", f.m.LogNeededAfter())
 	}
 }
