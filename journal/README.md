@@ -124,6 +124,7 @@ whose design has been replaced since, in that change or another.
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
 | [wider-search](wider-search.md) | Why the search missed a loss, what finds it now, and the end of the second simulation | |
+| [second-reading](second-reading.md) | An independent reading of the changes since 3835a9c, and of every fault test that they changed | |
 | [unsure-model](unsure-model.md) | Model checking the rule for unsure servers, and lease timing | |
 | [storage-model](storage-model.md) | Model checking storage sets | |
 | [driftlab](driftlab.md) | Scenarios on one machine and on many | |
