@@ -57,6 +57,7 @@ With two quiet streams, and a rule on every prefix for most of the run, both fel
 | A server that started on a full disk never saved its secret for passes | A worker with no TCP lost its lease at the next restart | 3096c1d tries again |
 | A share's page size was rounded down, so a consumer that needed more than a sixth of the lease for any page stayed at one event | A group that had been moved to the start never caught up | 2eeea9e, see [page-sizes](page-sizes.md) |
 | Only the leading node put a lost object back, and it might already have dropped its copy | The others could never archive again | dcd6bb9 |
+| A call that was hung up on was repeated for as long as there was an idle connection, and the leader's polls kept bringing those. A node whose disk hangs hangs up after 2 s | A backup that had turned to that node never left it, in 3 of 42 runs of that seed, and in none of 60 after the fix | The second try dials, and there is no third |
 | Tiny runs were merged or copied one group at a time | Under a flood, a node stayed "behind with merging" | 4812056 takes four at once |
 
 ## Checks that were wrong

@@ -231,8 +231,8 @@ func (c *Call) patience() time.Duration {
 // The callee may get the request twice.
 func (c *Client) Do(ctx context.Context, to *pb.Member, call Call) error {
 	key := address{to.GetId(), to.GetPeerAddr()}
-	for {
-		conn, reused := c.take(key)
+	// Only the first try takes an idle connection. Other calls keep bringing those, and the callee may hang up on each.
+	for conn, reused := c.take(key); ; reused = false {
 		if !reused {
 			dialing, cancel := clock.WithTimeout(ctx, c.Clock, call.patience())
 			raw, err := c.Net.Dial(dialing, to, c.Service)

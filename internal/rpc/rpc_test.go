@@ -2,12 +2,15 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -71,5 +74,20 @@ func TestALongIdleConnectionIsNotUsedAgain(t *testing.T) {
 		if _, reused := c.take(address{}); reused != (idle < idleFor) {
 			t.Errorf("after %v, reused is %v", idle, reused)
 		}
+	}
+}
+
+func TestACallThatIsHungUpOnTakesOnlyOneIdleConnection(t *testing.T) {
+	network := transport.New(transport.Config{Cluster: "test", Self: 1, SelfAddr: "self"})
+	defer network.Close()
+	c, to := &Client{Net: network, Clock: clock.System{}}, &pb.Member{Id: 2, PeerAddr: "no address"}
+	for range 3 {
+		near, far := net.Pipe()
+		_ = far.Close()
+		c.keep(address{to.Id, to.PeerAddr}, newConn(near))
+	}
+	err := c.Do(t.Context(), to, Call{Type: TypeUser})
+	if left := len(c.idle[address{to.Id, to.PeerAddr}]); !errors.Is(err, ErrUnreachable) || left != 2 {
+		t.Errorf("the call gave %v, and left %d of 3 idle connections", err, left)
 	}
 }
