@@ -112,5 +112,6 @@ func (c *cluster) restore(file string) (err error) {
 	start(n.workers...)
 	n.calmDown(20)
 	stop(syscall.SIGTERM, n.workers...)
+	n.findLoss()
 	return n.readBack()
 }

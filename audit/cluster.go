@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -88,6 +89,18 @@ func (c *cluster) operator() driftproof.Config {
 	must(target.configure())
 	target.config.NoDiscovery = true
 	return target.config
+}
+
+// asOperator records the failure of f under a check.
+func (c *cluster) asOperator(check string, f func(context.Context, *driftproof.Client) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
+	defer cancel()
+	client, err := dial(ctx, c.operator())
+	if err == nil {
+		defer client.Close()
+		err = f(ctx, client)
+	}
+	c.rec.probe(check, err == nil, "%v", err)
 }
 
 // finish runs a client to its end.

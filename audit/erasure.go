@@ -31,22 +31,10 @@ func randomBytes(size int) []byte {
 	return data
 }
 
-// asOperator records the failure of f under the check of erasure.
-func (c *cluster) asOperator(f func(context.Context, *driftproof.Client) error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
-	defer cancel()
-	client, err := dial(ctx, c.operator())
-	if err == nil {
-		defer client.Close()
-		err = f(ctx, client)
-	}
-	c.rec.probe("erasure", err == nil, "%v", err)
-}
-
 // plantSecret begins the stream that the next erasure is to remove, so that it has time to reach the runs.
 func (c *cluster) plantSecret() {
 	c.secret = &secret{"secret-" + c.rec.newID(), randomBytes(16)}
-	c.asOperator(func(ctx context.Context, client *driftproof.Client) error { return c.secret.write(ctx, client) })
+	c.asOperator("erasure", func(ctx context.Context, client *driftproof.Client) error { return c.secret.write(ctx, client) })
 }
 
 // write appends a small event and a large one with the needle, and then the others.
@@ -76,9 +64,9 @@ func (t *track) erase([]*process) {
 func (c *cluster) eraseSecret(during func(erase func())) {
 	const keptSeq = 5
 	s, kept := c.secret, payload("kept", 0)
-	c.asOperator(func(ctx context.Context, client *driftproof.Client) error { return s.write(ctx, client, kept) })
+	c.asOperator("erasure", func(ctx context.Context, client *driftproof.Client) error { return s.write(ctx, client, kept) })
 	c.rec.probe("erasure", len(c.filesWith(s.needle)) > 0, "the search cannot find %s even before it is trimmed", s.shard)
-	c.asOperator(func(ctx context.Context, client *driftproof.Client) error {
+	c.asOperator("erasure", func(ctx context.Context, client *driftproof.Client) error {
 		_, err := client.Admin().Trim(ctx, s.shard, keptSeq)
 		return err
 	})
@@ -90,7 +78,7 @@ func (c *cluster) eraseSecret(during func(erase func())) {
 		left := c.filesWith(s.needle)
 		c.rec.probe("erasure", err == nil && len(left) == 0, "erase gave %v, and events of %s, with the bytes %x, are in %v", err, s.shard, s.needle, left)
 	})
-	c.asOperator(func(ctx context.Context, client *driftproof.Client) error {
+	c.asOperator("erasure", func(ctx context.Context, client *driftproof.Client) error {
 		for event, err := range client.Read(ctx, s.shard, driftproof.ReadOptions{From: keptSeq}) {
 			if err != nil || bytes.Equal(event.Data, kept) {
 				return err

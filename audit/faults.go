@@ -45,12 +45,17 @@ var processFaults = []fault{
 	{"deafen", func(t *track, v []*process) { t.cut(v, t.all(), false, true) }},
 	{"reset", (*track).reset},
 	{"wild-clock", (*track).wildClock},
+	{"slow-link", (*track).slowLink},
+	{"starve", (*track).starve},
 }
 
 // copyFaults strike the servers and the nodes of a storage set alike.
 var copyFaults = append([]fault{
 	{"amnesia", (*track).amnesia},
 	{"blackout", (*track).blackout},
+	{"unequal-copies", (*track).unequalCopies},
+	{"rolling-wipe", (*track).rollingWipe},
+	{"freeze-all", (*track).freezeAll},
 	{"empty-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).emptyDisk) }},
 	{"old-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).oldDisk) }},
 	{"damaged-disk", func(t *track, v []*process) { t.swapDisks(v, (*track).damageDisk) }},
@@ -178,12 +183,44 @@ func (t *track) restart(signal syscall.Signal, victims []*process) {
 	start(victims...)
 }
 
-func (t *track) pause(victims []*process) {
-	for _, p := range victims {
-		p.signal(syscall.SIGSTOP)
-		defer p.signal(syscall.SIGCONT)
+// longFault outlasts the 3 s in which work should leave a slow node, and stays below readyLag.
+const longFault = 4 * time.Second
+
+func freeze(victims []*process) (resume func()) {
+	send := func(signal syscall.Signal) {
+		for _, p := range victims {
+			p.signal(signal)
+		}
 	}
+	send(syscall.SIGSTOP)
+	return func() { send(syscall.SIGCONT) }
+}
+
+func (t *track) pause(victims []*process) {
+	defer freeze(victims)()
 	t.linger()
+}
+
+// freezeAll pauses all servers, or all nodes of a set, three times. Clients then give up on one door after another.
+func (t *track) freezeAll([]*process) {
+	for range 3 {
+		t.pause(t.peers())
+		time.Sleep(between(t.rng, 500, 1500))
+	}
+}
+
+// starve lets the victims run for only a tenth of the time, in slices too short for them to count as silent.
+func (t *track) starve(victims []*process) {
+	for began := time.Now(); time.Since(began) < longFault; time.Sleep(10 * time.Millisecond) {
+		resume := freeze(victims)
+		time.Sleep(90 * time.Millisecond)
+		resume()
+	}
+}
+
+func (t *track) slowLink(victims []*process) {
+	defer t.net.slow(names(victims...), between(t.rng, 20, 80))()
+	time.Sleep(longFault)
 }
 
 // cut stops what the victims send to the others, or hear from them, or both.

@@ -148,6 +148,30 @@ func (t *track) blackout(victims []*process) {
 	t.spoiled.Store(true)
 }
 
+// rollingWipe empties every disk in turn, each the moment that the status says healthy, as the runbook allows.
+// If it says so too early, the last copy of something goes.
+func (t *track) rollingWipe([]*process) {
+	for _, p := range t.pick(t.peers(), len(t.peers())) {
+		p.stop(syscall.SIGKILL)
+		t.emptyDisk(p)()
+		p.start()
+		if !t.saysHealthy() {
+			break
+		}
+	}
+	t.spoiled.Store(true)
+}
+
+// saysHealthy returns as soon as `status --wait` has passed.
+func (c *cluster) saysHealthy() bool {
+	err := retry(func() error {
+		_, err := c.status("--wait", "--timeout=20s")
+		return err
+	})
+	c.rec.probe("recovery", err == nil, "%v", err)
+	return err == nil
+}
+
 // amnesia is the case that promise 7 exists for. A bare majority confirms appends and dies. The victims among
 // it come back without them, and meet the servers that never had them. If those elect a leader, the appends are lost.
 func (t *track) amnesia(victims []*process) {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/driftproof/driftproof"
 )
 
 const setSize = 3
@@ -26,6 +28,7 @@ var setFaults = append([]fault{
 	{"drain", (*track).drain},
 	{"replace-store", (*track).replaceStore},
 	{"replace-set", (*track).replaceSet},
+	{"cancel-replace", (*track).cancelReplace},
 }, copyFaults...)
 
 func (c *cluster) planStores(sets int) (err error) {
@@ -80,6 +83,13 @@ func (t *track) changeSets(args ...string) {
 	})
 	t.note("set %v took %d tries", args, tries)
 	t.rec.probe("sets", err == nil, "%v", err)
+}
+
+// addSets adds sets until there are this many.
+func (t *track) addSets(count int) {
+	for len(t.sets) < count {
+		t.addSet(t.enrollStores(setSize))
+	}
 }
 
 func (t *track) addSet(nodes []*process) {
@@ -148,13 +158,62 @@ func (t *track) replaceStore(victims []*process) {
 	t.retire(victims)
 }
 
-// replaceSet adds a set, and then drains and removes an older one.
+// cancelReplace begins to replace a node by one that is then paused, and gives the change up. Whichever of the
+// two the set does not list afterward is destroyed: the new one, unless the change had already ended.
+func (t *track) cancelReplace(victims []*process) {
+	old, fresh := victims[0], t.enrollStores(1)[0]
+	t.asOperator("sets", func(ctx context.Context, client *driftproof.Client) error {
+		return retry(func() error {
+			_, err := client.Admin().ReplaceStorageNode(ctx, uint64(old.id), driftproof.StorageNode{ID: uint64(fresh.id), PeerAddr: fresh.host + ":27450"})
+			return err
+		})
+	})
+	resume := freeze([]*process{fresh})
+	t.meanwhile(t.set.nodes, func() { t.changeSets("cancel", fmt.Sprint(t.set.number)) })
+	resume()
+	t.saysHealthy()
+	var listed []int
+	for _, node := range t.describeSet(t.set.number).Nodes {
+		listed = append(listed, int(node.ID))
+	}
+	loser := fresh
+	if slices.Contains(listed, fresh.id) {
+		t.set.nodes[slices.Index(t.set.nodes, old)], loser = fresh, old
+	}
+	t.note("the cancel left out %s", loser.name)
+	slices.Sort(listed)
+	t.rec.probe("sets", slices.Equal(listed, slices.Sorted(slices.Values(ids(t.set.nodes)))), "after a cancel, set %d has the nodes %v", t.set.number, listed)
+	t.retire([]*process{loser})
+}
+
+func (c *cluster) describeSet(number int) (found driftproof.StorageSet) {
+	c.asOperator("sets", func(ctx context.Context, client *driftproof.Client) error {
+		sets, err := client.Admin().Sets(ctx)
+		for _, set := range sets {
+			if set.ID == number {
+				found = set
+			}
+		}
+		return err
+	})
+	return found
+}
+
+// replaceSet adds a set, and then drains an older one and removes it, into the servers or the new set. Half of the
+// time a first removal is cancelled.
 func (t *track) replaceSet([]*process) {
 	old, fresh := t.set, t.enrollStores(setSize)
 	t.meanwhile(fresh, func() { t.addSet(fresh) })
-	t.meanwhile(old.nodes, func() {
+	into, cancelFirst := t.lastSet*t.rng.IntN(2), t.rng.IntN(2) == 0
+	t.meanwhile(slices.Concat(old.nodes, fresh), func() {
 		t.changeSets("drain", fmt.Sprint(old.number))
-		t.changeSets("remove", fmt.Sprint(old.number))
+		if cancelFirst {
+			t.asOperator("sets", func(ctx context.Context, client *driftproof.Client) error {
+				return retry(func() error { return client.Admin().RemoveSetInto(ctx, old.number, into) })
+			})
+			t.changeSets("cancel", fmt.Sprint(old.number))
+		}
+		t.changeSets("remove", fmt.Sprint(old.number), fmt.Sprint("--into=", into))
 	})
 	t.sets = slices.DeleteFunc(t.sets, func(set *storageSet) bool { return set == old })
 	t.retire(old.nodes)

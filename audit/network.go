@@ -24,6 +24,7 @@ type network struct {
 	mu        sync.Mutex
 	changed   *sync.Cond
 	cuts      map[route]int
+	delays    map[string]time.Duration
 	links     map[net.Conn]route
 	listeners []io.Closer
 	// tcpOnly names a process whose cuts let datagrams pass.
@@ -36,7 +37,7 @@ type route struct{ from, to string }
 const stranger = "cli"
 
 func newNetwork(callers func() map[int]string) *network {
-	n := &network{callers: callers, cuts: map[route]int{}, links: map[net.Conn]route{}}
+	n := &network{callers: callers, cuts: map[route]int{}, delays: map[string]time.Duration{}, links: map[net.Conn]route{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -87,7 +88,9 @@ func (n *network) pump(from, to net.Conn, r route) {
 		for n.cuts[r] > 0 {
 			n.changed.Wait()
 		}
+		delay := n.delays[r.from] + n.delays[r.to]
 		n.mu.Unlock()
+		time.Sleep(delay)
 		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
 			return
 		}
@@ -108,6 +111,19 @@ func (n *network) cut(from, to []string) (heal func()) {
 	}
 	change(1)
 	return func() { change(-1) }
+}
+
+// slow delays each piece of up to 64 KiB on the connections of some processes, until heal is called.
+func (n *network) slow(names []string, delay time.Duration) (heal func()) {
+	change := func(by time.Duration) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		for _, name := range names {
+			n.delays[name] += by
+		}
+	}
+	change(delay)
+	return func() { change(-delay) }
 }
 
 // reset closes every connection of a process.

@@ -25,7 +25,7 @@ func (p *probeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	for _, try := range []func(context.Context, *driftproof.Client, string) error{p.limits, p.trim, p.queue, p.keys} {
+	for _, try := range []func(context.Context, *driftproof.Client, string) error{p.limits, p.trim, p.queue, p.keys, p.prefixes} {
 		if err := try(ctx, client, "probe-"+p.rec.newID()); err != nil {
 			p.rec.probe("worker-errors", false, "%v", err)
 		}

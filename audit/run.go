@@ -27,6 +27,7 @@ type runCmd struct {
 	Flood     time.Duration `default:"8s" help:"How long the cluster is offered more than it can take, after the faults."`
 	Large     float64       `help:"The share of the Go workers' batches whose events have about 20 KB."`
 	Backups   int           `default:"2" help:"How many backups to take during the faults, and to restore afterward."`
+	Crowd     int           `help:"How many more TypeScript workers to run, which no fault strikes."`
 	Only      []string      `help:"Strike servers and sets only with the faults of these names."`
 	Dir       string        `type:"path" help:"A new folder for data, logs and records. Without it, a temporary one is used, and kept only on failure."`
 	Binary    string        `type:"path" help:"The driftproof program. The default is to build it from this checkout."`
@@ -92,13 +93,17 @@ func (r *runCmd) planClients(c *cluster) {
 	}
 	c.bystanders = []*process{
 		worker("steady", "write", "steady", "10s"), worker("revoker", "admin", "revoker", "10s"), worker("keys", "admin", "keys", "10s"),
-		worker("retention", "admin", "retention", "10s"),
+		worker("retention", "admin", "retention", "10s"), worker("seeker", "admin", "seeker", "10s"),
 		c.newProcess("reader", c.client("reader", "read", "reader", seed, "--spare", c.spare().door())...),
 	}
 	c.floodWatchers = []*process{worker("datagrams", "write", "steady", floodLease), worker("steady-go", "write", "steady", floodLease)}
 	for _, language := range r.given() {
 		c.workers = append(c.workers, worker(language, "write", language, "2s"))
 		c.floodWatchers = append(c.floodWatchers, worker("steady-"+language, "write", language, floodLease, "--steady"))
+	}
+	for i := range r.Crowd {
+		name, lease, steady := fmt.Sprint("crowd-", i), []string{"2s", "10s"}[i%2], fmt.Sprint("--steady=", i%2 == 1)
+		c.bystanders = append(c.bystanders, worker(name, "write", "typescript", lease, steady, "--rate=50"))
 	}
 	c.flooder = worker("flood", "admin", "flood", floodLease)
 	c.flooder.argv[slices.Index(c.flooder.argv, "--addr")+1] = strings.Join(c.direct, ",") // the proxies must not be what limits it
@@ -125,9 +130,7 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 		return err
 	}
 	setUp := c.track(r.Seed, "clocks")
-	for range r.Sets {
-		setUp.addSet(setUp.enrollStores(setSize))
-	}
+	setUp.addSets(r.Sets)
 	for _, p := range slices.Concat(c.nodes(), c.workers) {
 		setUp.drift(p)
 	}
@@ -153,6 +156,7 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 	}
 	err = c.awaitHealth()
 	c.awaitRepair()
+	c.findLoss()
 	return err
 }
 

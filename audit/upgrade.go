@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -22,10 +23,15 @@ func (r *runCmd) upgrade(c *cluster) error {
 	rate := fmt.Sprint("--rate=", min(r.Rate, 5000)) // its batches are small, and each is recorded
 	workers := []*process{old("old-go-1", "write", "worker", rate), old("old-go-2", "write", "worker", rate), old("old-http", "write", "worker", "--kind=http")}
 	bystanders := []*process{old("old-steady", "write", "worker", "--kind=steady", "--lease=10s"), old("old-reader", "read", "reader")}
+	// The first release has no sets, blocks or groups.
+	hasSets := command(nil, r.OldBinary, "set", "list", "--help").Run() == nil
+	if hasSets {
+		workers = append(workers, old("old-blocks", "write", "worker", "--kind=blocks", rate), old("old-consumer", "write", "worker", "--kind=consumer"))
+	}
 	c.workers, c.bystanders = append(c.workers, workers...), append(c.bystanders, bystanders...)
 	use := func(program string) {
 		c.binary = program
-		for _, p := range slices.Concat(c.machines, c.gateways) {
+		for _, p := range slices.Concat(c.machines, c.setNodes(), c.gateways) {
 			p.argv[0] = program
 		}
 	}
@@ -34,12 +40,18 @@ func (r *runCmd) upgrade(c *cluster) error {
 	if err := c.found(); err != nil {
 		return err
 	}
+	if hasSets {
+		t.addSets(r.Sets)
+		if err := finish(old("old-prepare", "admin", "prepare").argv); err != nil {
+			return err
+		}
+	}
 	start(slices.Concat(workers, bystanders)...)
 	time.Sleep(r.For / 3)
 	if err := c.takeBackup(0); err != nil {
 		return err
 	}
-	nodes := slices.Concat(c.servers, c.gateways)
+	nodes := slices.Concat(c.servers, c.setNodes(), c.gateways)
 	t.note("upgrade")
 	stop([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[t.rng.IntN(2)], nodes...)
 	use(binary)
@@ -52,6 +64,9 @@ func (r *runCmd) upgrade(c *cluster) error {
 	start(nodes...)
 	err := c.awaitHealth()
 	c.rec.probe("upgrade", err == nil, "%v", err)
+	said, _ := c.driftproof("status", "--no-discovery")
+	c.rec.probe("upgrade", strings.Contains(said, "Cluster version 3"), "the status says: %s", said)
 	c.awaitRepair()
+	c.findLoss()
 	return err
 }

@@ -27,14 +27,21 @@ func (w *workerCmd) workRetention(ctx context.Context) error {
 	defer client.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	for kind, rule := range map[kind]driftproof.Retention{kindAged: {MaxAge: keptAge}, kindCrowded: {MaxBytes: keptEvents * keptSize}} {
-		rule.Name = string(kind) + "-" + w.rec.who
+		rule.Name, rule.IsPrefix = string(kind)+"-"+w.rec.who, kind == kindAged
 		group.Go(func() error { return w.watchRule(ctx, client, kind, rule) })
 	}
 	return group.Wait()
 }
 
 func (w *workerCmd) watchRule(ctx context.Context, client *driftproof.Client, kind kind, rule driftproof.Retention) error {
-	err := client.Admin().PutRetention(ctx, rule)
+	// The neighbour's name only starts with the rule's. Its events are the oldest, and too many, but must all stay.
+	neighbour, err := client.Acquire(ctx, rule.Name+"-hr/0")
+	if err != nil {
+		return err
+	}
+	if _, err = neighbour.Append(nil, payloads("neighbour", 2*keptEvents)...); err == nil {
+		err = client.Admin().PutRetention(ctx, rule)
+	}
 	sent, first := map[driftproof.Seq]int64{}, driftproof.Seq(1)
 	for l := (*driftproof.Lease)(nil); err == nil && sleep(ctx, 20*time.Millisecond); {
 		if l == nil || l.Err() != nil {
@@ -46,6 +53,9 @@ func (w *workerCmd) watchRule(ctx context.Context, client *driftproof.Client, ki
 		if info, err := client.Describe(ctx, rule.Name); err == nil && info.First > first {
 			first = info.First
 			w.rec.add(entry{Kind: kind, Shard: rule.Name, Began: sent[first-1], Seq: uint64(first), Count: uint64(info.Next - first)})
+			if info, err := client.Describe(ctx, neighbour.Shard()); err == nil {
+				w.rec.probe("prefixes", info.First == 1, "the rule for %s trimmed %s to %d", rule.Name, info.Shard, info.First)
+			}
 		}
 	}
 	return err

@@ -1,0 +1,114 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof"
+)
+
+// The ballast is 50 MB that no codec packs, so that it fills several runs, and trimming most of it has them rewritten.
+const (
+	ballastStreams = 20
+	ballastBatches = 25
+	ballastBatch   = 100
+	ballastEvent   = 1000
+)
+
+// unequalCopies has a paused node see other trims than its peers when it rewrites its runs, and then restarts them all.
+// Each replays its log beside runs that differ from the others', and none may take that for a reason to delete.
+func (t *track) unequalCopies(victims []*process) {
+	name := "ballast-" + t.rec.newID()
+	shard := func(i int) string { return fmt.Sprintf("%s/%d", name, i) }
+	eachStream := func(from, to int, f func(context.Context, *driftproof.Client, string) error) {
+		t.asOperator("kept", func(ctx context.Context, client *driftproof.Client) error {
+			var group errgroup.Group
+			for i := from; i < to; i++ {
+				group.Go(func() error { return f(ctx, client, shard(i)) })
+			}
+			return group.Wait()
+		})
+	}
+	trim := func(ctx context.Context, client *driftproof.Client, shard string) error {
+		_, err := client.Admin().Trim(ctx, shard, ballastBatches*ballastBatch+1)
+		return err
+	}
+	const most = ballastStreams * 3 / 4
+	eachStream(0, ballastStreams, writeBallast)
+	time.Sleep(2 * time.Second)
+	resume := freeze(victims)
+	time.AfterFunc(longFault, resume)
+	eachStream(0, most, trim)
+	time.Sleep(longFault - 500*time.Millisecond)
+	eachStream(most, most+1, trim)
+	time.Sleep(longFault)
+	t.restart(syscall.SIGKILL, t.peers())
+	t.linger()
+	eachStream(most+1, ballastStreams, readBallast)
+	t.spoiled.Store(true)
+}
+
+// ballast returns what makes a stream's events, one after another.
+func ballast(shard string) (next func() []byte) {
+	var seed [32]byte
+	copy(seed[:], shard[max(len(shard)-len(seed), 0):])
+	source := mathrand.NewChaCha8(seed)
+	return func() []byte {
+		event := make([]byte, ballastEvent)
+		_, _ = source.Read(event) // it never fails
+		return event
+	}
+}
+
+func writeBallast(ctx context.Context, client *driftproof.Client, shard string) error {
+	l, err := client.Acquire(ctx, shard)
+	next := ballast(shard)
+	for i := 0; i < ballastBatches && err == nil; i++ {
+		events := make([][]byte, ballastBatch)
+		for j := range events {
+			events[j] = next()
+		}
+		_, err = l.Append(nil, events...)
+	}
+	if err != nil {
+		return err
+	}
+	return l.Release(ctx)
+}
+
+func readBallast(ctx context.Context, client *driftproof.Client, shard string) error {
+	next, count := ballast(shard), 0
+	for event, err := range client.Read(ctx, shard, driftproof.ReadOptions{From: 1}) {
+		if count++; err != nil || !bytes.Equal(event.Data, next()) {
+			return errors.Join(fmt.Errorf("event %d of %s, which was never trimmed, is wrong or gone", count, shard), err)
+		}
+	}
+	if count != ballastBatches*ballastBatch {
+		return fmt.Errorf("%s has only %d events", shard, count)
+	}
+	return nil
+}
+
+// findLoss requires the cluster itself to know of no stream that lacks an event. It covers those that the audit does not read.
+func (c *cluster) findLoss() {
+	c.asOperator("kept", func(ctx context.Context, client *driftproof.Client) error {
+		var loss driftproof.Loss
+		err := retry(func() (err error) {
+			loss, err = client.Admin().FindLoss(ctx)
+			return err
+		})
+		if loss.Streams > 0 {
+			return fmt.Errorf("%d streams lack events: %v", loss.Streams, loss.Lost[:min(len(loss.Lost), 5)])
+		}
+		return err
+	})
+}
