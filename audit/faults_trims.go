@@ -16,12 +16,14 @@ import (
 	"github.com/driftproof/driftproof"
 )
 
-// The ballast is 50 MB that no codec packs, so that it fills several runs, and trimming most of it has them rewritten.
+// The ballast is 320 MB that no codec packs, so that it fills a window, and trimming most of it has that run rewritten.
 const (
 	ballastStreams = 20
-	ballastBatches = 25
-	ballastBatch   = 100
+	ballastBatches = 32
+	ballastBatch   = 500
 	ballastEvent   = 1000
+	// rewriteTime is how long nodes get to free the space of trimmed events.
+	rewriteTime = 9 * time.Second
 )
 
 // unequalCopies has a paused node see other trims than its peers when it rewrites its runs, and then restarts them all.
@@ -45,12 +47,12 @@ func (t *track) unequalCopies(victims []*process) {
 	const most = ballastStreams * 3 / 4
 	eachStream(0, ballastStreams, writeBallast)
 	time.Sleep(2 * time.Second)
-	resume := freeze(victims)
-	time.AfterFunc(longFault, resume)
+	freeze(victims)
 	eachStream(0, most, trim)
-	time.Sleep(longFault - 500*time.Millisecond)
+	time.Sleep(rewriteTime)
 	eachStream(most, most+1, trim)
-	time.Sleep(longFault)
+	t.restart(syscall.SIGKILL, victims) // after so long a pause, old heartbeats would make them say that they are ready
+	time.Sleep(rewriteTime)
 	t.restart(syscall.SIGKILL, t.peers())
 	t.linger()
 	eachStream(most+1, ballastStreams, readBallast)
