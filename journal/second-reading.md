@@ -13,6 +13,7 @@ Each has a test that failed before its fix.
 | --- | --- | --- | --- |
 | Under a backlog of renewals, a connected worker looked as if only datagrams reached it. It was then dealt nothing, and could lose the grants that it had yet to acknowledge | The leader's lane logs one renewal for each session, which was often the datagram's copy. The state needs to see the connection's | The merged renewal counts as a datagram only if all were | Logging one of each kind is shorter, but doubles the leader's work just when it is short of time |
 | A few events in set 0 before it was drained kept every server's whole log for ten minutes. At about 21 bytes of log an append, that is 6 GB at 500,000 appends a second and 60 GB at ten times that | The log is not cut past an unsealed event, and a light window is cut only by age | A pause of 5 s cuts that window once set 0 is drained | Cutting by the log's growth would cover a set 0 that is merely quiet. Slots are spread evenly, so we did not add that state |
+| A server with any known damage let a fetched snapshot replace its log, even if it had helped to commit entries since the fetch began. Their events could then lie on less than a majority | The guard against a late snapshot had an exception for repairs. Damage behind the snapshot can now last | The exception is gone. A log that changes either reaches the snapshot or stops changing, so the repair still ends | |
 
 ## Released logs replay as before
 
@@ -23,7 +24,6 @@ Six tests alter the machine outside the log, so the released machine cannot repl
 ## Read, and nothing found
 
 - **Events in the log:** cutting, repair behind the snapshot, copying a follower's snapshot, answering before the leader's own sync, wiped servers, changes of members, and erasure.
-  One gap stays. A server with known damage takes a fetched snapshot even if its log has changed since the fetch began.
 - **Parallel apply:** what one set's goroutine reads of another's shards, the cursor slabs, and open snapshots.
 - **Storage:** the deletion gate, retention by age and size, reclaiming, merging and erasing. We missed the fault in sampling a run of version 1, which the audit found.
 - **Removing a set into another,** with replacements and cancellations on both sides.

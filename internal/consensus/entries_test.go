@@ -70,10 +70,15 @@ func TestLoneServerLeadsWithDamageBehindItsSnapshot(t *testing.T) {
 }
 
 // A follower begins to fetch a snapshot, and then gets the entries from a leader that still has them.
-func TestLateSnapshotDropsNoEntry(t *testing.T) {
+func TestLateSnapshotDropsNoEntry(t *testing.T) { fetchLate(t, false) }
+
+// The entries that are sound may be all that makes a majority for their events.
+func TestLateSnapshotDropsNoEntryOfADamagedLog(t *testing.T) { fetchLate(t, true) }
+
+func fetchLate(t *testing.T, damaged bool) {
 	w := newWorld(t, 3, 4)
 	s := w.followers()[0]
-	w.needFromNow()
+	first := w.needFromNow()
 	s.core.snapshot.startFetch(s.core, w.leader().id, 0)
 	s.advance()
 	job := s.fetch
@@ -82,6 +87,13 @@ func TestLateSnapshotDropsNoEntry(t *testing.T) {
 	acknowledged := s.applied
 	s.cut = true
 	w.run(200 * ms)
+	if damaged {
+		s.damageEntry(first + 10)
+		if _, err := s.disk.log.Read(first+10, nil); err == nil {
+			t.Fatal("the entry is not damaged")
+		}
+		s.core.Damaged(s.disk.Damage())
+	}
 	var file bytes.Buffer
 	w.must(w.leader().disk.SendSnapshot(&file, acknowledged+50))
 	w.must(s.disk.ReceiveSnapshot(job, &file))

@@ -97,7 +97,7 @@ func (c *Core) Fetched(job *Fetch, err error) {
 		c.adoptTerm(job.membership.Term)
 		// Raft commits up to there if the log holds that entry, and otherwise calls for resetLog. That would drop what a
 		// leader has sent since the fetch began, whose data a commit may count on: see models/logged.pml.
-		if c.log.holds(p) || c.log.last() == job.began || len(c.repair.damage) > 0 {
+		if c.log.holds(p) || c.log.last() == job.began {
 			c.stepFromPeer(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), Snapshot: raftSnapshot(p, confOf(job.membership.Members, c.id))})
 		}
 		if p.index <= c.state.Commit && c.log.holds(p) {
