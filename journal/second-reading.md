@@ -14,6 +14,7 @@ Each has a test that failed before its fix.
 | Under a backlog of renewals, a connected worker looked as if only datagrams reached it. It was then dealt nothing, and could lose the grants that it had yet to acknowledge | The leader's lane logs one renewal for each session, which was often the datagram's copy. The state needs to see the connection's | The merged renewal counts as a datagram only if all were | Logging one of each kind is shorter, but doubles the leader's work just when it is short of time |
 | A few events in set 0 before it was drained kept every server's whole log for ten minutes. At about 21 bytes of log an append, that is 6 GB at 500,000 appends a second and 60 GB at ten times that | The log is not cut past an unsealed event, and a light window is cut only by age | A pause of 5 s cuts that window once set 0 is drained | Cutting by the log's growth would cover a set 0 that is merely quiet. Slots are spread evenly, so we did not add that state |
 | A server with any known damage let a fetched snapshot replace its log, even if it had helped to commit entries since the fetch began. Their events could then lie on less than a majority | The guard against a late snapshot had an exception for repairs. Damage behind the snapshot can now last | The exception is gone. A log that changes either reaches the snapshot or stops changing, so the repair still ends | |
+| After `accept-loss` had given up an unsealed event that every log had lost, the status reported damage for ten minutes more, or twenty under a light load | A damaged entry stays in the log until its window and the next are sealed | `accept-loss` cuts twice if it gave up a bundle of set 0 | The storage node could tell consensus which entries have stand-ins, which is more code for a rare case |
 
 ## Released logs replay as before
 
@@ -28,7 +29,7 @@ Six tests alter the machine outside the log, so the released machine cannot repl
 - **Storage:** the deletion gate, retention by age and size, reclaiming, merging and erasing. We missed the fault in sampling a run of version 1, which the audit found.
 - **Removing a set into another,** with replacements and cancellations on both sides.
 - **Feeds and groups:** pages fetched ahead, limits, narrowed ranges, seeks, and the reach of keys and old positions.
-- **Versions and restores:** labels, the raise, holes in backups, and positions through a restore.
+- **Versions and backups:** labels, the raise, holes, positions through a restore, and incremental backups with their pruning.
 
 ## Changed fault tests
 

@@ -81,7 +81,7 @@ func (a asked) answerLoss(q lossQuestion) (*pb.Response, error) {
 	err := a.inMemberTurn(q.stamp, func(context.Context) error {
 		if found = answer(); found == nil {
 			found = &lossAnswer{lossQuestion: q}
-			if found.set, found.err = a.acceptLoss(a.standing.Load(), q.dryRun); found.err == nil || pb.CodeOf(found.err) == pb.Code_CODE_REFUSED {
+			if found.set, found.err = a.acceptLoss(a.standing.Load(), q.key, q.dryRun); found.err == nil || pb.CodeOf(found.err) == pb.Code_CODE_REFUSED {
 				a.nodes.lastLoss.Store(found)
 			}
 		}
@@ -97,7 +97,7 @@ func (a asked) answerLoss(q lossQuestion) (*pb.Response, error) {
 }
 
 // acceptLoss returns the streams that have lost events. With dryRun it changes nothing.
-func (r *Replica) acceptLoss(s *standing, dryRun bool) (*pb.StorageSet, error) {
+func (r *Replica) acceptLoss(s *standing, key uint64, dryRun bool) (*pb.StorageSet, error) {
 	ctx := s.ctx // a survey reads every index, and may outlast its request
 	found, err := r.surveyTwice(ctx, s)
 	if err != nil {
@@ -130,6 +130,15 @@ func (r *Replica) acceptLoss(s *standing, dryRun bool) (*pb.StorageSet, error) {
 	for _, piece := range found.lost {
 		if err := r.onEachNode(found.sources[piece.set], func(n storage.Salvager) error { return n.StandIn(ctx, piece.set, piece.Holding) }); err != nil {
 			return nil, err
+		}
+	}
+	if slices.ContainsFunc(found.lost, func(p lostPiece) bool { return p.set == 0 && p.Bundle }) {
+		// A server keeps and reports a damaged log entry until the window after the entry's own is sealed.
+		cut := &pb.Request{KeyId: key, Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
+		for range 2 {
+			if err := r.submit(ctx, s, cut); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return answer, nil

@@ -28,6 +28,7 @@ type historyCluster struct {
 	ctx     context.Context
 	layout  *local.Cluster
 	options storage.Options
+	limits  replica.Limits
 	clock   *steppedClock
 	running map[*local.Node]interface{ Stop() error }
 	// holders are the nodes that take the events, and setDir is where in their folders they keep them.
@@ -56,7 +57,7 @@ func scan(shard string, seq driftproof.Seq) []byte {
 func startHistoryCluster(t *testing.T, bucket archive.Bucket) *historyCluster {
 	t.Parallel()
 	c := &historyCluster{t: t, options: storage.Options{FanIn: 3, Bucket: bucket, ScrubPause: time.Hour},
-		clock: new(steppedClock), running: map[*local.Node]interface{ Stop() error }{}}
+		limits: replica.Limits{WindowBytes: 32 << 10}, clock: new(steppedClock), running: map[*local.Node]interface{ Stop() error }{}}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
 	var err error
@@ -109,7 +110,7 @@ func (c *historyCluster) start(n *local.Node) {
 		c.running[n] = s
 		return
 	}
-	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: c.options, Limits: replica.Limits{WindowBytes: 32 << 10}})
+	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: c.options, Limits: c.limits})
 	c.check(err)
 	c.running[n] = s
 }
