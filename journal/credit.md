@@ -39,10 +39,23 @@ With that and the change below, the longest wait was 4.9 s, and the scenario pas
 A client learned of lower credit only with an answer, which by then was 8 s behind, so lanes filled to 128 MiB and a fifth of the answers were refusals. Meanwhile it had bound 3.5 MiB of backlog to batches of one event,
 which can never be merged. The door now cuts credit as appends arrive, and the client takes no more than twice its credit, so the caller makes larger batches. The two were not measured apart.
 
+### Credit follows use
+
+The confirmed rate still fell at the highest offer. Each client began a surge with the calm credit of 4 MiB, and a door that was behind with its reading cut it too late, so lanes reached 128 MiB.
+A connection now gets its share of 64 MiB among all of the door's connections, or up to four times what it has unanswered if that is more. With 16 connections or fewer nothing changes.
+
+14,000 workers and five nodes shared 4 cores, with TLS, on a VM that ran four such loads at once. The two builds ran in turn, three times each.
+
+| Offered | Thousand events/s before | After | Leases lost before | After |
+| --- | --- | --- | --- | --- |
+| 200,000 | 173, 167, 170 | 161, 145, 168 | 0, 0, 0 | 0, 0, 0 |
+| 400,000 | 258, 110, 184 | 244, 194, 251 | 0, 1,905, 743 | 0, 0, 0 |
+| 1,000,000 | 120, and two runs that did not end in 110 s | 281, 132, and one that did not end | 12,368 | 1,983, 0 |
+
+We kept it for the leases, though it may cost some 5% at the lowest offer. What it costs a burst in the calm was not measured.
+
 ## Left
 
-**The confirmed rate still falls at the highest offer.** In a second run, lanes reached 128 MiB and doors refused more appends than clients were then sending, so those had been sent earlier. Each client
-begins a surge with the calm credit of 4 MiB, and a door that is behind with its reading cuts it too late. Once that had drained, after some 18 s, the refusals ended. The next step is to tie calm credit to
-the number of connections and to each one's use, and to measure what that costs a burst.
+At a million events a second on those 4 cores the rate can still fall, and one run lost leases. The workers are starved of CPU there too.
 
 The refusals stay in any case, for other clients. Released Go clients ignore the new frame.

@@ -2,6 +2,7 @@ package door
 
 import (
 	"cmp"
+	"math/bits"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -30,8 +31,12 @@ func (l *appendLane) cutCredit(c *sender) {
 
 // creditFor returns the credit that goes with an answer, or 0 if the last still holds. It only doubles each time,
 // or a crowd would all take the same free room. The lane is locked.
+//
+// A surge spends credit that was given in the calm, before the door can cut it. So a connection gets more than its share
+// of all connections only while it uses that. Powers of two keep the credit from changing with every answer.
 func (l *appendLane) creditFor(c *sender) int {
-	credit := l.fairCredit()
+	share := sharedBytes / max(int(l.sets.door.connections.Load()), 1)
+	credit := min(l.fairCredit(), 1<<bits.Len(uint(max(share/2, 2*c.bytes))))
 	if c.credit > 0 {
 		credit = min(credit, 2*c.credit)
 	}

@@ -50,7 +50,7 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 	for range others {
 		leader.store(<-leader.bundles)
 	}
-	for credit := 2 * share; credit <= wire.MostCredit; credit *= 2 {
+	for credit := 2 * share; credit <= sharedBytes/(others+1); credit *= 2 {
 		want("after it", send(), credit)
 	}
 	want("in the end", send(), -1)
@@ -71,5 +71,26 @@ func TestCreditIsCutBeforeAnyAnswerComes(t *testing.T) {
 	c.append(5, 100)
 	if credit := must(wire.ParseCredit(c.expect(wire.TypeCredit))); credit.Bytes > 1<<20 {
 		t.Fatalf("the credit is %d", credit.Bytes)
+	}
+}
+
+func TestInACrowdCreditFollowsUse(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	const crowd = 8 << 10
+	r.door.connections.Store(crowd)
+	answer := func(seq wire.Seq, size int) int {
+		c.append(seq, size)
+		leader.store(<-leader.bundles)
+		return c.awaitAck()
+	}
+	credit := answer(1, 100)
+	if credit != sharedBytes/crowd {
+		t.Fatalf("a quiet connection has %d bytes of credit", credit)
+	}
+	for seq := range wire.Seq(5) {
+		if credit *= 2; answer(2+seq, credit/2) != credit {
+			t.Fatalf("the credit did not rise to %d", credit)
+		}
 	}
 }

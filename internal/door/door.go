@@ -83,6 +83,8 @@ type Door struct {
 	passes                    datagram.Issuer
 	datagrams, strayDatagrams atomic.Uint64
 
+	connections atomic.Int64 // len(conns)
+
 	mu        sync.Mutex
 	conns     map[*conn]struct{}
 	overflow  []*conn // those of conns that came while the door was full, oldest first
