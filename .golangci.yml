@@ -9,16 +9,16 @@ linters:
       analyze-types: true
       forbid:
         - pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$'
-          msg: all time goes through internal/clock
+          msg: all time goes through internal/sys/clock
         - pattern: '^context\.With(Timeout|Deadline)(Cause)?$'
-          msg: all time goes through internal/clock
+          msg: all time goes through internal/sys/clock
         - pattern: '^(catalog\.Catalog\.(Install|Abandon|Remove|Sweep)|bundlelog\.Log\.(Drop|Purge)|archive\.Archive\.Delete(Versions)?)$'
           msg: only internal/storage/gate.go removes or replaces events
   exclusions:
     presets: [std-error-handling]
     rules:
       # The clock package wraps real time. Tests, examples, benchmarks and the lab stand outside the product and measure it.
-      - path: '(^internal/clock/|^internal/testing/lab/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
+      - path: '(^internal/sys/clock/|^internal/testing/lab/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
         linters: [forbidigo]
       - path: '^internal/storage/(gate\.go$|catalog/|bundlelog/|archive/)'
         linters: [forbidigo]

@@ -7,9 +7,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/retention"
-	"github.com/driftproof/driftproof/internal/security"
 )
 
 // Admin groups the calls of operators. Each waits out failovers until its context ends, and may

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/holder"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // Append stores the events as one atomic batch, and returns the first one's number once a majority

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/client/holder"
 )
 
 // WorkBlocks is Work for a pool with Partitions. It calls handler once for each block that the pool grants.

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/dial"
-	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/client/holder"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/driftproof/driftproof/internal/dial"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // The defaults of Config.

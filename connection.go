@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/datagram"
-	"github.com/driftproof/driftproof/internal/dial"
-	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // This file joins the core to the clock and the network. Whoever has an input for the core takes

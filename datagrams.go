@@ -4,7 +4,7 @@ import (
 	"context"
 	"net"
 
-	"github.com/driftproof/driftproof/internal/datagram"
+	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 

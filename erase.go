@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const erasurePoll = 250 * time.Millisecond

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/client/holder"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 

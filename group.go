@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/client/holder"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 

@@ -1,9 +1,9 @@
 package driftproof
 
 import (
-	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // host takes the core's effects, under the client's lock. It wakes those who wait, and queues hooks.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestNumbersAndCursorOutliveTheHolder(t *testing.T) {

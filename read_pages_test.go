@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestAStaleReadWaitsForAServerThatIsBehind(t *testing.T) {

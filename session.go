@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/holder"
-	"github.com/driftproof/driftproof/internal/wake"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // SessionConfig sets up a session.

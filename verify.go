@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // digestPatience is how long Verify waits for a sign of life from a server.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/holder"
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // counter is a worker whose source counts on from the cursor, so each stream must read 1, 2, 3, ...

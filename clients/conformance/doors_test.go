@@ -11,8 +11,8 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
-	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
 func aSilentDoorIsLeft(w *world) {

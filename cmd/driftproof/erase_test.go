@@ -18,7 +18,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/storage/remains"
+	"github.com/driftproof/driftproof/internal/testing/remains"
 )
 
 // A vault is a cluster with an archive and two sets. Its secrets are in every kind of file, among events that must stay.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A set's runs in a backup were read at different times, and maybe from different nodes. A merge in between joins a

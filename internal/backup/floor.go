@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (

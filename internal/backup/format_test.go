@@ -9,7 +9,7 @@ import (
 
 // The checksum is put right after each mutation, so that the state and the runs behind it are reached.
 func FuzzBackup(f *testing.F) {
-	kept, err := os.ReadFile("../operations/testdata/v1.backup")
+	kept, err := os.ReadFile("../testing/operations/testdata/v1.backup")
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Hole is a stream's events from First up to, not including, End, which the state keeps and no run holds.

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func must(t *testing.T, err error) {
@@ -46,7 +46,7 @@ func (l *spanList) Events() (events []run.Event, _ error) {
 // withRuns returns a backup whose state keeps events 5 to 40 of the stream "kept". A run is written as "1-9 (10-20)",
 // where brackets mark a trimmed span.
 func withRuns(t *testing.T, v byte, runs []string) *bytes.Reader {
-	kept, err := os.ReadFile("../operations/testdata/v2.backup")
+	kept, err := os.ReadFile("../testing/operations/testdata/v2.backup")
 	must(t, err)
 	c, err := scan(bytes.NewReader(kept))
 	must(t, err)

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // A restore records its floor in two places, so that a later one can tell if its clock is behind it.

@@ -13,8 +13,8 @@ import (
 	"syscall"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/wake"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 type appendCmd struct{ leaseFlags }

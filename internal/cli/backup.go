@@ -16,9 +16,9 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/web"
+	"github.com/driftproof/driftproof/internal/door/web"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // backupPatience is how long a server may send nothing. It covers the sealing of the newest events.

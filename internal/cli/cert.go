@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/net/security"
 )
 
 // setupDir is a folder that `init` made.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 type clockCmd struct {

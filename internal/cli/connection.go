@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/dial"
+	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // connection says how to reach the cluster. No flag takes a key's secret, which `ps` would show.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/driftprooftest"
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/dial"
+	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestABackupIsNotTakenFromAnotherCluster(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A wait for the reader looks again after pauses that double between these.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func deliveryTo(t *testing.T, f *os.File) *delivery {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/net/security"
 )
 
 type feedCmd struct {

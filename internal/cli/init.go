@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/net/security"
 )
 
 // The files of a set-up folder, beside those of the CA. Each node has a subfolder.

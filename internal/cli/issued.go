@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // issuedDir, in a set-up folder, has an empty file for each node that was ever made there. A node's own

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 type memberCmd struct {

@@ -14,11 +14,11 @@ import (
 	"runtime"
 	"syscall"
 
-	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/authority/replica"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/replica"
-	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
 // clusterFlags say which cluster a node belongs to.

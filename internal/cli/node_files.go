@@ -10,7 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/net/security"
 )
 
 // nodeConfig is a config file as `init` and `enroll` write it.

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/security"
 )
 
 const allKeys = "all"

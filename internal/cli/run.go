@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/guard"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 type runCmd struct {

@@ -10,7 +10,7 @@ import (
 	"testing/iotest"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 func TestSplitLines(t *testing.T) {

@@ -3,8 +3,8 @@ package door
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // check says which limit the batch is past, if any.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A set that seals more slowly than it is filled would at last have its bundles refused, and then spend itself on storing

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // Doors are offered twice what a model of a set can seal. They hear of its backlog 10 ms after each cut and seal.

@@ -3,7 +3,7 @@ package door
 import (
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // awaitAck returns the credit that came with the next acks, or -1 if none did.

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"net"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/datagram"
-	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/socket"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
 // ServeDatagrams takes renewals from conn, in the background, until the door closes. What is not

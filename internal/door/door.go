@@ -13,13 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/datagram"
-	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/net/transport"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/socket"
-	"github.com/driftproof/driftproof/internal/transport"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
 // A door times things by counting beats, not by subtracting clock readings. A pause of its own

@@ -11,10 +11,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/dial"
+	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/door"
-	"github.com/driftproof/driftproof/internal/web"
+	"github.com/driftproof/driftproof/internal/door/web"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestAFullDoorAnswersProbesAndMetricsAndRefusesTheRest(t *testing.T) {

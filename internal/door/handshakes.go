@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/socket"
+	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // handshakes keeps TLS handshakes to half of the cores. Thousands arrive together when another door fails. If they

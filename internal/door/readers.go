@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"net"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Readers' queries count for one place, and one more for each placeBytes. Below calmPlaces in all the door

@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/socket"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A connection has a goroutine for its handshake, and for as long as it speaks HTTP. Otherwise the door's

@@ -6,8 +6,8 @@ import (
 	"runtime/pprof"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestAnIdleClientHasNoGoroutine(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"net"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/transport"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/transport"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A new leader's first layout may lack a node that the pipeline knows. When the node returns, its link

@@ -4,9 +4,9 @@ import (
 	"net"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/transport"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/transport"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // restart breaks the door's link to a server, which greets every later link with the topology.

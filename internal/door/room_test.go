@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestAFullDoorSaysSoAndIdleConnectionsCannotKeepAProbeOut(t *testing.T) {

@@ -3,8 +3,8 @@ package door
 import (
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // sessions knows which connection last opened or renewed each session. The leader sends every

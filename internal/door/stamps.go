@@ -5,9 +5,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/socket"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // maxAdminBytes fits a command with the longest names, and bounds what waits for each stamp.

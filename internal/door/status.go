@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (

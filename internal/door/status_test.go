@@ -5,8 +5,8 @@ import (
 	"net"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestTotalsComeFromTheBestServerThatAnswers(t *testing.T) {

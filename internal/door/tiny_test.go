@@ -3,7 +3,7 @@ package door
 import (
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 func TestLongBatchesOfTinyEventsTakeTurnsAndOtherAppendsPass(t *testing.T) {

@@ -3,8 +3,8 @@ package door
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // refuseUnknown keeps what the cluster's version does not know out of the log, where it would stop the servers.

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // leaping is a clock that moves on by a fixed step at each reading.

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // stopTimeout is how long Stop waits before it kills.

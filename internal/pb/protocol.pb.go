@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: driftproof/internal/protocol.proto
 
-// Envelopes of the native protocol and of log entries. Appends and acks are coded by hand in internal/wire.
+// Envelopes of the native protocol and of log entries. Appends and acks are coded by hand in internal/net/wire.
 
 package pb
 
@@ -1475,7 +1475,7 @@ func (x *PackedEvents) GetPayloads() [][]byte {
 	return nil
 }
 
-// Pass lets a client send renewals to any door as datagrams, with no handshake. See internal/datagram.
+// Pass lets a client send renewals to any door as datagrams, with no handshake. See internal/net/datagram.
 type Pass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Goes with each datagram in the clear. A door works out the key from it.

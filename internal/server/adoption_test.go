@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // The streams are written all along, and adoption takes some of them to the other set.

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/wal"
 )
 
 // damageUnsealed appends an event to a stream of its own, and waits until every snapshot covers it. Its only copies are then

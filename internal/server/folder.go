@@ -11,12 +11,12 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/replica"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/consensus"
-	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/replica"
-	"github.com/driftproof/driftproof/internal/state"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/version"
 )
 

@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/authority/replica"
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // historyCluster is three servers whose runs are so small that a test can fill and merge many.

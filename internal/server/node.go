@@ -14,16 +14,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/door"
-	"github.com/driftproof/driftproof/internal/fault"
+	"github.com/driftproof/driftproof/internal/door/web"
 	"github.com/driftproof/driftproof/internal/metrics"
+	"github.com/driftproof/driftproof/internal/net/security"
+	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/security"
-	"github.com/driftproof/driftproof/internal/socket"
-	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 	"github.com/driftproof/driftproof/internal/version"
-	"github.com/driftproof/driftproof/internal/web"
 )
 
 // Node is what every kind of node is configured with.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/version"
 )
 

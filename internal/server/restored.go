@@ -11,9 +11,9 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // A restored folder is copied to its server by hand, so it carries an inventory of its files. The first

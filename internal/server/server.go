@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/replica"
+	"github.com/driftproof/driftproof/internal/authority/replica"
+	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/wal"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // Config describes a server.

@@ -7,13 +7,13 @@ import (
 	"net"
 	"sync"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/authority/replica"
 	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/door/web"
+	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/replica"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/transport"
-	"github.com/driftproof/driftproof/internal/web"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // StorageConfig describes a storage node in a process of its own. Its Listen, if set, is for metrics and probes.

@@ -21,16 +21,16 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/server"
-	"github.com/driftproof/driftproof/internal/socket"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/storage/remains"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/testing/remains"
 	"github.com/driftproof/driftproof/internal/version"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Removing reports whether the holder's nodes are taking a removed set over from others. The holder's members

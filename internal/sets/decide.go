@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Mark is a place in a set's ledger: a verdict's index, and the digest of the verdicts through it.

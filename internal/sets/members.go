@@ -3,8 +3,8 @@ package sets
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Receipts returns the members' ids and incarnations.

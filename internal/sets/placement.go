@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 const (

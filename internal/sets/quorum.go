@@ -6,7 +6,7 @@ package sets
 import (
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // Quorum is a set's members, each with its present incarnation, which is 0 until the log has given it one.

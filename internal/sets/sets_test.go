@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 func receipt(node, incarnation uint64) wire.Receipt {

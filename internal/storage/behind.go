@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	lab "github.com/driftproof/driftproof/internal/testing/lab/source"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 var benchEvents = flag.Int("events", 3_000_000, "how many events BenchmarkHistory stores")

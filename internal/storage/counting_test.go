@@ -3,7 +3,7 @@ package storage
 import (
 	"sync/atomic"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // readsFS counts the bytes that are read from the files that it opens.

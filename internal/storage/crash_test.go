@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // tiny merges fully after four windows, which keeps the number of steps small.

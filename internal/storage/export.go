@@ -7,9 +7,9 @@ import (
 	"io"
 	"math"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // export gives add each run between two cuts. Archived runs are read from object storage, and every checksum is

@@ -5,9 +5,9 @@ import (
 	"io"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestExportNoticesAFooterThatWasDamagedWhileTheRunWasOpen(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // An export may end after any run, and go on from another node. So each event through that run must be accounted for.

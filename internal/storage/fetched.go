@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // This file is a page of the feed between a node and a server. It is the count of events, then the packed items and the

@@ -6,10 +6,10 @@ import (
 	"path"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // setsDir has a folder for each set but set 0, whose files lie at the top of the node's folder.

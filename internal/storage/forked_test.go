@@ -3,8 +3,8 @@ package storage
 import (
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestAPageEndsAtTheAskersLatestVerdict(t *testing.T) {

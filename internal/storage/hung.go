@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A node whose disk hangs is treated as one that is down. It offers its peers no runs, and a call that waits for

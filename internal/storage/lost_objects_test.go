@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // objectStates returns what a survey says of each archived run.

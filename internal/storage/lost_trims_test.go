@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // tellTails answers the nodes' questions, over the network, if the test has asked for that.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func (v *voter) streamEnds() (latest uint64, ends []StreamEnd) {

@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A merge writes every event again on every node, and filters make unmerged runs cheap to pass over. So runs are

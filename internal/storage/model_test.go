@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // entry is a log entry. Its verdict is nil if it did nothing to the set.

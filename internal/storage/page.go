@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A page ends once it holds its bytes, pageBytes by default, where an event counts for its payload and eventCost, and each

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // activity is a kind of background work. Those that matter more come first.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/rpc"
+	"github.com/driftproof/driftproof/internal/net/rpc"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Calls of the Storage service. Those from typeRead on take a pb.HistoryCall. Numbers in results are uvarints.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // interrupted calls a function once: at its next sync of the folder of runs, or before its next removal there.

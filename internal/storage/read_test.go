@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func TestHistoryReadsBackThroughSealingMergingAndRestarts(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // An event may be kept for a sixteenth longer than its age limit, which is spent in two halves. The time up to which events

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 func TestAMergeDuringASweepMakesItCountNoByteTwice(t *testing.T) {

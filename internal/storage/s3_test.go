@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // s3Bucket returns a new folder of the bucket that .ci/s3.sh sets up.

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/rpc"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/rpc"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Salvager is what a node does when some history is gone from every disk of its set.

@@ -3,8 +3,8 @@ package storage
 import (
 	"sort"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // inRanges returns the first id from a given one on that lies in the query's ranges, if there is one.

@@ -3,7 +3,7 @@ package storage
 import (
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // wideHistory has events of many streams, in runs and in a window.

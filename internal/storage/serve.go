@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/net/rpc"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/rpc"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // frameBytes is about the most that one answer to a read, or one frame of a long call, holds.

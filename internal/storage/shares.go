@@ -1,8 +1,8 @@
 package storage
 
 import (
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/window"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // shareBlock adjacent shard ids go to one share of a position that is InBlocks.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 func shareOf(t *testing.T, id wire.ShardID, shares uint32) (share uint32) {

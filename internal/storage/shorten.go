@@ -3,9 +3,9 @@ package storage
 import (
 	"math"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/window"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A run of format version 1 says neither where its parts met nor when its tokens ended. If it reaches past the end of a

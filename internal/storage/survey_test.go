@@ -4,9 +4,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func hasEvents(r catalog.Run) bool { return r.Events > 0 }

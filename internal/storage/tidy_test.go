@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestSteadyTrimsMakeReclaimingReadNothingAgain(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func TestReclaimFreesTrimmedEventsAndKeepsTheRest(t *testing.T) {

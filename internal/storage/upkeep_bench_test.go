@@ -8,15 +8,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/net/transport"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	lab "github.com/driftproof/driftproof/internal/testing/lab/source"
-	"github.com/driftproof/driftproof/internal/transport"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // madeUp is a run.Cursor that gives each stream one span.

@@ -3,7 +3,7 @@ package storage
 import (
 	"sync/atomic"
 
-	"github.com/driftproof/driftproof/internal/wake"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // watermark is a log index that can be waited for.

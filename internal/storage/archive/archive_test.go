@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestBadLocationsAreRefused(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"path"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // Folder is a Bucket in a folder that every server can reach.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // exactS3 lists unfinished uploads only for an object's whole name, as MinIO does. It takes no part.

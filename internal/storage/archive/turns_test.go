@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/turns"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
 type hungBucket struct {

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // flakyS3 holds one object. It refuses the first tries of each request, and loses the reply that completes an upload.

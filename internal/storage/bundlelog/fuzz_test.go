@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // FuzzDamagedSegment writes the input over a segment. No bundle may come back altered, and none that it missed may be lost.

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // flaky is a disk whose reads fail for a while.

@@ -8,8 +8,8 @@ import (
 	"path"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func open(t *testing.T, fs disk.FS) *Log {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // purgeBytes are moved at a time, so that doors' bundles wait little behind them.

@@ -12,8 +12,8 @@ import (
 	"math/rand/v2"
 	"path"
 
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // A segment's name has its format version and a random salt. The file is a row of records:

@@ -3,7 +3,7 @@ package catalog
 import (
 	"errors"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // Sweep durably removes the runs that begin before a log index and are not current: abandoned ones, and any

@@ -4,8 +4,8 @@ import (
 	"io"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Cursor walks spans in the order of (stream, number).

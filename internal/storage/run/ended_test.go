@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // Release 3835a9c committed such pieces for a grown pool, and its windows have to be sealed.

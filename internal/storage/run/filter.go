@@ -3,7 +3,7 @@ package run
 import (
 	"math/bits"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // filter has a bit set for each stream of a run, so that a read passes over the runs that lack its stream without

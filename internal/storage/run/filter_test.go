@@ -3,7 +3,7 @@ package run
 import (
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 func TestAFilterAdmitsItsStreamsAndFewOthers(t *testing.T) {

@@ -41,7 +41,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 const (

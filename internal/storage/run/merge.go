@@ -5,7 +5,7 @@ import (
 	"container/heap"
 	"iter"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // Merge returns a cursor over the spans of cursors that cover consecutive stretches of the log,

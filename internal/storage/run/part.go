@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // Parts returns the fewest runs that a merged one was made of, among those that lie above after, through through.

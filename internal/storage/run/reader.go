@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Reader reads a run's index. It is safe for concurrent use.

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 var update = flag.Bool("update", false, "write the sample run of the current format version, if there is none")

@@ -1,6 +1,6 @@
 package run
 
-import "github.com/driftproof/driftproof/internal/wire"
+import "github.com/driftproof/driftproof/internal/net/wire"
 
 // Sampled names one event of a run.
 type Sampled struct {

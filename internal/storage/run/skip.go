@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // SkipTo has Next pass over the streams below one, without reading the pages that hold only those.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // counted counts the reads of a file.

@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // HoldsTrimmed reports whether the run has an event below its stream's first kept number. It reads only the index.

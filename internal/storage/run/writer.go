@@ -9,8 +9,8 @@ import (
 	"iter"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Contents is what goes into a run.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 type payload struct {

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/hugepage"
+	"github.com/driftproof/driftproof/internal/sys/hugepage"
 )
 
 // reserve maps room for n values outside the Go heap. T must hold no pointers. Pages cost memory

@@ -3,9 +3,9 @@ package window
 import (
 	"fmt"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // eachCounted yields the appends of a bundle that its verdict counted, in order, each with where its coded events

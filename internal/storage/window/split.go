@@ -3,8 +3,8 @@ package window
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Split deals streams to the shares of a feed. Its values can be compared.

@@ -9,9 +9,9 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Window is the verdicts that follow one cut, through the next. One goroutine calls Add, and one Index.

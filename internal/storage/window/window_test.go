@@ -4,8 +4,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // indexEvent adds a verdict that gives each of so many streams its event with the verdict's number.

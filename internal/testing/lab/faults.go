@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 )
 

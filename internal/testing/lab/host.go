@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/testing/lab/check"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"

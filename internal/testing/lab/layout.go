@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
-	"github.com/driftproof/driftproof/internal/fault"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 )
 

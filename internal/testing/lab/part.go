@@ -11,10 +11,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/security"
 	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/testing/lab/check"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 )

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/socket"
+	"github.com/driftproof/driftproof/internal/net/socket"
 )
 
 // A port takes datagrams, which the network loses, repeats and reorders.

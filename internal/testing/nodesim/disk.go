@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/disk"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // A drive is a disk.Mem that takes time. Its fields are guarded by world.mu.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/storage/remains"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/testing/remains"
 )
 
 // erase begins an erasure during the faults, and gives it a while. No event that is kept may suffer.

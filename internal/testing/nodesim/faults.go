@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/disk"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // storm makes the faults. Each runs with world.mu held, and undoes itself later.

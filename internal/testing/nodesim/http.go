@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/door/web"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/web"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // request makes an HTTP request of a node, on a connection of its own.

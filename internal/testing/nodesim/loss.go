@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // loseEvents takes some events from every disk of a set, or from the archive, which is beyond the fault model. Reads may fail, and must never be wrong.

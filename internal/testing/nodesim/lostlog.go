@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/disk"
-	"github.com/driftproof/driftproof/internal/wal"
+	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // oldLogs are the servers' disks at one instant, and the streams' bounds from before it.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // epoch is the wall time at which every run begins.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // askStatus gives up after a while. A healthy answer must rest on what each node said after the question.

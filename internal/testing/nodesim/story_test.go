@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/clock"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // tell runs a scripted story on calm clusters of 3 and of 5 servers, with a gateway. The ledger checks

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/security"
+	"github.com/driftproof/driftproof/internal/net/security"
 )
 
 // secure makes the cluster's CA, if the run uses TLS. Certificates are the only files on the real disk.

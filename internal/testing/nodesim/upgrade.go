@@ -11,7 +11,7 @@ import (
 )
 
 // The two releases of an upgrade are the same code, and differ only in the versions that they claim.
-// internal/operations runs two that differ in their formats.
+// internal/testing/operations runs two that differ in their formats.
 var (
 	thisRelease = version.Program{Release: "v1.0", Oldest: version.Oldest, Newest: version.Newest}
 	nextRelease = version.Program{Release: "v2.0", Oldest: version.Newest, Newest: version.Newest + 1}

@@ -6,8 +6,8 @@ import (
 	"errors"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // MostSharedShards is the most shards for which a host's marks fit in one event.

@@ -1,0 +1,22 @@
+package consensus
+
+import (
+	"errors"
+
+	"github.com/driftproof/driftproof/internal/authority/wal"
+)
+
+// The application may leave data in the log and read it from there. It says with Proposer.NeededAfter which entries
+// it still wants, since a snapshot does not stand for those.
+
+// HasEntry reports whether the disk has a settled entry, and knows of no damage to it.
+func (n *Node) HasEntry(index uint64) bool { return n.disk.log.Has(index) }
+
+// ReadEntry returns the data of a settled entry, in buf if it fits.
+func (n *Node) ReadEntry(index uint64, buf []byte) ([]byte, error) {
+	data, err := n.disk.log.Read(index, buf)
+	if _, damaged := errors.AsType[*wal.Damage](err); damaged {
+		n.reportDamage()
+	}
+	return data, err
+}

@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// The lineage is a second small file in the witness's folder:
+//
+//	version u8, length of the body u32, CRC-32C of the body u32
+//	body: flags u8, and a roster as messages hold it
+const (
+	lineageName    = "incarnations"
+	lineageVersion = 1
+	lineageHeader  = 9
+)
+
+const (
+	flagLapsed = 1 << iota
+	flagVouched
+)
+
+func (l lineage) encode() []byte {
+	b := make([]byte, lineageHeader+1)
+	if l.lapsed {
+		b[lineageHeader] |= flagLapsed
+	}
+	if l.vouched {
+		b[lineageHeader] |= flagVouched
+	}
+	b = l.appendTo(b)
+	b[0] = lineageVersion
+	le.PutUint32(b[1:], uint32(len(b)-lineageHeader))
+	le.PutUint32(b[5:], crc32.Checksum(b[lineageHeader:], castagnoli))
+	return b
+}
+
+func parseLineage(b []byte) (l lineage, ok bool) {
+	if len(b) <= lineageHeader || b[0] != lineageVersion || uint64(le.Uint32(b[1:])) > uint64(len(b)-lineageHeader) {
+		return l, false
+	}
+	body := b[lineageHeader:][:le.Uint32(b[1:])]
+	if len(body) == 0 || crc32.Checksum(body, castagnoli) != le.Uint32(b[5:]) {
+		return l, false
+	}
+	r := varint.Reader{Rest: body[1:]}
+	l = lineage{readRoster(&r), body[0]&flagLapsed != 0, body[0]&flagVouched != 0}
+	return l, !r.Bad && l.Self != 0
+}
+
+// openLineage goes on with the incarnation of the witness's earlier runs, or begins one with a new name.
+func (w *witness) openLineage(id, name uint64, mark wal.Mark, onDisk Roster) (lineage, error) {
+	b, err := disk.ReadFile(w.fs, lineageName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return lineage{}, fmt.Errorf("reading the witness: %w", err)
+	}
+	l, ok := parseLineage(b)
+	switch {
+	case !ok:
+		l = lineage{Roster: Roster{Self: name}, lapsed: len(b) > 0}
+	case mark.Run == 0: // the disk has never run, so the rest could be from an earlier cluster of the same name
+		own := l.of(id)
+		if l.Known = nil; own.Name == l.Self {
+			l.put(own)
+		}
+	}
+	l.merge(onDisk)
+	l.lapsed = l.lapsed || l.replaced(id, l.Self)
+	return l, w.keepLineage(l)
+}
+
+func (w *witness) keepLineage(l lineage) error {
+	file, err := openOrCreate(w.fs, lineageName)
+	if err == nil {
+		_, err = file.WriteAt(l.encode(), 0)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("writing the witness: %w", err)
+	}
+	return nil
+}
+
+// DiscardWitness removes what a witness's folder says, so that the next run is unsure and a new incarnation.
+func DiscardWitness(folder disk.FS) error {
+	for _, name := range []string{witnessName, lineageName} {
+		if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,278 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/transport"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/wake"
+)
+
+const (
+	redialPause = 100 * time.Millisecond
+	// Connections to a server that has answered nothing for this many ticks are dialled afresh.
+	// After a long partition, TCP would take up to minutes to try again.
+	deafTicks = int(3 * time.Second / TickEvery)
+	// A sender drops what it cannot queue, and Raft sends that again.
+	maxQueued      = 4 * maxInflight
+	maxQueuedBytes = 2 * maxInflightBytes
+	maxBatch       = 64
+)
+
+// remote holds the connections to and from another server. Each carries messages one way. All but
+// the senders is guarded by Node.mu.
+type remote struct {
+	control, bulk *sender
+	cancel        context.CancelFunc
+	inbound       map[transport.Service]net.Conn
+	unanswered    int // ticks since the first message that nothing has followed; zero if there is none
+}
+
+// remote needs n.mu.
+func (n *Node) remote(id uint64) *remote {
+	r := n.remotes[id]
+	if r == nil {
+		ctx, cancel := context.WithCancel(n.ctx)
+		r = &remote{
+			control: n.startSender(ctx, id, transport.Raft), bulk: n.startSender(ctx, id, transport.RaftBulk),
+			cancel: cancel, inbound: map[transport.Service]net.Conn{},
+		}
+		n.remotes[id] = r
+	}
+	return r
+}
+
+func (r *remote) send(m *Message) {
+	r.unanswered = max(r.unanswered, 1)
+	if m.Bulk() {
+		r.bulk.send(m)
+	} else {
+		r.control.send(m)
+	}
+}
+
+// tendRemotes keeps connections open to all members, so that an election need not wait for a dial,
+// and lets go of other servers once they fall silent.
+func (n *Node) tendRemotes() {
+	members := n.core.knownMembers()
+	for _, m := range members {
+		if m.Id != n.config.ID {
+			n.remote(m.Id)
+		}
+	}
+	for id, r := range n.remotes {
+		member := find(members, id) != nil
+		if r.unanswered > 0 || !member && len(r.inbound) == 0 {
+			r.unanswered++
+		}
+		if r.unanswered < deafTicks {
+			continue
+		}
+		r.unanswered = 0
+		r.control.hangUp()
+		r.bulk.hangUp()
+		if !member && len(r.inbound) == 0 {
+			r.cancel()
+			delete(n.remotes, id)
+		}
+	}
+}
+
+// receiver returns the handler of a service's incoming connections.
+func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
+	return func(conn net.Conn, from uint64) {
+		defer conn.Close()
+		defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
+		var r *remote
+		var old net.Conn
+		if from == n.config.ID || !n.run(func(clock.Instant) {
+			r = n.remote(from)
+			old, r.inbound[service] = r.inbound[service], conn
+		}) {
+			return
+		}
+		if old != nil {
+			go old.Close() // closing TLS may block
+		}
+		if err := n.receive(newDecoder(conn), from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
+			n.config.Logger.Warn("dropped a connection", "from", from, "err", err)
+		}
+		n.run(func(clock.Instant) {
+			if r.inbound[service] != conn {
+				return
+			}
+			if delete(r.inbound, service); service == transport.Raft {
+				n.core.Disconnected(from)
+			}
+		})
+	}
+}
+
+// receive steps all messages that have arrived at once, so that they share a write.
+func (n *Node) receive(d decoder, from uint64, r *remote) error {
+	var batch []Message
+	var roster Roster
+	for {
+		m, err := d.decode()
+		if err != nil {
+			return err
+		}
+		if m.Roster.Self != 0 {
+			roster = m.Roster
+		}
+		m.From, m.Roster = from, roster
+		if batch = append(batch, m); len(batch) < maxBatch && d.ready() {
+			continue
+		}
+		if !n.run(func(now clock.Instant) {
+			r.unanswered = 0
+			r.control.revive()
+			r.bulk.revive()
+			for i := range batch {
+				n.core.Step(batch[i], now)
+			}
+		}) {
+			return nil
+		}
+		clear(batch)
+		batch = batch[:0]
+	}
+}
+
+// sender sends messages over one connection, which it keeps dialling.
+type sender struct {
+	node    *Node
+	to      uint64
+	service transport.Service
+	bell    wake.Bell
+
+	mu    sync.Mutex
+	queue []Message
+	bytes int
+	down  bool               // between two dials; messages are dropped
+	end   context.CancelFunc // ends the present dial or connection
+}
+
+func (n *Node) startSender(ctx context.Context, to uint64, service transport.Service) *sender {
+	s := &sender{node: n, to: to, service: service, bell: wake.NewBell(), end: func() {}}
+	n.group.Go(func() { s.run(ctx) })
+	return s
+}
+
+func (s *sender) send(m *Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.down || len(s.queue) >= maxQueued || s.bytes >= maxQueuedBytes {
+		return
+	}
+	s.queue = append(s.queue, *m)
+	for _, e := range m.Entries {
+		s.bytes += len(e.Data)
+	}
+	s.bell.Ring()
+}
+
+// revive cuts a pause between dials short. The other server is evidently up, and this one's clock
+// may never end the pause.
+func (s *sender) revive() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.down {
+		s.down = false
+		s.bell.Ring()
+	}
+}
+
+func (s *sender) hangUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end()
+}
+
+func (s *sender) run(ctx context.Context) {
+	var refused string
+	for ctx.Err() == nil {
+		attempt, end := context.WithCancel(ctx)
+		s.mu.Lock()
+		s.down, s.end = false, end
+		s.mu.Unlock()
+		err := s.connect(attempt, end)
+		end()
+		if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code != pb.Code_CODE_UNAVAILABLE && refusal.Message != refused {
+			refused = refusal.Message
+			s.node.config.Logger.Warn("cannot connect to a server", "server", s.to, "err", err)
+		}
+
+		s.mu.Lock()
+		s.down, s.queue, s.bytes = true, nil, 0
+		select {
+		case <-s.bell:
+		default:
+		}
+		s.mu.Unlock()
+		pause := s.node.config.Clock.AfterFunc(redialPause, s.revive)
+		select {
+		case <-s.bell:
+		case <-ctx.Done():
+		}
+		pause.Stop()
+	}
+}
+
+// connect dials, and sends until the connection or the context ends.
+func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
+	n := s.node
+	n.mu.Lock()
+	self, to := n.core.Member(n.config.ID), n.core.Member(s.to)
+	n.mu.Unlock()
+	dial := n.config.Net.Dial
+	if s.service == transport.RaftBulk { // to catch up, a follower needs much more than the rate of appends
+		dial = n.config.Net.DialStriped
+	}
+	conn, err := dial(ctx, to, s.service)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	n.group.Go(func() { // nothing comes back, so this only notices the end
+		_, _ = conn.Read(make([]byte, 1))
+		end()
+	})
+
+	e := newEncoder(conn)
+	e.encode(&Message{Kind: KindHello, To: s.to, Members: []*pb.Member{self}})
+	var batch []Message
+	var told Roster
+	for {
+		if err := e.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-s.bell:
+		case <-ctx.Done():
+			return nil
+		}
+		s.mu.Lock()
+		batch, s.queue, s.bytes = s.queue, batch[:0], 0
+		s.mu.Unlock()
+		for i := range batch {
+			if err := n.disk.Load(&batch[i]); err == nil {
+				if roster := &batch[i].Roster; roster.equal(told) {
+					*roster = Roster{}
+				} else {
+					told = *roster
+				}
+				e.encode(&batch[i])
+			} else if !errors.Is(err, errReplaced) {
+				n.reportDamage()
+			}
+			batch[i] = Message{}
+		}
+	}
+}

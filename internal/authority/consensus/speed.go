@@ -1,0 +1,214 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Each server probes every other, which answers once it has synced and applied what it had when the probe came.
+// So an answer takes long whether the network, the disk or the CPU is slow. A server compares its peers only
+// with each other and on its own clock, and tells each what it found. When all are slow, none stands out.
+// See journal/slow-servers.md.
+const (
+	// A round of probes waits for both of these, so an idle cluster sends almost none.
+	probeEvery   = 50 * time.Millisecond
+	probeEntries = 8
+	// A probe counts as lost after this long. Until then no other follows it.
+	probePatience = time.Second
+
+	// A peer is late in a period if its mean answer took lateFactor times as long as the others', and lateMargin more.
+	speedPeriod = 400 * time.Millisecond
+	lateFactor  = 3
+	lateMargin  = 3 * time.Millisecond
+	// A verdict changes once the periods that contradict it are this many ahead of those that agree.
+	verdictPeriods = 5
+	// A peer that has sent no probe or answer in this many periods is away, which is not slow.
+	awayPeriods = 3
+)
+
+// Verdict is what one server has found of another's speed.
+type Verdict struct {
+	// Late is about the latest period, and Slow about several.
+	Late, Slow bool
+}
+
+// peerSpeed is what a server knows of the speed of one peer, and that peer of its own.
+type peerSpeed struct {
+	// The probe of this round is unanswered since askedAt. The round is zero if none is.
+	round   uint64
+	askedAt time.Duration
+	waited  time.Duration // for this period's answers
+	answers int
+	mean    time.Duration // of the last period; zero if there is none
+	silent  int           // periods
+
+	ours, theirs Verdict
+	contrary     int // how far the periods that contradict ours.Slow are ahead
+	busy         bool
+
+	// The peer's probe of round owed is answered once the log is synced and applied this far.
+	owed, toSync, toApply uint64
+}
+
+// speed finds the servers that are much slower than their peers.
+type speed struct {
+	// elapsed is the time on this server's clock. Unlike the age, it is exact and includes pauses.
+	elapsed time.Duration
+	readAt  clock.Instant
+
+	round, logEnd uint64
+	probedAt      time.Duration
+
+	periodAt, applying time.Duration // when the period began, and how much of it apply has worked
+	applyOut           bool          // a job was out at the end of the last Advance
+	// busy says that apply worked for over half of the last period, which leaves no room for a leader's work.
+	busy     bool
+	weight   uint64 // of the log when the period began
+	handicap handicap
+	// verdict is that of most other voters on this server.
+	verdict Verdict
+}
+
+func (s *speed) read(now clock.Instant) {
+	passed := min(max(now.Sub(s.readAt), 0), probePatience)
+	s.elapsed, s.readAt = s.elapsed+passed, now
+	if s.applyOut {
+		s.applying += passed
+	}
+}
+
+func (s *speed) tick(c *Core) {
+	if s.probedAt >= s.periodAt && s.elapsed-s.periodAt >= speedPeriod {
+		s.endPeriod(c)
+	}
+	last := c.log.last().index
+	if c.leader == 0 || s.elapsed-s.probedAt < probeEvery || last >= s.logEnd && last < s.logEnd+probeEntries {
+		return
+	}
+	s.round, s.logEnd, s.probedAt = s.round+1, last, s.elapsed
+	for _, id := range c.otherVoters() {
+		if p := &c.peer(id).speed; p.round == 0 || s.elapsed-p.askedAt >= probePatience {
+			p.round, p.askedAt = s.round, s.elapsed
+			c.send(Message{Kind: KindProbe, To: id, Round: s.round})
+		}
+	}
+}
+
+func (c *Core) otherVoters() (ids []uint64) {
+	for _, m := range c.members.GetMembers() {
+		if m.Id != c.id && !m.Learner {
+			ids = append(ids, m.Id)
+		}
+	}
+	return ids
+}
+
+func (s *speed) takeProbe(c *Core, m *Message) {
+	p := &c.peer(m.From).speed
+	last := c.log.last().index
+	p.silent, p.owed, p.toSync, p.toApply = 0, m.Round, last, min(c.state.Commit, last)
+}
+
+// answer answers the probes for which the server has come far enough.
+func (s *speed) answer(c *Core) {
+	for _, m := range c.members.GetMembers() {
+		peer := c.peers[m.Id]
+		if peer == nil {
+			continue
+		}
+		if p := &peer.speed; p.owed != 0 && c.writer.synced >= min(p.toSync, c.log.last().index) && c.applier.applied >= p.toApply {
+			if c.time.frozen { // its periods do not end
+				p.ours = Verdict{}
+			}
+			c.send(Message{Kind: KindProbeReply, To: m.Id, Round: p.owed, Verdict: p.ours, Busy: s.busy})
+			p.owed = 0
+		}
+	}
+}
+
+func (s *speed) takeAnswer(c *Core, m *Message) {
+	p := &c.peer(m.From).speed
+	p.silent, p.theirs, p.busy = 0, m.Verdict, m.Busy
+	if p.round != 0 && p.round == m.Round {
+		p.round, p.waited, p.answers = 0, p.waited+s.elapsed-p.askedAt, p.answers+1
+	}
+	s.count(c)
+}
+
+func (s *speed) endPeriod(c *Core) {
+	s.busy = 2*s.applying > s.elapsed-s.periodAt
+	weight := c.log.end(c.log.last().index)
+	rate := float64(weight-min(s.weight, weight)) / (s.elapsed - s.periodAt).Seconds()
+	s.periodAt, s.applying, s.weight = s.elapsed, 0, weight
+	others := c.otherVoters()
+	var means []time.Duration
+	for _, id := range others {
+		if p := &c.peer(id).speed; p.endPeriod(s.elapsed) {
+			means = append(means, p.mean)
+		}
+	}
+	slices.Sort(means)
+	// The measure is the slowest of the peers that this server would need for a majority.
+	needed := (len(others) + 1) / 2
+	for _, id := range others {
+		p := &c.peer(id).speed
+		switch {
+		case len(means) <= needed || p.mean == 0 || c.behind():
+			p.judge(false)
+		case id == c.leader:
+			p.judge(!s.handicap.excuses(p.mean, means[needed-1], rate, p.ours.Slow))
+		default:
+			p.judge(late(p.mean, means[needed-1]))
+		}
+	}
+	s.count(c)
+}
+
+func late(mean, peers time.Duration) bool { return mean > lateFactor*peers+lateMargin }
+
+// endPeriod reports whether the peer was measured.
+func (p *peerSpeed) endPeriod(elapsed time.Duration) bool {
+	switch p.silent++; {
+	case p.silent > awayPeriods:
+		p.mean, p.ours, p.theirs, p.contrary = 0, Verdict{}, Verdict{}, 0
+	case p.answers > 0:
+		p.mean = max(p.waited/time.Duration(p.answers), 1)
+	case p.round != 0:
+		p.mean = max(p.mean, elapsed-p.askedAt)
+	}
+	p.waited, p.answers = 0, 0
+	return p.mean != 0
+}
+
+func (p *peerSpeed) judge(isLate bool) {
+	if p.ours.Late = isLate; isLate == p.ours.Slow {
+		p.contrary = max(p.contrary-1, 0)
+	} else if p.contrary++; p.contrary == verdictPeriods {
+		p.ours.Slow, p.contrary = isLate, 0
+	}
+}
+
+// count sums up the other voters' verdicts on this server. One peer alone may only have a bad link to it.
+func (s *speed) count(c *Core) {
+	others := c.otherVoters()
+	var findLate, findSlow int
+	for _, id := range others {
+		theirs := c.peer(id).speed.theirs
+		if theirs.Late {
+			findLate++
+		}
+		if theirs.Slow {
+			findSlow++
+		}
+	}
+	was := s.verdict.Slow
+	s.verdict = Verdict{Late: 2*findLate > len(others), Slow: 2*findSlow > len(others)}
+	switch {
+	case s.verdict.Slow && !was:
+		c.logger.Warn("this server is much slower than its peers: check its disk, network and CPU")
+	case was && !s.verdict.Slow:
+		c.logger.Info("this server is no longer much slower than its peers")
+	}
+}

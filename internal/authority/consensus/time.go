@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"math"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const (
+	// TickEvery is how often Tick should be called.
+	TickEvery = 10 * time.Millisecond
+	// maxTick is the most that one tick counts for.
+	maxTick     = 2 * TickEvery
+	choresEvery = 100 * time.Millisecond
+	// never is an age so far back that every timer started then has run out.
+	never = time.Duration(math.MinInt64 / 2)
+)
+
+// timekeeper measures the Core's age, on which all its timers run.
+//
+// Age is the sum of the ticks, each capped. So a server that was paused or starved does not blame
+// its peers for a silence that it could not have heard them break, and a step of the clock counts for
+// little. A clock that stands still gives no ticks at all. Such a server would refuse every vote
+// for the sake of a leader long dead, so it borrows time from the messages that its peers send
+// on their own timers. Only a running clock lends: among frozen servers, each message would call
+// forth several more.
+type timekeeper struct {
+	age   time.Duration
+	beats uint64 // rounds of heartbeats that the server's own clock has called for
+	// tickedAt and pulsedAt are the clock's readings at the last tick and the last timed message.
+	tickedAt, pulsedAt clock.Instant
+	frozen             bool // time was borrowed since the last tick
+	// pulsed is set from a timed message until the next Advance. Those that queued up and come in one
+	// batch share a reading, also on a sound clock.
+	pulsed   bool
+	choresAt time.Duration
+}
+
+func (t *timekeeper) since(age time.Duration) time.Duration { return t.age - age }
+
+// Tick tells the Core that some time has passed.
+func (c *Core) Tick(now clock.Instant) {
+	c.speed.read(now)
+	t := &c.time
+	passed := min(max(now.Sub(t.tickedAt), 0), maxTick)
+	t.tickedAt = now
+	if passed > 0 {
+		t.frozen = false
+		c.pass(passed)
+	}
+}
+
+func (t *timekeeper) borrow(c *Core, m *Message, now clock.Instant) {
+	var period time.Duration
+	switch {
+	case m.Frozen:
+		return
+	case m.Kind == KindNudge, m.Kind == KindHeartbeat && m.Beat != c.election.beat:
+		period = beatEvery
+	case m.Kind == KindPreVote:
+		period = preVoteEvery
+	case m.Kind == KindCensus:
+		period = censusEvery
+	default:
+		return
+	}
+	stuck := !t.pulsed && (now == t.pulsedAt || now < t.tickedAt)
+	t.pulsedAt, t.pulsed = now, true
+	if stuck {
+		t.frozen = true
+		c.pass(period)
+	}
+}
+
+// pass moves the age on, and runs the timers that are due.
+func (c *Core) pass(d time.Duration) {
+	if c.out.Err != nil {
+		return
+	}
+	c.time.age += d
+	c.woken = true
+	if c.leading() {
+		c.tickLeader()
+	} else {
+		c.election.tick(c)
+	}
+	c.speed.tick(c)
+	c.census.tick(c)
+	c.repair.tick(c)
+	if c.time.since(c.time.choresAt) >= choresEvery {
+		c.time.choresAt = c.time.age
+		c.snapshot.compact(c)
+		c.promote()
+		c.announceMembers()
+		c.churn.forget(c.time.age)
+	}
+}

@@ -1,0 +1,158 @@
+// Package lanes decides what a leader puts in its log next: ticks and renewals first, then
+// appends, then grants, with no lane starved. It is pure, so the simulation runs it too.
+package lanes
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const (
+	// TickEvery is the least time between ticks.
+	TickEvery = 50 * time.Millisecond
+	// With no session to run out, ticks are rare. One that comes 70 ms late still counts in full.
+	idleTickEvery = wire.TickCap - 70*time.Millisecond
+	// appendWindow bounds the bytes of appends between proposal and apply. A renewal waits behind no more.
+	appendWindow = 16 << 20
+	// One step of dealing follows another at once when that is applied. If commits are slow, a few go
+	// side by side, this far apart, or a million grants would wait for 500 round trips.
+	dealSpacing, maxDeals = 3 * time.Millisecond, 3
+	// maxQueued bounds all waiting entries, and renewals have reserved more, which nothing else can take.
+	// Doors push back long before this.
+	maxQueued, reserved = 1 << 30, 256 << 20
+)
+
+// Lanes holds the entries that wait for the log in one term. Each lane has its own window, so a
+// backlog in one delays the others by at most that window. The zero value leads in no term.
+type Lanes struct {
+	term              uint64
+	renewals          renewalLane
+	appends, commands [][]byte
+	queued            int // bytes in those two
+
+	// What was proposed in this term and is not yet applied.
+	appendBytes, deals int
+	command, tick      bool
+
+	dealt clock.Instant // when the last step of dealing entered the log
+
+	// ticked is when the last tick entered the log, or else when Next was first called in this term.
+	ticked  clock.Instant
+	started bool
+	// Idle says that there are no sessions. Lead clears it.
+	Idle bool
+}
+
+// Lead drops everything and starts afresh in a term, or in none if it is 0. Doors send again what was dropped.
+func (l *Lanes) Lead(term uint64) {
+	if term != l.term {
+		*l = Lanes{term: term}
+	}
+}
+
+// Term returns the term given to Lead.
+func (l *Lanes) Term() uint64 { return l.term }
+
+// Unapplied returns the bytes that wait in the lanes, and those of appends that have left them and are not yet applied.
+func (l *Lanes) Unapplied() int { return l.queued + l.renewals.waitingBytes + l.appendBytes }
+
+// Add queues an entry of one of the kinds that doors make. It reports false if there is no room.
+func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
+	room := maxQueued
+	if kind == wire.KindRenewals {
+		room += reserved
+	}
+	if l.queued+l.renewals.waitingBytes+len(entry) > room {
+		return false
+	}
+	switch kind {
+	case wire.KindRenewals:
+		l.renewals.add(entry)
+		return true
+	case wire.KindAppends, wire.KindHeads:
+		l.appends = append(l.appends, entry)
+	case wire.KindCommands:
+		l.commands = append(l.commands, entry)
+	default:
+		return false
+	}
+	l.queued += len(entry)
+	return true
+}
+
+// Next returns the entries to propose. They must enter the log at once, in the term given to Lead.
+// dealing says that the state machine has grants to make.
+//
+// That immediacy is what bounds service time. A tick measures the time between its own entry
+// into the log and the previous tick's. So of the ticks that follow a renewal, only the first can
+// count time from before the renewal, and it counts one cap at most.
+func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
+	if l.term == 0 {
+		return nil
+	}
+	var out [][]byte
+	if !l.started || now < l.ticked {
+		l.started, l.ticked = true, now
+	}
+	// No tick passes renewals that are held up, since it might end their sessions.
+	if moved := now.Sub(l.ticked); !l.tick && !l.renewals.heldUp() && moved >= TickEvery && (!l.Idle || moved >= idleTickEvery) {
+		out = append(out, wire.TickEntry(moved))
+		l.tick, l.ticked = true, now
+	}
+	out = l.renewals.take(out)
+	for len(l.appends) > 0 && l.appendBytes < appendWindow {
+		entry := l.pop(&l.appends)
+		l.appendBytes += len(entry)
+		out = append(out, entry)
+	}
+	if len(l.commands) > 0 && !l.command {
+		l.command = true
+		out = append(out, l.pop(&l.commands))
+	}
+	if dealing && (l.deals == 0 || l.deals < maxDeals && now.Sub(l.dealt) >= dealSpacing) {
+		l.deals, l.dealt = l.deals+1, now
+		out = append(out, wire.BeginEntry(nil, wire.KindDeal, 0))
+	}
+	return out
+}
+
+func (l *Lanes) pop(lane *[][]byte) []byte {
+	entry := (*lane)[0]
+	(*lane)[0] = nil
+	if len(*lane) == 1 {
+		*lane = (*lane)[:0] // keeps the array for the next entry
+	} else {
+		*lane = (*lane)[1:]
+	}
+	l.queued -= len(entry)
+	return entry
+}
+
+// Answer follows the apply of an entry. It returns the responses to the requests that the door sent, of which the
+// log may have had fewer. It is false if the lanes have been emptied since, and the door will send the entry again.
+func (l *Lanes) Answer(kind wire.Kind, entry []byte, responses []*pb.Response) ([]*pb.Response, bool) {
+	if kind != wire.KindRenewals {
+		return responses, true
+	}
+	return l.renewals.applied(entry, responses)
+}
+
+// Applied opens the window that an entry of the given term, kind and size took up. Answer opens that of renewals.
+func (l *Lanes) Applied(term uint64, kind wire.Kind, size int) {
+	if term != l.term {
+		return
+	}
+	switch kind {
+	case wire.KindAppends, wire.KindHeads:
+		l.appendBytes -= size
+	case wire.KindCommands:
+		l.command = false
+	case wire.KindTick:
+		l.tick = false
+	case wire.KindDeal:
+		l.deals--
+	}
+}

@@ -1,0 +1,125 @@
+package lanes
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+func add(l *Lanes, kind wire.Kind, size int) {
+	l.Add(kind, append(wire.BeginEntry(nil, kind, 0), make([]byte, size-wire.EntryHeader)...))
+}
+
+func kinds(entries [][]byte) (out []wire.Kind) {
+	for _, data := range entries {
+		e, _ := wire.ParseEntry(data)
+		out = append(out, e.Kind)
+	}
+	return out
+}
+
+func TestABacklogOfAppendsStarvesNoLane(t *testing.T) {
+	var l Lanes
+	l.Lead(1)
+	l.Next(0, false)
+	for range 3 {
+		add(&l, wire.KindAppends, appendWindow)
+		add(&l, wire.KindCommands, 100)
+	}
+	add(&l, wire.KindRenewals, 100)
+	want := []wire.Kind{wire.KindTick, wire.KindRenewals, wire.KindAppends, wire.KindCommands, wire.KindDeal}
+	if got := kinds(l.Next(clock.Instant(TickEvery), true)); !slices.Equal(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+
+	for i := 1; i < maxDeals; i++ {
+		l.Next(clock.Instant(TickEvery+time.Duration(i)*dealSpacing), true)
+	}
+	add(&l, wire.KindRenewals, 100)
+	l.Applied(1, wire.KindCommands, 100)
+	l.Applied(7, wire.KindAppends, appendWindow) // another term's entry opens nothing
+	want = []wire.Kind{wire.KindRenewals, wire.KindCommands}
+	if got := kinds(l.Next(clock.Instant(time.Second), true)); !slices.Equal(got, want) {
+		t.Fatalf("with full windows: got %v, want %v", got, want)
+	}
+}
+
+func TestStepsOfDealingOverlapOnlyWhenCommitsAreSlow(t *testing.T) {
+	var l Lanes
+	l.Lead(1)
+	for i, step := range []struct {
+		now     time.Duration
+		applied bool
+		want    int
+	}{
+		{0, false, 1},
+		{0, true, 1}, // at once after the last
+		{dealSpacing - 1, false, 0},
+		{dealSpacing, false, 1},
+		{dealSpacing, false, 0},
+		{2 * dealSpacing, false, 1},
+		{9 * dealSpacing, false, 0}, // the window is full
+		{9 * dealSpacing, true, 1},
+	} {
+		if step.applied {
+			l.Applied(1, wire.KindDeal, wire.EntryHeader)
+		}
+		if got := len(l.Next(clock.Instant(step.now), true)); got != step.want {
+			t.Errorf("step %d: %d entries, want %d", i, got, step.want)
+		}
+	}
+}
+
+func TestTicksCountOnlyCappedTimeAsLeader(t *testing.T) {
+	var l Lanes
+	for i, step := range []struct {
+		term      uint64
+		now, want time.Duration
+	}{
+		{1, time.Hour, 0},
+		{1, time.Hour + 60*time.Millisecond, 60 * time.Millisecond},
+		{1, 2 * time.Hour, wire.TickCap}, // a pause or a jump
+		{1, time.Minute, 0},              // a jump back
+		{1, time.Minute + 70*time.Millisecond, 70 * time.Millisecond},
+		{3, 2 * time.Minute, 0}, // a new term measures afresh
+		{0, 3 * time.Minute, 0},
+	} {
+		l.Lead(step.term)
+		var got time.Duration
+		for _, data := range l.Next(clock.Instant(step.now), false) {
+			got, _ = wire.ParseTick(data[wire.EntryHeader:])
+			l.Applied(step.term, wire.KindTick, len(data))
+		}
+		if got != step.want {
+			t.Errorf("step %d: ticked %v, want %v", i, got, step.want)
+		}
+	}
+}
+
+func TestOtherEntriesCannotTakeTheRoomOfRenewals(t *testing.T) {
+	var l Lanes
+	l.Lead(1)
+	entry := make([]byte, 1<<20)
+	for range (maxQueued + reserved) / len(entry) {
+		l.Add(wire.KindCommands, entry)
+	}
+	if !l.Add(wire.KindRenewals, make([]byte, 1<<10)) {
+		t.Error("a renewal was refused")
+	}
+}
+
+func TestTicksAreRareWithoutSessionsAndLoseNoTime(t *testing.T) {
+	var l Lanes
+	l.Lead(1)
+	l.Idle = true
+	l.Next(0, false)
+	if got := l.Next(clock.Instant(idleTickEvery-1), false); len(got) != 0 {
+		t.Fatalf("an idle leader proposed %v", kinds(got))
+	}
+	if got := l.Next(clock.Instant(idleTickEvery), false); len(got) != 1 || !slices.Equal(got[0], wire.TickEntry(idleTickEvery)) {
+		t.Fatalf("the tick is %v", got)
+	}
+}

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/state"
+)
+
+// Applying is the one step that all appends of a cluster go through. It writes answers itself, which is quicker than
+// waking a thread, only for the last few entries at hand. See journal/sets-on-separate-machines.md.
+const writeAnswersOfLast = 2
+
+// app is the replica as consensus calls it.
+type app struct{ *Replica }
+
+// Apply implements consensus.App.
+func (a app) Apply(entries []consensus.Entry) {
+	select {
+	case <-a.started:
+	case <-a.ctx.Done():
+	}
+	a.applying.Store(true)
+	a.applyLoad.begin(a.cfg.Clock.Now())
+	grew := false
+	for len(entries) > 0 && a.ctx.Err() == nil {
+		n := a.gather(entries)
+		grew = a.applyBatch(entries[:n], len(entries)) || grew
+		entries = entries[n:]
+	}
+	if a.ctx.Err() != nil {
+		return
+	}
+	if grew {
+		a.feedLedgers(false)
+		a.grew.Fire()
+	}
+	a.applying.Store(false)
+	a.applied.Fire()
+	a.applyLoad.end(a.cfg.Clock.Now())
+}
+
+// gather fills the batch with the first of the entries, and returns how many it took.
+func (r *Replica) gather(entries []consensus.Entry) (n int) {
+	r.batch.Reset(r.machine) // only this goroutine changes the machine
+	for n < len(entries) && r.batch.Add(entries[n].Index, entries[n].Data, !r.proposed(entries[n])) {
+		n++
+	}
+	r.sample.prepare(n)
+	return n
+}
+
+func (r *Replica) proposed(e consensus.Entry) bool { return e.Term == r.leader.lastTerm.Load() }
+
+// applyBatch applies the batch's entries, which are the first of those that wait. It reports whether a ledger grew.
+func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool) {
+	r.mu.Lock()
+	outcomes, err := r.batch.Apply(r.noteStored)
+	if err != nil {
+		r.mu.Unlock()
+		r.fail(fmt.Errorf("applying log entry %d: %w", entries[0].Index, err))
+		return false
+	}
+	last, now, setsChanged := entries[len(entries)-1], r.machine.ServiceTime(), false
+	r.index = last.Index
+	for i, e := range entries {
+		out := &outcomes[i]
+		if !out.Quiet {
+			r.leader.appliedTerm.Store(e.Term)
+		}
+		r.sample.keep(i)
+		r.watchers.onEntry(r.machine, out)
+		if out.Verify {
+			r.beginVerification()
+		}
+		if len(out.Cuts) > 0 {
+			r.reachCut(out.Cuts)
+		}
+		setsChanged, grew = setsChanged || out.Sets, grew || out.Verdicts || out.Sets
+	}
+	r.leader.dealing.Store(r.machine.HasWork())
+	r.leader.idle.Store(!r.machine.HasSessions())
+	r.lastTrim.Store(r.machine.LastTrim())
+	if setsChanged {
+		r.layout.Store(r.machine.Layout())
+		r.logNeededAfter.Store(r.machine.LogNeededAfter())
+	}
+	clusterVersion, raised := r.machine.Version(), outcomes[0].Raised // a command is a batch by itself
+	r.mu.Unlock()
+
+	if err := r.noteVersion(clusterVersion, raised.GetRelease()); err != nil {
+		r.fail(err)
+		return false
+	}
+	if raised != nil || setsChanged && r.standing.Load().Leading {
+		r.announce()
+		r.pulse.Fire()
+	}
+	for i, e := range entries {
+		if !outcomes[i].Quiet {
+			r.answer(e, &outcomes[i], waiting-i > writeAnswersOfLast)
+		}
+		r.countLogged(e, &outcomes[i])
+	}
+	r.maybeSnapshot(last, now)
+	return grew
+}
+
+// noteStored does all that must look at each append of an entry. It runs on the goroutine of the entry's set.
+func (r *Replica) noteStored(i int, out *state.Outcome) {
+	r.sample.pick(i, out)
+	r.followers.wake(out)
+}
+
+// Restore implements consensus.App.
+func (a app) Restore(index uint64, snapshot io.Reader) error {
+	machine, err := state.Load(snapshot)
+	if err != nil {
+		return err
+	}
+	if err := a.noteVersion(machine.Version(), ""); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	a.machine, a.index = machine, index
+	a.lastTrim.Store(machine.LastTrim())
+	a.layout.Store(machine.Layout())
+	a.logNeededAfter.Store(machine.LogNeededAfter())
+	a.mu.Unlock()
+	a.feedLedgers(false)
+	a.followers.wakeAll()
+	a.grew.Fire()
+	a.applied.Fire()
+	a.watchers.wakeAll()
+	return nil
+}

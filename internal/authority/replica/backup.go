@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// cutTimeout bounds the wait for a backup's cut to be committed, applied here and sealed.
+const cutTimeout = 30 * time.Second
+
+// taking is the backup that this server is taking. It is guarded by Replica.mu.
+type taking struct {
+	// mark tells its cut from those that other servers asked for, which may be older.
+	mark uint64
+
+	// These are set when the cut is applied, and then reached is closed.
+	reached     chan struct{}
+	manifest    backup.Manifest
+	snapshot    *state.Snapshot
+	trims       *state.Snapshot // of the same state, to learn each stream's first kept number
+	sources     []source
+	dropTrimmed func()
+}
+
+// Backup writes a backup to w. It has commit put a cut in the log, which checks the caller's key.
+// That entry follows every append that was confirmed before, and the backup ends exactly there.
+func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.Request) error, w io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	t := &taking{mark: rand.Uint64(), reached: make(chan struct{})}
+	if err := r.beginBackup(t); err != nil {
+		return err
+	}
+	defer r.endBackup(t)
+
+	cutting, stop := clock.WithTimeout(ctx, r.cfg.Clock, cutTimeout)
+	defer stop()
+	if err := commit(cutting, &pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{Mark: t.mark}}}); err != nil {
+		return err
+	}
+	select {
+	case <-t.reached:
+	case <-cutting.Done():
+		return r.unavailable("is too far behind to take a backup")
+	}
+	// What was trimmed as of the cut stays out of the backup, though it may still be on a disk.
+	firsts := make([]wire.Seq, 0, t.manifest.Shards)
+	t.trims.OnShard = func(_ wire.Token, first wire.Seq) { firsts = append(firsts, first) }
+	if _, err := r.stream(t.trims, io.Discard); err != nil {
+		return err
+	}
+	exports := make([]*export, len(t.sources))
+	for i, src := range t.sources {
+		exports[i] = r.startExport(ctx, src, func(id wire.ShardID) wire.Seq {
+			if int(id) >= len(firsts) {
+				return 1
+			}
+			return firsts[id]
+		})
+	}
+	for set, e := range exports {
+		if err := e.awaitReady(cutting); err != nil {
+			return r.unavailable(fmt.Sprintf("cannot take a backup of set %d now: %v", set, err))
+		}
+	}
+
+	out, err := backup.NewWriter(w, t.manifest)
+	if err != nil {
+		return err
+	}
+	if _, err := r.stream(t.snapshot, out); err != nil {
+		return err
+	}
+	for _, e := range exports {
+		if err := e.copyTo(out); err != nil {
+			return err
+		}
+	}
+	if err := out.Finish(); err != nil {
+		return err
+	}
+	r.backups.Add(1)
+	return nil
+}
+
+func (r *Replica) beginBackup(t *taking) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.taking != nil {
+		return r.unavailable("is already taking a backup")
+	}
+	r.taking = t
+	return nil
+}
+
+// reachCut opens the backup's snapshot, if the entry just applied is its cut. The caller holds r.mu.
+func (r *Replica) reachCut(marks []uint64) {
+	t := r.taking
+	if t == nil || t.snapshot != nil || !slices.Contains(marks, t.mark) {
+		return
+	}
+	totals := r.machine.Stats()
+	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events}
+	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
+	t.sources, t.dropTrimmed = allSources(r.machine), r.holdTrimmed()
+	close(t.reached)
+}
+
+func (r *Replica) endBackup(t *taking) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.taking = nil; t.snapshot != nil {
+		t.snapshot.Abort()
+		t.trims.Abort()
+		t.dropTrimmed()
+	}
+}
+
+// export is one set's runs on their way into a backup. All sets start at once, so that each holds its runs
+// before a merge joins them with later ones, and then waits for its turn.
+type export struct {
+	ready chan struct{} // closed when the first run can be written
+	turn  chan *backup.Writer
+	done  chan struct{}
+	err   error
+}
+
+func (r *Replica) startExport(ctx context.Context, src source, first func(wire.ShardID) wire.Seq) *export {
+	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{})}
+	var out *backup.Writer
+	after := uint64(state.Origin) // if a node fails, the next goes on from here
+	add := func(write func(io.Writer) (run.Info, error)) error {
+		if out == nil {
+			close(e.ready)
+			select {
+			case out = <-e.turn:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return out.Run(func(w io.Writer) (run.Info, error) {
+			info, err := write(w)
+			if err == nil {
+				after = info.Through
+			}
+			return info, err
+		})
+	}
+	r.tasks.Go(func() {
+		defer close(e.done)
+		e.err = r.ask(ctx, src, false, func(h storage.History) error { return h.Export(ctx, after, src.at, first, add) })
+	})
+	return e
+}
+
+func (e *export) awaitReady(ctx context.Context) error {
+	select {
+	case <-e.ready:
+		return nil
+	case <-e.done:
+		return e.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (e *export) copyTo(out *backup.Writer) error {
+	e.turn <- out
+	<-e.done
+	return e.err
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+func TestARepeatThatCannotBeComparedIsNotConfirmed(t *testing.T) {
+	r := startAlone(t)
+	// The space of events 1 and 2 has been reclaimed, and the bundles are gone.
+	r.bent.Store(&bentHistory{beforeRead: func(_ context.Context, from wire.Seq) error {
+		if from < 3 {
+			return &pb.Error{Code: pb.Code_CODE_TRIMMED, First: 3}
+		}
+		return nil
+	}})
+	l := r.acquire("a")
+	for i, step := range []struct {
+		seq            wire.Seq
+		events, cursor string // a byte for each event
+		want           wire.Status
+	}{
+		{1, "abc", "x", wire.Stored},
+		{1, "abc", "x", wire.Repeated}, {1, "zzc", "x", wire.Repeated}, {1, "z", "x", wire.Repeated},
+		{1, "abz", "x", wire.Conflict}, {1, "abc", "z", wire.Conflict},
+		{4, "d", "y", wire.Stored}, {5, "e", "z", wire.Stored},
+		{4, "d", "y", wire.Repeated}, {4, "d", "other", wire.Repeated}, {4, "z", "y", wire.Conflict}, {5, "e", "z", wire.Stored},
+	} {
+		var events [][]byte
+		for _, b := range []byte(step.events) {
+			events = append(events, []byte{b})
+		}
+		a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token),
+			Seq: step.seq, Cursor: []byte(step.cursor)}
+		if got := must(r.door.Append(r.ctx, r.root, &door.Batch{Append: a, Events: events})); got != step.want {
+			t.Errorf("step %d: %v, not %v", i, got, step.want)
+		}
+	}
+}
+
+func TestARepeatIsComparedWithWhatWasStored(t *testing.T) {
+	r := startAlone(t)
+	l := r.acquire("a")
+	for i, step := range []struct {
+		seq    wire.Seq
+		events string
+		want   wire.Status
+	}{
+		{1, "a b c", wire.Stored}, {1, "a b c", wire.Stored}, {2, "b", wire.Stored},
+		{1, "a b x", wire.Conflict}, {1, "x b c", wire.Conflict}, {1, "ab c", wire.Conflict}, {3, "c d", wire.Conflict},
+		{5, "e", wire.OutOfOrder},
+	} {
+		if got := r.append(l, step.seq, strings.Fields(step.events)...); got != step.want {
+			t.Errorf("step %d: %v, not %v", i, got, step.want)
+		}
+	}
+	r.call(trim("a", 3))
+	if same, other := r.append(l, 1, "a", "b", "c"), r.append(l, 1, "a", "b", "x"); same != wire.Stored || other != wire.Conflict {
+		t.Errorf("across a trim: %v and %v", same, other)
+	}
+	if page := r.call(read("a")).GetRead(); page.GetEnd() != 4 || string(page.GetEvents()[0].GetData()) != "c" {
+		t.Errorf("the stream is now %v", page)
+	}
+}
+
+// The stored events cannot be read for now, as when object storage hangs.
+func TestRepeatsThatCannotBeComparedHoldUpNobodyElse(t *testing.T) {
+	r := startAlone(t)
+	var begun atomic.Int64
+	mended := make(chan struct{})
+	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error {
+		begun.Add(1)
+		select {
+		case <-mended:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}})
+	repeater, other := r.acquire("a"), r.acquire("b")
+	r.append(repeater, 1, "x")
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer close(mended)
+	const repeats = 32
+	for i := range int64(repeats) {
+		flood.Go(func() {
+			status := wire.Busy
+			for status == wire.Busy {
+				status = r.append(repeater, 1, "x")
+			}
+			if status != wire.Stored {
+				t.Errorf("a repeat got %v", status)
+			}
+		})
+		r.until("the repeat is being compared", func() bool { return begun.Load() > i })
+		r.renew(other)
+		if got := r.append(other, wire.Seq(i+1), "y"); got != wire.Stored {
+			t.Fatalf("beside %d repeats, another append got %v", i+1, got)
+		}
+	}
+}
+
+func TestARepeatThatIsAlwaysSlowToReadIsCompared(t *testing.T) {
+	r := startAlone(t)
+	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error { return clock.Sleep(ctx, r.cfg.Clock, 2*beat) }})
+	l := r.acquire("a")
+	r.append(l, 1, "x")
+	if same, other := r.append(l, 1, "x"), r.append(l, 1, "y"); same != wire.Stored || other != wire.Conflict {
+		t.Errorf("%v and %v", same, other)
+	}
+}
+
+// Otherwise callers who give up and try again would fill the door's queries, which sessions need too.
+func TestAComparisonEndsWhenItsCallerGivesUp(t *testing.T) {
+	r := startAlone(t)
+	var hanging atomic.Int64
+	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error {
+		hanging.Add(1)
+		defer hanging.Add(-1)
+		<-ctx.Done()
+		return ctx.Err()
+	}})
+	l := r.acquire("a")
+	r.append(l, 1, "x")
+	a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: 1}
+	for range 32 {
+		ctx, giveUp := context.WithCancel(r.ctx)
+		var caller sync.WaitGroup
+		caller.Go(func() {
+			if status, err := r.door.Append(ctx, r.root, &door.Batch{Append: a, Events: [][]byte{[]byte("x")}}); err == nil && status != wire.Busy {
+				t.Errorf("a repeat that was never compared got %v", status)
+			}
+		})
+		r.until("the repeat is being compared", func() bool { return hanging.Load() > 0 })
+		giveUp()
+		caller.Wait()
+		r.until("its read has ended", func() bool { return hanging.Load() == 0 })
+	}
+}

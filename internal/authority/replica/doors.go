@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	// A door probes on every beat. One that has been silent for this many is gone.
+	silentBeats = 30
+	// If this many probes come within one of the server's beats, its clock stands still, and they stand in for it.
+	stoppedProbes = 3
+	maxDoorSend   = 256 << 20
+)
+
+// doors are the front doors that are linked to this server.
+type doors struct {
+	mu    sync.RWMutex
+	last  uint32
+	links map[uint32]*doorLink
+	// renewals are the doors' connections for renewals, which get only results. They are numbered with the links.
+	renewals map[uint32]*doorLink
+	slow     []string // see judgeDoors
+}
+
+type doorLink struct {
+	conn    net.Conn
+	out     *wire.Outbox
+	gateway string          // its address for clients, or empty for a server's door
+	program *pb.NodeProgram // a gateway's
+	server  uint64          // whose door it is, or 0
+	silent  atomic.Int32
+	trips   trips
+}
+
+func (d *doors) get(link uint32) *doorLink {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return cmp.Or(d.links[link], d.renewals[link])
+}
+
+// add numbers a connection, and keeps it in one of the two tables until remove is called.
+func (d *doors) add(table *map[uint32]*doorLink, l *doorLink) (link uint32, remove func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.last++
+	link = d.last
+	if *table == nil {
+		*table = map[uint32]*doorLink{}
+	}
+	(*table)[link] = l
+	return link, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(*table, link)
+	}
+}
+
+func (d *doors) gatewaysLocked() []string {
+	var addrs []string
+	for _, l := range d.links {
+		if l.gateway != "" {
+			addrs = append(addrs, l.gateway)
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+func (l *doorLink) sendStatuses(number uint64, statuses []wire.Status, inBackground bool) {
+	body := func(b []byte) []byte {
+		b = wire.AppendID(b, number)
+		for _, s := range statuses {
+			b = append(b, byte(s))
+		}
+		return b
+	}
+	if inBackground {
+		l.out.Send(wire.TypeResults, body)
+		return
+	}
+	l.out.Stage(wire.TypeResults, body)
+	l.out.Flush()
+}
+
+func (l *doorLink) sendNotices(notices []wire.Notice) {
+	if len(notices) == 0 {
+		return
+	}
+	l.out.Extend(wire.TypeNotices, func(b []byte) []byte {
+		for _, n := range notices {
+			b = n.AppendTo(b)
+		}
+		return b
+	})
+}
+
+func (r *Replica) notify(notices []wire.Notice) {
+	if len(notices) == 0 {
+		return
+	}
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	for _, l := range r.doors.links {
+		l.sendNotices(notices)
+	}
+}
+
+// announce tells every door how things stand. The lock keeps an older announcement from following a newer one.
+func (r *Replica) announce() {
+	r.doors.mu.Lock()
+	defer r.doors.mu.Unlock()
+	s := r.standing.Load()
+	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
+		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
+		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
+	if s.Leading {
+		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
+	}
+	if health := r.health.Load(); health != nil {
+		t.FullSets, t.StoppedSets = health.full, health.stopped
+	}
+	for _, l := range r.doors.links {
+		l.out.SendMessage(wire.TypeTopology, t)
+	}
+}
+
+func (r *Replica) dropSilentDoors() {
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	for _, l := range r.doors.links {
+		// A server's door whose clock stands still sends no probes, and clients are never sent to it as a gateway.
+		if l.silent.Add(1) == silentBeats && l.gateway != "" {
+			go l.conn.Close() // closing TLS may block, and the reader reports the end
+		}
+	}
+}
+
+// serveLink takes a door's bundles.
+func (r *Replica) serveLink(conn net.Conn, server uint64) {
+	defer conn.Close()
+	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
+	frames := wire.NewReader(conn)
+	var hello pb.LinkHello
+	if t, body, err := frames.Next(); err != nil || t != wire.TypeLinkHello || wire.ParseMessage(body, &hello) != nil {
+		return
+	}
+	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), program: hello.GetProgram(), server: server}, &r.doors
+	link, remove := d.add(&d.links, l)
+	r.announce()
+	if r.standing.Load().Leading {
+		l.sendNotices(r.unacked())
+	}
+
+	err := r.readLink(link, l, frames)
+	r.cfg.Logger.Debug("a door's link closed", "gateway", l.gateway, "error", err)
+	remove()
+	r.announce()
+}
+
+// serveRenewals takes a door's renewals, and answers them on the same connection.
+func (r *Replica) serveRenewals(conn net.Conn, _ uint64) {
+	defer conn.Close()
+	defer context.AfterFunc(r.ctx, func() { _ = conn.Close() })()
+	l := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend)}
+	link, remove := r.doors.add(&r.doors.renewals, l)
+	defer remove()
+	err := r.readLink(link, l, wire.NewReader(conn))
+	r.cfg.Logger.Debug("a door's connection for renewals closed", "error", err)
+}
+
+func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error {
+	for beats, stood, answeredIn := r.beats.Load(), 0, int64(0); ; {
+		t, body, err := frames.Next()
+		if err != nil {
+			return err
+		}
+		l.silent.Store(0)
+		switch t {
+		case wire.TypeProbe:
+			if stood++; r.beats.Load() != beats {
+				beats, stood = r.beats.Load(), 0
+			} else if stood%stoppedProbes == 0 {
+				r.pulse.Fire()
+			}
+			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {
+				l.trips.add(probe.LastTrip)
+			}
+			answeredIn = beats
+			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })
+		case wire.TypeBundle:
+			term, entry, err := wire.SplitID(body)
+			if err == nil && !r.turnBackErased(l, entry) {
+				err = r.enqueue(link, term, entry)
+			}
+			if err != nil {
+				return err
+			}
+			r.node.Wake()
+			// The door's probes may wait behind a backlog. If it took that for silence, it would dial again and resend it all.
+			if now := r.beats.Load(); now > answeredIn+1 {
+				answeredIn = now
+				l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
+			}
+		default:
+			return fmt.Errorf("%w: a door sent a frame of type %d", wire.ErrGarbled, t)
+		}
+	}
+}

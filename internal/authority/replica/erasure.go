@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// logErasedFile has the index of the latest erasure that has ended in the server's log and snapshots.
+const logErasedFile = "log-erased"
+
+// leftBeats apart, a node is told again of an erasure in a set that does not list it.
+const leftBeats = 10
+
+// erasure returns the latest erasure, or nil.
+func (r *Replica) erasure() *pb.ErasureState {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.machine == nil || r.index < r.replayed.Load() {
+		return nil
+	}
+	return r.machine.Erasure()
+}
+
+// eraseLogs removes set 0's bundles from the Raft log, after each erasure. A snapshot of an earlier
+// release has them until they are sealed, so the log must go back to no snapshot from before that.
+func (r *Replica) eraseLogs() {
+	ended, failing := disk.ReadNumber(r.cfg.FS, logErasedFile), false
+	r.storage.NoteLogErased(ended)
+	clock.Every(r.ctx, r.cfg.Clock, upkeepPause/2, func() {
+		e := r.erasure()
+		if e.GetSealed() == 0 || e.GetIndex() == ended {
+			return
+		}
+		gone, needsSnapshot := r.node.DropThrough(e.GetSealed())
+		if needsSnapshot && !r.snapshots.writing.Load() {
+			r.space.freeLog.Store(true)
+		}
+		if !gone {
+			return
+		}
+		err := r.node.RewriteLog(r.ctx)
+		if err == nil {
+			err = disk.PurgeSpares(r.cfg.FS, func() error { return clock.Sleep(r.ctx, r.cfg.Clock, beat) })
+		}
+		if err == nil {
+			err = disk.WriteNumber(r.cfg.FS, logErasedFile, e.GetIndex())
+		}
+		if err == nil {
+			ended = e.GetIndex()
+			r.storage.NoteLogErased(ended)
+		} else if !failing && r.ctx.Err() == nil {
+			r.cfg.Logger.Warn("cannot erase trimmed events from the log; trying again", "error", err)
+		}
+		failing = err != nil
+	})
+}
+
+// turnBackErased answers Busy to a bundle of set 0 that a door has held since before an erasure, and reports whether it did.
+// Its events may have been stored through another door, and trimmed. Only its clients can tell whether they are still wanted.
+func (r *Replica) turnBackErased(door *doorLink, entry []byte) bool {
+	e, _ := wire.ParseEntry(entry) // enqueue reports any error
+	appends := e.PredatesErasure(r.layout.Load().GetErasureCut())
+	if appends > 0 {
+		door.sendStatuses(e.Number, slices.Repeat([]wire.Status{wire.Busy}, appends), true)
+	}
+	return appends > 0
+}
+
+// getErasure is answered by the leader, which has the nodes' reports.
+func (a asked) getErasure() (*pb.Response, error) {
+	var e *pb.ErasureState
+	var views []sets.View
+	if _, err := a.view(func(m *state.Machine) error {
+		e, views = m.Erasure(), m.Sets()
+		return m.Authorize(a.key, pb.Role_ROLE_ADMIN, "")
+	}); err != nil {
+		return nil, err
+	}
+	reports := map[uint64]sets.Report{}
+	for _, v := range views {
+		for _, m := range sets.Nodes(v) {
+			if report := a.storageNode(m).report.Load(); report != nil {
+				reports[m.GetId()] = *report
+			}
+		}
+	}
+	waits := sets.ErasureWaits(e, views, a.standing.Load().Members, reports)
+	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: e.GetIndex(), Done: e.GetDone(), Waiting: waits}}}, nil
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/wake"
+)
+
+const (
+	// A feed that is behind and finds nothing tells its position after this many turns.
+	emptyTurns = 16
+	// A feed that has caught up and finds nothing pauses this long for each feed that waits, so that
+	// together they look at a bounded rate. But it pauses for no more than a quarter of what it has waited.
+	pausePerFeed = 200 * time.Microsecond
+	// A share that waits for events lets itself fall this far behind for each other share of its feed, up to longestSharePause. A page
+	// has a fixed cost, and all the shares together then ask for as many pages as a few would.
+	pausePerShare, longestSharePause = time.Millisecond, 250 * time.Millisecond
+)
+
+func (a asked) feed(id uint64, req *pb.FeedRequest) error {
+	if err := a.barrier(); err != nil {
+		return err
+	}
+	group, authorize, err := a.joinGroup(req)
+	if err != nil {
+		return err
+	}
+	if req.GetPart() >= max(req.GetParts(), 1) {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the feed has no part %d of %d: parts count from 0", req.GetPart(), req.GetParts())
+	}
+	patience, cancel := a.patience(req.GetWaitMs())
+	defer cancel()
+	a.feeds.Add(1)
+	defer a.feeds.Add(-1)
+	if at := new(position); req.GetParts() > 1 && req.GetWaitMs() > 0 && at.read(req.GetPosition()) == nil {
+		lag := time.Duration(max(a.serviceMilli()-at.oldestMilli(), 0)) * time.Millisecond
+		if pause := min(time.Duration(req.GetParts()-1)*pausePerShare, longestSharePause) - lag; pause > 0 {
+			_ = clock.Sleep(patience, a.cfg.Clock, pause)
+		}
+	}
+	if a.packed && a.pageBytes == pageBytes {
+		a.pageBytes = packedPageBytes
+	}
+	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
+	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
+		grew := a.grew.Wait()
+		f := &feedPage{asked: a, group: group, missed: map[wire.ShardID]wire.Seq{}, skipped: map[wire.ShardID]wire.Seq{}}
+		if err := f.begin(req); err != nil {
+			return err
+		}
+		var rest *pb.FeedResponse
+		sent, err := a.admittedTo(f.sources).sendPage(id, responseFeed, func(ctx context.Context, p *page) (ready bool, err error) {
+			if rest, err = f.fill(ctx, p, query); err != nil {
+				return false, err
+			}
+			outdated := first && wake.Fired(grew) // by the wait for its turn
+			over := behind == emptyTurns || rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || patience.Err() != nil)
+			if len(p.body) == 0 && len(f.missed)+len(f.skipped) == 0 && !over {
+				return false, nil
+			}
+			if a.packed && len(p.body) > 0 {
+				p.packHeads()
+			}
+			p.body = wire.AppendMessage(p.body, rest)
+			return true, authorize() // the key may have been revoked during the wait
+		})
+		if sent || err != nil {
+			return err
+		}
+		if req.Position = rest.GetPosition(); !rest.GetCaughtUp() {
+			behind++
+			continue
+		}
+		if pause := min(time.Duration(a.feeds.Load()-1)*pausePerFeed, a.cfg.Clock.Now().Sub(began)/4); pause > 0 {
+			_ = clock.Sleep(patience, a.cfg.Clock, pause)
+		}
+		select {
+		case <-grew:
+		case <-patience.Done():
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A feed that is behind would wait in turn for the storage node, for the server and for two transfers. So the server
+// fetches its next pages ahead, each as soon as a node has said where the one before ends. That is the set's history
+// as it is stored, which never changes. Trims, limits and the caller's key are applied only when the feed asks.
+// journal/reading-roofline.md has the figures.
+const (
+	aheadOfAFeed, mostAhead = 2, 96
+	aheadFor                = time.Second
+)
+
+// aheadKey has all that decides which events a fetched page holds.
+type aheadKey struct {
+	set    wire.SetID
+	from   place
+	goal   uint64
+	share  storage.Share
+	prefix prefix.Prefix
+}
+
+type pageAhead struct {
+	ctx    context.Context // ends when the leader changes, since a vouch can change history
+	cancel context.CancelFunc
+	// next is set before placed is closed, and fetched before done is. The feed meets any failure again by itself.
+	placed, done chan struct{}
+	next         *pb.FeedPlace
+	fetched      *storage.Fetched
+}
+
+type pagesAhead struct {
+	mu    sync.Mutex
+	byKey map[aheadKey]*pageAhead
+}
+
+func (f *feedPage) aheadKey(set wire.SetID, query storage.PageQuery) aheadKey {
+	return aheadKey{set, placeOf(query.From), query.Goal, query.Share, f.prefix}
+}
+
+// fetchAhead sees to it that so many pages from a place on are fetched, unless too many wait already.
+func (r *Replica) fetchAhead(key aheadKey, src source, query storage.PageQuery, from *pb.FeedPlace, pages int) {
+	if from.GetAfter() >= query.Goal {
+		return
+	}
+	key.from, query.From = placeOf(from), from
+	p, isNew := r.ahead.add(r.standing.Load().ctx, key)
+	if isNew {
+		go func() {
+			r.fetchInto(p, src, query)
+			_ = clock.Sleep(p.ctx, r.cfg.Clock, aheadFor)
+			r.ahead.drop(key, p)
+		}()
+	}
+	if p != nil && pages > 1 {
+		go func() {
+			select {
+			case <-p.placed:
+				r.fetchAhead(key, src, query, p.next, pages-1)
+			case <-p.ctx.Done():
+			}
+		}()
+	}
+}
+
+func (r *Replica) fetchInto(p *pageAhead, src source, query storage.PageQuery) {
+	defer close(p.done)
+	query.Placed = func(next *pb.FeedPlace, _ int) {
+		if p.next == nil {
+			p.next = next
+			close(p.placed)
+		}
+	}
+	_ = r.ask(p.ctx, src, false, func(h storage.History) (err error) {
+		if fetcher, ok := h.(storage.Fetcher); ok {
+			p.fetched, err = fetcher.Fetch(p.ctx, src.at, query)
+		}
+		return err
+	})
+}
+
+// add returns the page with a key, or nil if there is none and no room for one.
+func (all *pagesAhead) add(ctx context.Context, key aheadKey) (_ *pageAhead, isNew bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if p := all.byKey[key]; p != nil || len(all.byKey) >= mostAhead {
+		return p, false
+	}
+	if all.byKey == nil {
+		all.byKey = map[aheadKey]*pageAhead{}
+	}
+	p := &pageAhead{placed: make(chan struct{}), done: make(chan struct{})}
+	p.ctx, p.cancel = context.WithCancel(ctx)
+	all.byKey[key] = p
+	return p, true
+}
+
+// drop gives up a page, unless a feed has taken it.
+func (all *pagesAhead) drop(key aheadKey, p *pageAhead) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byKey[key] == p {
+		delete(all.byKey, key)
+		p.cancel()
+	}
+}
+
+// take removes a page, if there is one.
+func (all *pagesAhead) take(key aheadKey) *pageAhead {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	p := all.byKey[key]
+	delete(all.byKey, key)
+	return p
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func TestPagesGrowToAThirdOfTheLease(t *testing.T) {
+	share := state.Share{Token: 7, Lease: 9 * time.Second}
+	for each, want := range map[time.Duration][]int{
+		0:                    {1, 4, 16, 64, 256, 1024, 4096, 16384, 65535, 65535},
+		5 * time.Millisecond: {1, 4, 16, 64, 256, 600, 600},
+		time.Second:          {1, 3, 3},
+		8 * time.Second:      {1, 1},
+	} {
+		var p pace
+		var got []int
+		for now := int64(1<<32 - 2000); len(got) < len(want); { // the low bits of the time wrap
+			limit := p.next(share, now)
+			got, p = append(got, limit), pace{7, uint32(now), uint16(limit), uint16(limit)}
+			now += (time.Duration(limit) * each).Milliseconds()
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("at %v an event, the pages have %v events, not %v", each, got, want)
+		}
+	}
+	for p, want := range map[pace]int{
+		{Token: 6, Milli: 5990, Events: 900, Limit: 900}: 1,   // of another holder
+		{Token: 7, Milli: 0, Events: 900, Limit: 900}:    450, // the handler has slowed down
+		{Token: 7, Milli: 0, Events: 0, Limit: 900}:      900, // an empty page says nothing
+		{Token: 7, Milli: 4000, Events: 1, Limit: 1}:     2,   // there was time to spare, though not twice as much
+		{Token: 7, Milli: 6050, Events: 90, Limit: 900}:  900, // from a server that was a tick ahead
+	} {
+		if got := p.next(share, 6000); got != want {
+			t.Errorf("after %+v a page has %d events, not %d", p, got, want)
+		}
+	}
+}
+
+func TestAPageEndsAtItsLimitInsideABatch(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		t.Run(fmt.Sprint("sealed=", sealed), func(t *testing.T) {
+			r := startAlone(t)
+			a, other, b := r.acquire("s/a"), r.acquire("other"), r.acquire("s/b")
+			for seq := wire.Seq(1); seq <= 15; seq += 5 {
+				for _, l := range []lease{b, other, a} {
+					r.append(l, seq, "1", "2", "3", "4", "5")
+				}
+			}
+			if sealed {
+				r.sealWith(45)
+			}
+			for _, limit := range []int{1, 3, 5, 7, 29, 30} {
+				c := r.consume(&pb.FeedRequest{Prefix: "s/", Limit: uint32(limit)})
+				for caughtUp := false; !caughtUp; {
+					page, events := c.page(), 0
+					for _, s := range page.GetStreams() {
+						events += len(s.GetEvents())
+					}
+					if caughtUp = page.GetCaughtUp(); events > limit || events == 0 && !caughtUp {
+						t.Fatalf("with a limit of %d, a page has %d events", limit, events)
+					}
+				}
+				c.drain(map[string]uint64{"s/a": 16, "s/b": 16}, nil)
+			}
+		})
+	}
+}

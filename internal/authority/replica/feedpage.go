@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+// missedBytes is about what a stream takes in a page's list of missed events.
+const missedBytes = 32 + wire.MaxNameBytes
+
+// feedPage is one page of the feed being filled from the sets.
+type feedPage struct {
+	asked
+	page   *page
+	prefix prefix.Prefix
+	at     position     // exactly after what the page has
+	group  *state.Group // nil unless the feed is a share of one
+	token  wire.Token   // of the share
+
+	// The page has so many events, and may have limit, unless that is 0. Past that, cut is the place at which it ends.
+	events, limit int
+	cut           *place
+	// Where the present stretch of events began, and what the page had then.
+	stretch       place
+	beforeStretch contents
+
+	// The state that the page goes up to.
+	index   uint64
+	nowMs   int64
+	sources []source
+	added   []uint64 // by set: it has nothing up to this index
+	moves   []uint64
+	ranges  []wire.ShardID
+
+	// The feed passed over events, all below these numbers: trimmed ones, and those that an operator let the group skip.
+	missed, skipped map[wire.ShardID]wire.Seq
+	// The stream of the last event, its first kept number, and whether it is under the prefix. Its name is in the page.
+	shard  wire.ShardID
+	kept   wire.Seq
+	wanted bool
+}
+
+// fill codes the page's events, and returns its other fields.
+func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (*pb.FeedResponse, error) {
+	f.page, f.kept, query.Ranges = p, 0, f.ranges
+	if len(f.ranges) > 0 && f.behind() {
+		query.Ranges = f.narrow(f.prefix, f.ranges)
+	}
+	if query.Share, query.Full = f.at.Share, f.full; f.packed {
+		query.NameBytes = packedNameBytes
+	}
+	// What came before a failure is delivered. The next page meets the failure again.
+	if err := f.advance(ctx, query); err != nil && len(p.body) == 0 {
+		return nil, err
+	}
+	if f.group != nil {
+		f.at.Pace = pace{uint16(f.token), uint32(f.serviceMilli()), uint16(min(f.events, math.MaxUint16)), uint16(min(f.limit, math.MaxUint16))}
+	}
+	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp(), Missed: f.named(f.missed), Skipped: f.named(f.skipped)}
+	if !rest.CaughtUp {
+		rest.LagMs = uint64(max(f.nowMs-f.at.oldestMilli(), 0))
+	}
+	return rest, nil
+}
+
+func (f *feedPage) named(before map[wire.ShardID]wire.Seq) (list []*pb.MissedEvents) {
+	for _, id := range slices.Sorted(maps.Keys(before)) {
+		list = append(list, &pb.MissedEvents{Shard: string(f.appendName(f.page.name[:0], id)), Before: uint64(before[id])})
+	}
+	return list
+}
+
+func (r *Replica) serviceMilli() int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.ServiceTime().Milliseconds()
+}
+
+// begin picks the state that the page goes up to, and waits for the server's own node to reach it.
+func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
+	f.at, f.prefix = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix())
+	var share state.Share
+	f.index, err = f.view(func(m *state.Machine) error {
+		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), allSources(m), m.Moves(), m.Ranges(req.GetPrefix())
+		if f.group != nil {
+			first, count := m.WidestRange(req.GetGroup())
+			f.at.Share.WideFirst, f.at.Share.WideCount, share = uint32(first), count, m.Share(req.GetGroup(), req.GetPart())
+		}
+		for set := range m.SetCount() {
+			f.added = append(f.added, m.Added(wire.SetID(set)))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := f.locate(req); err != nil {
+		return err
+	}
+	if f.token, f.limit = share.Token, int(req.GetLimit()); f.limit == 0 && share.Lease > 0 {
+		f.limit = f.at.Pace.next(share, f.nowMs)
+	}
+	if max(f.at.At.After, f.at.At.Through, f.at.To.Index) > f.index || int(f.at.Set) >= len(f.sources) {
+		return f.unavailable("has not reached the feed's position yet")
+	}
+	for _, src := range f.sources {
+		f.awaitOwn(f.ctx, src)
+	}
+	return nil
+}
+
+// locate finds where the page begins. f.at has the request's streams, and no place yet.
+func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
+	start, sought := state.ParseStart(req.GetPosition())
+	switch split := f.at.Share; {
+	case sought && f.group != nil:
+	case len(req.GetPosition()) > 0:
+		if f.at, err = parsePosition(f.cfg.Cluster, req); err == nil && split.Of > 1 && f.at.Share != split {
+			err = pb.Errorf(pb.Code_CODE_INVALID, "the position comes from a feed that splits its streams in another way, and would skip events: "+
+				"a consumer group's positions are good only for that group, and it takes no others")
+		}
+		return err
+	case f.group != nil:
+		start = f.group.Start()
+	default:
+		start = state.Start{Index: f.index, Time: time.Duration(f.nowMs) * time.Millisecond, FromNow: req.GetFromNow()}
+	}
+	switch f.at.Began = start.Index; {
+	case start.Index > f.index:
+		return f.unavailable("has not reached the feed's position yet")
+	case start.FromNow:
+		f.at.At = place{After: start.Index, Milli: start.Time.Milliseconds()}
+	case start.SinceUnixMilli != 0:
+		f.at.At, err = f.placeAtTime(start, f.sources)
+	default:
+		f.at.At = place{After: state.Origin}
+	}
+	return err
+}
+
+// behind reports whether the feed is too far back to share its bundles with those that keep up.
+func (f *feedPage) behind() bool { return f.nowMs-f.at.oldestMilli() > time.Second.Milliseconds() }
+
+func (f *feedPage) caughtUp() bool { return f.at.To.Index == 0 && f.at.At.After >= f.index }
+
+func (f *feedPage) full() bool {
+	return f.cut != nil || f.page.size()+(len(f.missed)+len(f.skipped))*missedBytes >= f.pageBytes
+}
+
+// advance goes on until the page is full or has caught up.
+func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
+	at := &f.at
+	for !f.caughtUp() {
+		if at.To.Index == 0 {
+			f.beginRound()
+		}
+		if src := f.sources[at.Set]; src.at.Index <= at.At.After { // it has had no verdict since
+			at.At = place{After: at.To.Index, Milli: at.At.Milli}
+		} else if !f.full() {
+			if err := f.take(ctx, src, query); err != nil {
+				return err
+			}
+		}
+		switch {
+		case f.cut != nil && f.events == 0: // see cutBefore
+			f.cut = nil
+		case at.At.After < at.To.Index:
+			if len(f.sources) == 1 { // no other set waits its turn, so the next page may aim further
+				at.From, at.To = mark{}, mark{}
+			}
+			return nil
+		case int(at.Set) == len(f.sources)-1:
+			at.From, at.To, at.Set, at.At = mark{}, mark{}, 0, place{After: at.To.Index, Milli: max(at.To.Milli, at.At.Milli)}
+		default:
+			at.To.Milli = max(at.To.Milli, at.At.Milli)
+			at.Set++
+			at.At = place{After: min(max(at.From.Index, f.added[at.Set]), at.To.Index), Milli: at.From.Milli}
+		}
+	}
+	return nil
+}
+
+// beginRound aims for the end of the log. No round passes an index at which slots moved, so each stream stays in order.
+func (f *feedPage) beginRound() {
+	at := &f.at
+	at.From, at.To = mark{at.At.After, at.At.Milli}, mark{f.index, f.nowMs}
+	if i, _ := slices.BinarySearch(f.moves, at.From.Index+1); i < len(f.moves) && f.moves[i] < f.index {
+		at.To = mark{f.moves[i], at.From.Milli}
+	}
+}

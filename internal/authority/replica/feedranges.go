@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/prefix"
+)
+
+// The state can rule out whole pools for a prefix, but not single streams, and a node does not know names. So for a
+// feed that is behind, the server goes through the names once, and tells the node which ids are worth reading.
+const (
+	// Each turn of such a feed takes namesPerTurn, with the lock held for namesAtOnce.
+	namesPerTurn, namesAtOnce = 1 << 18, 1 << 10
+	// Ranges that lie closer than leastGap are joined, and so are all after mostRanges.
+	leastGap, mostRanges = 16, 1024
+	mostPrefixes         = 256
+)
+
+type prefixRanges struct {
+	mu       sync.Mutex
+	byPrefix map[prefix.Prefix]*narrowed
+}
+
+// narrowed has ranges that hold every stream under a prefix whose id is below checked.
+type narrowed struct {
+	ctx     context.Context // ends when the leader changes, since a vouch can give an id to another name
+	mu      sync.Mutex
+	ranges  []wire.ShardID
+	checked wire.ShardID
+}
+
+func (p *prefixRanges) of(ctx context.Context, want prefix.Prefix) *narrowed {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := p.byPrefix[want]
+	if n == nil || n.ctx.Err() != nil {
+		if len(p.byPrefix)%mostPrefixes == 0 {
+			p.byPrefix = map[prefix.Prefix]*narrowed{}
+		}
+		n = &narrowed{ctx: ctx}
+		p.byPrefix[want] = n
+	}
+	return n
+}
+
+// narrow returns ranges that are no wider than the given ones from the state, and still hold every stream under a prefix.
+func (r *Replica) narrow(want prefix.Prefix, wide []wire.ShardID) []wire.ShardID {
+	n := r.prefixes.of(r.standing.Load().ctx, want)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var unchecked []wire.ShardID
+	budget := namesPerTurn
+	for pair := range slices.Chunk(wide, 2) {
+		for ; budget > 0 && n.checked < pair[1]; budget -= namesAtOnce {
+			first := max(n.checked, pair[0])
+			n.checked = first + min(pair[1]-first, namesAtOnce)
+			r.eachUnder(want, first, n.checked, n.add)
+		}
+		if n.checked < pair[1] {
+			unchecked = append(unchecked, max(n.checked, pair[0]), pair[1])
+		}
+	}
+	return append(append([]wire.ShardID{}, n.ranges...), unchecked...)
+}
+
+func (n *narrowed) add(id wire.ShardID) {
+	if last := len(n.ranges) - 1; last > 0 && (id-n.ranges[last] < leastGap || last > 2*mostRanges) {
+		n.ranges[last] = id + 1
+	} else {
+		n.ranges = append(n.ranges, id, id+1)
+	}
+}
+
+func (r *Replica) eachUnder(want prefix.Prefix, first, end wire.ShardID, yield func(wire.ShardID)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	var name []byte
+	for id := first; id < end; id++ {
+		if name = r.machine.AppendName(name[:0], id); prefix.Covers(want, name) {
+			yield(id)
+		}
+	}
+}

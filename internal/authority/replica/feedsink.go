@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"maps"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+// This file is feedPage as a storage.PageSink. It leaves out what is trimmed or skipped, and ends the page at its limit.
+
+// contents is how much a page held at some moment.
+type contents struct {
+	size, payloads, events int
+	missed                 map[wire.ShardID]wire.Seq
+	skipped                map[wire.ShardID]wire.Seq
+}
+
+func (f *feedPage) contents() contents {
+	f.endStream()
+	return contents{len(f.page.body), len(f.page.payloads), f.events, maps.Clone(f.missed), maps.Clone(f.skipped)}
+}
+
+func (f *feedPage) goBackTo(c contents) {
+	f.endStream()
+	f.page.body, f.page.payloads = f.page.body[:c.size], f.page.payloads[:c.payloads]
+	f.events, f.missed, f.skipped = c.events, maps.Clone(c.missed), maps.Clone(c.skipped)
+}
+
+func (f *feedPage) endStream() {
+	p := f.page
+	if p.named = false; len(p.stream) > 0 {
+		p.body, p.stream = appendBytes(p.body, feedStreams, p.stream), p.stream[:0]
+	}
+}
+
+// look reports whether a stream is under the feed's prefix. It takes the state machine's lock once for each change of stream.
+func (f *feedPage) look(id wire.ShardID) bool {
+	if f.kept == 0 || id != f.shard {
+		f.endStream()
+		f.shard = id
+		f.page.name, f.kept = f.nameAndFirst(f.page.name[:0], id)
+		f.wanted = prefix.Covers(f.prefix, f.page.name)
+	}
+	return f.wanted
+}
+
+// Stretch implements storage.PageSink.
+func (f *feedPage) Stretch(after, through uint64, serviceMilli int64) {
+	if f.limit > 0 && f.cut == nil {
+		f.stretch, f.beforeStretch = place{After: after, Milli: max(serviceMilli, f.at.At.Milli), Through: through}, f.contents()
+	}
+}
+
+// Event implements storage.PageSink.
+func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
+	switch {
+	case f.cut != nil || !f.look(id):
+	case e.Seq < f.kept:
+		f.Gone(id, e.Seq+1)
+	case f.limit > 0 && f.events == f.limit:
+		f.cutBefore(id, e)
+	case f.group != nil && f.group.Skips(id, e.Seq):
+		f.endStream() // a StreamEvents has consecutive events
+		f.skipped[id] = max(f.skipped[id], e.Seq+1)
+	case f.packed:
+		f.page.addPacked(e)
+		f.events++
+	default:
+		p := f.page
+		if len(p.stream) == 0 {
+			p.stream = appendBytes(p.stream, streamShard, p.name)
+		}
+		p.stream = appendEvent(p.stream, streamEvents, e)
+		f.events++
+	}
+}
+
+// cutBefore ends the page before an event. A bundle in the order of the log has no places inside it, so the page
+// ends before the bundle. If nothing would be left, the feed takes that bundle again in the order of its streams.
+func (f *feedPage) cutBefore(id wire.ShardID, e storage.Event) {
+	f.cut = new(f.stretch)
+	if f.cut.Through != 0 {
+		f.cut.Shard, f.cut.Seq = id, e.Seq
+	} else if f.goBackTo(f.beforeStretch); f.events == 0 {
+		f.cut.Through = e.Index
+	}
+}
+
+// Gone implements storage.PageSink. If the stream has been trimmed since the feed began, that trim took either these
+// events or later ones, and the feed has delivered neither. If it has not, they were gone before, and are not missed.
+func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
+	if f.cut != nil || !f.look(id) {
+		return
+	}
+	trim, list := f.lastTrimOf(id), f.missed
+	if before > f.kept { // they were lost, and the trim that admits it is still to come
+		trim = f.index + 1
+	}
+	if f.group != nil && f.group.SkipsTrim(trim) {
+		list = f.skipped
+	}
+	if trim > f.at.Began {
+		list[id] = max(list[id], before, f.kept)
+	}
+}
+
+// firstKept spares the state machine's lock where it can.
+func (r *Replica) firstKept(id wire.ShardID) wire.Seq {
+	if r.lastTrim.Load() == 0 {
+		return 1
+	}
+	first, _ := r.bounds(id)
+	return first
+}
+
+// nameAndFirst appends a stream's name, and returns its first kept number.
+func (r *Replica) nameAndFirst(b []byte, id wire.ShardID) (name []byte, first wire.Seq) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if first = 1; r.lastTrim.Load() != 0 && int(id) < r.machine.Shards() {
+		first, _ = r.machine.Bounds(id)
+	}
+	return r.machine.AppendName(b, id), first
+}
+
+func (r *Replica) lastTrimOf(id wire.ShardID) uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.LastTrimOf(id)
+}

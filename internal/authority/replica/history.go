@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+// stream is a shard's stream as of one log index. A name that was never acquired has an empty one.
+type stream struct {
+	id         wire.ShardID
+	exists     bool
+	first, end wire.Seq
+	index      uint64 // of its last append
+	sources    []source
+	// eventSources need to have come only as far as the last append, so a read of events seldom waits for a node.
+	eventSources []source
+}
+
+func streamOf(m *state.Machine, id wire.ShardID) stream {
+	first, end := m.Bounds(id)
+	s := stream{id: id, exists: true, first: first, end: end, index: m.LastAppend(id), sources: sourcesOf(m, id)}
+	for _, src := range s.sources {
+		src.at = storage.At(m.Covering(src.set, s.index))
+		s.eventSources = append(s.eventSources, src)
+	}
+	return s
+}
+
+// readEvents yields a stream's events with numbers from `from` up to, not including, end, until yield returns
+// false. Each stretch comes from whichever set holds it. It never skips an event: a hole is an error.
+func (a asked) readEvents(ctx context.Context, s stream, from, end wire.Seq, yield func(storage.Event) bool) error {
+	take := func(e storage.Event) bool {
+		if from = e.Seq + 1; !yield(e) {
+			from = end
+		}
+		return from < end
+	}
+	for from < end {
+		before := from
+		var failure error // a set that cannot answer need not be the one that is needed
+		for i := 0; i < len(s.eventSources) && from == before; i++ {
+			src := s.eventSources[i]
+			err := a.ask(ctx, src, a.local, func(h storage.History) error {
+				if from >= end {
+					return nil
+				}
+				return h.Read(ctx, src.at, s.id, from, end, s.index, take)
+			})
+			if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE {
+				failure = err
+			} else if err != nil {
+				return err
+			}
+		}
+		if from == before && failure != nil {
+			return failure
+		} else if from == before {
+			return a.unavailable(fmt.Sprintf("finds event %d of stream %d in no set", from, s.id))
+		}
+	}
+	return nil
+}
+
+// seek returns the number of the stream's first event whose time label is unixMilli or later, or its end.
+// If the leaders' wall clocks went back, it returns one place where the labels cross that time.
+func (a asked) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, error) {
+	first, end := s.first, s.end
+	for first < end {
+		middle := first + (end-first)/2
+		err := a.readEvents(ctx, s, middle, middle+1, func(e storage.Event) bool {
+			if e.UnixMilli < unixMilli {
+				first = middle + 1
+			} else {
+				end = middle
+			}
+			return false
+		})
+		if pb.CodeOf(err) == pb.Code_CODE_TRIMMED {
+			first = middle + 1
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return first, nil
+}
+
+// endOf returns what an ended token stored, or the zero Range if it stored nothing.
+func (a asked) endOf(ctx context.Context, s stream, token wire.Token) (_ wire.Range, failure error) {
+	for _, src := range s.sources {
+		var found wire.Range
+		err := a.ask(ctx, src, a.local, func(h storage.History) (err error) {
+			found, err = h.Ended(ctx, src.at, s.id, token)
+			return err
+		})
+		if err != nil {
+			failure = err
+		} else if found.Token == token {
+			return found, nil
+		}
+	}
+	return wire.Range{}, failure
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// What an operator is told of the nodes rests on reports that were asked for after the question. One from the last
+// poll may be of a disk that has been emptied since. See journal/fresh-reports.md.
+
+// inquiryGap is the least time between two inquiries, however many callers there are.
+const inquiryGap = 20 * time.Millisecond
+
+// inquiries lets all callers who are waiting share the next round of reports.
+type inquiries struct {
+	setUp sync.Once
+	turn  chan struct{} // one slot, which the fields after begun need
+	begun atomic.Uint64
+	at    clock.Instant
+	found findings
+	err   error
+}
+
+// findings are the sets as of one state, and what their nodes said after that. All that the state has is due.
+type findings struct {
+	views   []sets.View
+	reports map[uint64]sets.Report
+}
+
+// inquire returns the findings of a round that began after the call. A round takes at most reportTimeout.
+func (r *Replica) inquire(ctx context.Context) (findings, error) {
+	q, clk := &r.nodes.inquiries, clock.Steady(r.cfg.Clock)
+	q.setUp.Do(func() { q.turn = make(chan struct{}, 1) })
+	before := q.begun.Load()
+	done, err := occupy(ctx, q.turn)
+	if err != nil {
+		return findings{}, err
+	}
+	defer done()
+	if q.begun.Load() == before {
+		if rest := inquiryGap - clk.Now().Sub(q.at); before > 0 && rest > 0 {
+			_ = clock.Sleep(r.ctx, clk, rest) // at a stop, no node answers
+		}
+		q.begun.Add(1)
+		q.at = clk.Now()
+		if q.found.views, q.err = r.viewSets(r.standing.Load()); q.err == nil {
+			q.found.reports = r.askAll(q.found.views)
+			for i, v := range q.found.views {
+				q.found.views[i].Due = v.Latest
+			}
+		}
+	}
+	return q.found, q.err
+}
+
+// askAll gets a report from each of the sets' nodes. It does not wait again for one that left the last call unanswered.
+func (r *Replica) askAll(views []sets.View) map[uint64]sets.Report {
+	ctx, cancel := clock.WithTimeout(r.ctx, clock.Steady(r.cfg.Clock), reportTimeout)
+	defer cancel()
+	reports, awaited := map[uint64]sets.Report{}, map[*storageNode]*answer{}
+	for _, v := range views {
+		for _, m := range sets.Nodes(v) {
+			reports[m.GetId()] = sets.Report{}
+			if n := r.storageNode(m); awaited[n] == nil && !n.timedOut.Load() {
+				awaited[n] = &answer{final: make(chan struct{})}
+				go r.askUntilCaughtUp(ctx, n, views, awaited[n])
+			}
+		}
+	}
+	for n, a := range awaited {
+		select {
+		case <-a.final:
+		case <-ctx.Done(): // the server's own disk may hang
+		}
+		if reports[n.id] = (sets.Report{NodeReport: a.latest.Load()}); a.latest.Load() == nil && ctx.Err() != nil {
+			n.timedOut.Store(true)
+		}
+	}
+	return reports
+}
+
+// answer is one node's part in an inquiry.
+type answer struct {
+	latest atomic.Pointer[pb.NodeReport]
+	final  chan struct{}
+}
+
+// askUntilCaughtUp asks again while a node's only fault is that the latest bundles have yet to reach its disk.
+func (r *Replica) askUntilCaughtUp(ctx context.Context, n *storageNode, views []sets.View, a *answer) {
+	defer close(a.final)
+	for pause := inquiryGap / 4; ; pause = min(2*pause, beat) {
+		report, err := n.Report(ctx)
+		if err != nil {
+			return // status says that it does not answer, or goes by its last report
+		}
+		a.latest.Store(report)
+		if !sets.CatchingUp(n.id, views, report) || clock.Sleep(ctx, clock.Steady(r.cfg.Clock), pause) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/lanes"
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// ownLink stands in an entry's header for the server itself. Doors' links count from 1.
+const ownLink = 0
+
+// leader is what a replica needs to put entries in the log and answer for them.
+type leader struct {
+	// lastTerm is the latest term in which this process led. The entries of that term are its own
+	// proposals, so the link numbers in their headers are its own too.
+	lastTerm atomic.Uint64
+	// appliedTerm is the latest such term of which it has applied an entry, and so all that came before.
+	appliedTerm   atomic.Uint64
+	dealing, idle atomic.Bool
+
+	mu        sync.Mutex
+	lanes     lanes.Lanes
+	proposals uint64
+	proposed  map[uint64]chan<- *pb.Response
+}
+
+// standing is the replica's place in the cluster.
+type standing struct {
+	consensus.View
+	// ctx ends with this term and leader, and with it whatever waits on them.
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func (r *Replica) newStanding(v consensus.View) *standing {
+	ctx, end := context.WithCancel(r.ctx)
+	return &standing{v, ctx, end}
+}
+
+func (s *standing) serving() bool { return s.Sure && s.Leader != 0 && !s.Stalled && !s.Behind }
+
+// Changed implements consensus.App.
+func (a app) Changed(v consensus.View) {
+	var term uint64
+	if v.Leading {
+		term = v.Term
+		a.leader.lastTerm.Store(term)
+	}
+	a.leader.mu.Lock()
+	a.leader.lanes.Lead(term)
+	a.leader.mu.Unlock()
+
+	if old := a.standing.Load(); old.Term == v.Term && old.Leader == v.Leader {
+		a.standing.Store(&standing{v, old.ctx, old.end})
+	} else {
+		a.standing.Store(a.newStanding(v))
+		old.end()
+	}
+	a.announce()
+	a.pulse.Fire()
+}
+
+// Propose implements consensus.App.
+func (a app) Propose(term uint64, now clock.Instant) [][]byte {
+	l := &a.leader
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.lanes.Term() != term {
+		return nil
+	}
+	l.lanes.Idle = l.idle.Load()
+	return l.lanes.Next(now, l.dealing.Load())
+}
+
+// enqueue takes an entry that was meant for the leader of a term. If the replica is not that, it
+// drops the entry: the sender hears of the next leader and sends it there.
+func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
+	e, err := wire.ParseEntry(entry)
+	if err != nil {
+		return err
+	}
+	if e.Version < version.First {
+		return fmt.Errorf("%w %d in a door's bundle", wire.ErrVersion, e.Version)
+	}
+	if _, err := e.Check(uint8(r.version.Load())); err != nil { // once in the log, it would stop every server
+		return err
+	}
+	entry = bytes.Clone(entry)
+	wire.StampEntry(entry, link, r.cfg.Clock.Wall().UnixMilli())
+	l := &r.leader
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if term == l.lanes.Term() && term != 0 && !l.lanes.Add(e.Kind, entry) {
+		return fmt.Errorf("the leader has no room for an entry of kind %d", e.Kind)
+	}
+	return nil
+}
+
+// submit commits a command of the server's own, if it still leads in the term of s, in which it decided on the
+// command. After an error the command may still commit.
+func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) error {
+	l := &r.leader
+	if !s.Leading {
+		return r.unavailable("is not the leader")
+	}
+	answered := make(chan *pb.Response, 1)
+	l.mu.Lock()
+	l.proposals++
+	number := l.proposals
+	if l.proposed == nil {
+		l.proposed = map[uint64]chan<- *pb.Response{}
+	}
+	l.proposed[number] = answered
+	l.mu.Unlock()
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.proposed, number)
+	}()
+
+	if err := r.enqueue(ownLink, s.Term, wire.CommandsEntry(wire.KindCommands, number, req)); err != nil {
+		return err
+	}
+	r.node.Wake()
+	select {
+	case resp := <-answered:
+		if resp.GetError() != nil {
+			return resp.GetError()
+		}
+		return nil
+	case <-s.ctx.Done():
+		return r.unavailable("is no longer the leader")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// answer sends out the outcome of an entry that this process proposed.
+func (r *Replica) answer(applied consensus.Entry, out *state.Outcome, behind bool) {
+	e, err := wire.ParseEntry(applied.Data)
+	if err != nil {
+		// Raft's own entry, which begins each term. The last leader's final notices may never have left.
+		r.notify(r.unacked())
+		return
+	}
+	l := &r.leader
+	l.mu.Lock()
+	l.lanes.Applied(applied.Term, e.Kind, len(applied.Data))
+	responses, answerable := l.lanes.Answer(e.Kind, applied.Data, out.Responses)
+	if answered := l.proposed[e.Number]; answered != nil && e.Link == ownLink && len(out.Responses) == 1 {
+		answered <- out.Responses[0]
+	}
+	l.mu.Unlock()
+
+	switch door := r.doors.get(e.Link); {
+	case door == nil, !answerable: // a door sends what is unanswered to the next leader
+	case e.Kind != wire.KindAppends && e.Kind != wire.KindHeads:
+		door.out.SendCall(wire.TypeResults, e.Number, &pb.Responses{Responses: responses})
+	default:
+		door.sendStatuses(e.Number, out.Statuses, behind)
+	}
+	r.notify(out.Notices)
+}
+
+func (r *Replica) unacked() (notices []wire.Notice) {
+	_, _ = r.view(func(m *state.Machine) error {
+		notices = m.Unacked()
+		return nil
+	})
+	return notices
+}

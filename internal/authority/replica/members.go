@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const memberTimeout = 10 * time.Second
+
+func (a asked) changeMembers(stamp uint64, req *pb.MemberRequest) error {
+	return a.inMemberTurn(stamp, func(ctx context.Context) error { return a.actOnMembers(ctx, req) })
+}
+
+// inMemberTurn acts on a request about servers or sets once the log has given it the turn. That checks its key
+// against the present state, and refuses a copy that comes after its answer or after a later request.
+func (a asked) inMemberTurn(stamp uint64, act func(context.Context) error) error {
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, memberTimeout)
+	defer cancel()
+	done, err := occupy(ctx, a.changingMembers)
+	if err != nil {
+		return a.unavailable("is busy with another change of members")
+	}
+	defer done()
+	if err := a.memberTurn(ctx, stamp, false); err != nil {
+		if ctx.Err() != nil {
+			return a.unavailable("cannot commit to the log: see `driftproof status`")
+		}
+		return err
+	}
+	err = act(ctx)
+	if code := pb.CodeOf(err); err == nil || code != pb.Code_CODE_UNAVAILABLE && code != pb.Code_CODE_UNSPECIFIED {
+		// This fails if the request has made another server the leader, and then it was not refused.
+		_ = a.memberTurn(ctx, stamp, true)
+	}
+	return err
+}
+
+func (a asked) memberTurn(ctx context.Context, stamp uint64, over bool) error {
+	return a.submit(ctx, a.standing.Load(), &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_MemberTurn{MemberTurn: &pb.MemberTurn{Over: over}}})
+}
+
+func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error {
+	switch req.GetAction() {
+	case pb.MemberRequest_ACTION_ADD:
+		if err := r.checkNewServer(req.GetMember().GetId()); err != nil {
+			return err
+		}
+		return r.node.AddMember(ctx, req.GetMember())
+	case pb.MemberRequest_ACTION_REMOVE:
+		if err := r.node.RemoveMember(ctx, req.GetMember().GetId()); err != nil {
+			return err
+		}
+		return r.awaitLeaving(ctx, req.GetMember().GetId())
+	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
+		return r.node.Transfer(ctx, req.GetMember().GetId())
+	}
+	return pb.Errorf(pb.Code_CODE_INVALID, "a member request needs an action")
+}

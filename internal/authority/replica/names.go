@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/prefix"
+)
+
+// nameCache spares feeds the state machine's lock, which every append needs. A name never changes.
+type nameCache [1 << 16]atomic.Pointer[shardName]
+
+type shardName struct {
+	id   wire.ShardID
+	name string
+}
+
+// replaceOneIn keeps a feed over more streams than the cache holds from allocating at every miss.
+const replaceOneIn = 16
+
+func (r *Replica) appendName(b []byte, id wire.ShardID) []byte {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.AppendName(b, id)
+}
+
+func (r *Replica) hasPrefix(text string) func(wire.ShardID) bool {
+	want := prefix.Parse(text)
+	if want.Stem == "" {
+		return nil
+	}
+	var name []byte
+	var misses int
+	return func(id wire.ShardID) bool {
+		slot := &r.names[int(id)%len(r.names)]
+		known := slot.Load()
+		if known != nil && known.id == id {
+			return prefix.Covers(want, known.name)
+		}
+		name = r.appendName(name[:0], id)
+		if misses++; len(name) > 0 && (known == nil || misses%replaceOneIn == 0) {
+			slot.Store(&shardName{id, string(name)})
+		}
+		return prefix.Covers(want, name)
+	}
+}

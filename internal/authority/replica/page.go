@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+const (
+	pageBytes = 1 << 20
+	// A packed page holds more, since it is about half as large on the wire, and need not fit a gRPC message.
+	// Its names count for packedNameBytes each, whatever their length.
+	packedPageBytes, packedNameBytes = 2 << 20, 32
+	// A door that has this much unread gets no more pages until it catches up.
+	doorBacklog = 16 << 20
+)
+
+// readSlots leaves cores for appends however many reads there are.
+func readSlots(cores int) int { return max(cores/2, 1) }
+
+// flow is what gets an even share of the time for reading. A caller's feeds, reads and other queries
+// each have their own, so that it cannot starve itself either.
+type flow struct {
+	door   *wire.Outbox
+	caller uint64
+	kind   protowire.Number // of the response, or 0 for any but a page
+}
+
+// inTurn runs work that costs processor time on a reader's behalf.
+func (a asked) inTurn(kind protowire.Number, work func(context.Context) error) error {
+	f := flow{a.door, a.caller, kind}
+	if a.admitting == nil {
+		return a.reading.Do(a.ctx, f, work)
+	}
+	return a.admitting.Do(a.ctx, f, func(ctx context.Context) error { return a.reading.Do(ctx, f, work) })
+}
+
+func field(m proto.Message, name protoreflect.Name) protowire.Number {
+	return m.ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
+// Pages of events are coded by hand, since building messages would allocate for each event.
+var (
+	eventSeq     = field(&pb.Event{}, "seq")
+	eventToken   = field(&pb.Event{}, "token")
+	eventTime    = field(&pb.Event{}, "time_unix_ms")
+	eventData    = field(&pb.Event{}, "data")
+	readEvents   = field(&pb.ReadResponse{}, "events")
+	feedStreams  = field(&pb.FeedResponse{}, "streams")
+	streamShard  = field(&pb.StreamEvents{}, "shard")
+	streamEvents = field(&pb.StreamEvents{}, "events")
+	responseRead = field(&pb.Response{}, "read")
+	responseFeed = field(&pb.Response{}, "feed")
+
+	responsePacked = field(&pb.Response{}, "packed")
+	packedHeads    = field(&pb.PackedEvents{}, "heads")
+	packedPayloads = field(&pb.PackedEvents{}, "payloads")
+)
+
+// page is a ReadResponse or FeedResponse being coded, with room to build its parts.
+type page struct {
+	body, stream, name, block []byte
+
+	// While a packed page is filled, body has its heads. The payloads that are not yet compressed are in payloads, and
+	// those that are, which had packedFrom bytes, are fields in packed.
+	payloads, packed []byte
+	packedFrom       int
+	named            bool // the last head is of the stream in name
+}
+
+var pages = sync.Pool{New: func() any { return new(page) }}
+
+func newPage() *page {
+	p := pages.Get().(*page)
+	*p = page{body: p.body[:0], stream: p.stream[:0], name: p.name, block: p.block, payloads: p.payloads[:0], packed: p.packed[:0]}
+	return p
+}
+
+// size is before compression.
+func (p *page) size() int { return len(p.body) + len(p.stream) + len(p.payloads) + p.packedFrom }
+
+// addPacked adds an event of the stream in name.
+func (p *page) addPacked(e storage.Event) {
+	head := wire.PageHead{Seq: e.Seq, Token: e.Token, UnixMilli: e.UnixMilli, Size: len(e.Data)}
+	if !p.named {
+		head.Name, p.named = p.name, true
+	}
+	p.body, p.payloads = head.Append(p.body), append(p.payloads, e.Data...)
+}
+
+// addPayloads replaces the payloads that are not yet compressed by a block.
+func (p *page) addPayloads(block []byte) {
+	p.packed, p.packedFrom, p.payloads = appendBytes(p.packed, packedPayloads, block), p.packedFrom+len(p.payloads), p.payloads[:0]
+}
+
+func (p *page) packPayloads() {
+	if len(p.payloads) > 0 {
+		p.block = wire.Pack(p.block[:0], p.payloads)
+		p.addPayloads(p.block)
+	}
+}
+
+// packHeads completes packed, which leaves the body free for the FeedResponse's other fields.
+func (p *page) packHeads() {
+	p.block = wire.Pack(p.block[:0], p.body)
+	p.packed, p.body = appendBytes(p.packed, packedHeads, p.block), p.body[:0]
+}
+
+func appendBytes(b []byte, n protowire.Number, v []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(b, n, protowire.BytesType), v)
+}
+
+func appendNumber(b []byte, n protowire.Number, v uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, n, protowire.VarintType), v)
+}
+
+// appendEvent appends a pb.Event as field n.
+func appendEvent(b []byte, n protowire.Number, e storage.Event) []byte {
+	var room [48]byte
+	head := appendNumber(room[:0], eventSeq, uint64(e.Seq))
+	head = appendNumber(head, eventToken, uint64(e.Token))
+	head = appendNumber(head, eventTime, uint64(e.UnixMilli))
+	head = protowire.AppendVarint(protowire.AppendTag(head, eventData, protowire.BytesType), uint64(len(e.Data)))
+	b = protowire.AppendVarint(protowire.AppendTag(b, n, protowire.BytesType), uint64(len(head)+len(e.Data)))
+	return append(append(b, head...), e.Data...)
+}
+
+// sendPage has fill code a page in a turn, and if that is ready sends it as field n of a pb.Response.
+// A page exists only during a turn, and only when the door has room for it.
+func (a asked) sendPage(id uint64, n protowire.Number, fill func(context.Context, *page) (ready bool, _ error)) (sent bool, err error) {
+	for full := true; full && err == nil; {
+		a.door.WaitBelow(doorBacklog)
+		err = a.inTurn(n, func(ctx context.Context) error {
+			if full = a.door.Queued() >= doorBacklog; full {
+				return nil
+			}
+			p := newPage()
+			defer pages.Put(p)
+			ready, err := fill(ctx, p)
+			err = cmp.Or(err, ctx.Err()) // a withdrawal ends a wait too, and must not pass for its end
+			if sent = ready && err == nil; sent {
+				a.door.Send(wire.TypeReply, func(b []byte) []byte {
+					if b = appendBytes(wire.AppendID(b, id), n, p.body); len(p.packed) > 0 {
+						b = appendBytes(b, responsePacked, p.packed)
+					}
+					return b
+				})
+			}
+			return err
+		})
+	}
+	return sent, err
+}
+
+// occupy waits for one of the slots. Call the result to give it back.
+func occupy(ctx context.Context, slots chan struct{}) (func(), error) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

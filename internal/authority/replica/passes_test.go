@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+func TestASecretOfPassesIsSavedOnceTheDiskHasRoom(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	fs := disk.NewMem(rand.New(rand.NewPCG(1, 1)))
+	r := &Replica{ctx: ctx, cfg: Config{FS: fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)}}
+	fs.SetFull(true)
+	r.loadPassSecrets()
+	go r.keepSavingPassSecrets()
+	waiter := rig{t: t, ctx: ctx}
+	waiter.until("the next try", func() bool { return len(r.passes.changed) == 0 })
+	fs.SetFull(false)
+	waiter.until("it is saved", func() bool {
+		text, _ := disk.ReadFile(fs, passesFile)
+		return bytes.Contains(text, r.passes.own)
+	})
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+// position is where a feed is. It is coded field by field, with a CRC-32 after them, and fits in a cursor however many sets there are.
+//
+// A feed goes in rounds. Each takes one set after another from one log index to a later one. So the sets before Set
+// are at To, those after it are at From, and only one needs a place of its own.
+type position struct {
+	positionHead
+	// Between rounds both are zero, Set is 0, and the other sets are at At.After.
+	From, To mark
+	Set      wire.SetID
+	At       place
+	Pace     pace // version 2 lacks it
+}
+
+// mark is a log index, and a service time that the feed has reached once it is there.
+type mark struct {
+	Index uint64
+	Milli int64
+}
+
+// oldestMilli returns the service time that every set has reached.
+func (p *position) oldestMilli() int64 {
+	if p.To.Index == 0 {
+		return p.At.Milli
+	}
+	return p.From.Milli
+}
+
+// positionHead says which streams a position is for. The feed has passed over the events of all others.
+type positionHead struct {
+	Version uint8
+	Cluster uint32 // the CRC-32 of its id
+	// Began is the log index at which the feed began. What was trimmed by then, it never missed.
+	Began  uint64
+	Prefix [8]byte // see prefixSum
+	// Share is InBlocks if the position is of version 1, or its feed asked for that version's split.
+	Share storage.Share
+}
+
+// place is a pb.FeedPlace of a fixed size.
+type place struct {
+	After   uint64
+	Milli   int64
+	Through uint64
+	Shard   wire.ShardID
+	Seq     wire.Seq
+}
+
+// firstPosition is version 1, which has a place in set 0 and does not say which streams it is for.
+type firstPosition struct {
+	Version uint8
+	Cluster uint32
+	Place   place
+	_       uint8 // whether the feed had delivered nothing
+	Began   uint64
+}
+
+const positionVersion = 3
+
+func (p place) message() *pb.FeedPlace {
+	return &pb.FeedPlace{After: p.After, Milli: p.Milli, Through: p.Through, Shard: uint32(p.Shard), Seq: uint64(p.Seq)}
+}
+
+func placeOf(p *pb.FeedPlace) place {
+	return place{p.GetAfter(), p.GetMilli(), p.GetThrough(), wire.ShardID(p.GetShard()), wire.Seq(p.GetSeq())}
+}
+
+// newPosition returns a position that has no place yet.
+func newPosition(cluster string, req *pb.FeedRequest) position {
+	return position{positionHead: positionHead{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)),
+		Prefix: prefixSum(prefix.Parse(req.GetPrefix())), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1), InBlocks: req.GetBlockSplit()}}}
+}
+
+func (p *position) encode() []byte {
+	b, _ := binary.Append(nil, binary.LittleEndian, p) // a value of a fixed size cannot fail
+	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
+
+// parsePosition reads a request's position. It binds one of version 1 to the request's streams.
+func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
+	want := newPosition(cluster, req)
+	p := want
+	switch err := p.read(req.GetPosition()); {
+	case err != nil:
+		return p, err
+	case p.Cluster != want.Cluster:
+		return p, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s: start the feed again", cluster)
+	case p.Prefix != want.Prefix:
+		return p, pb.Errorf(pb.Code_CODE_INVALID,
+			"the feed's position is for another prefix than %q, and would skip events: give the prefix that it was saved with, or start a new feed", req.GetPrefix())
+	case p.Share.Number != want.Share.Number || p.Share.Of != want.Share.Of:
+		return p, pb.Errorf(pb.Code_CODE_INVALID,
+			"the feed's position is for share %d of %d, and would skip events of share %d of %d: give the share that it was saved with, or start a new feed",
+			p.Share.Number, p.Share.Of, want.Share.Number, want.Share.Of)
+	case p.Share.Of > 1 && p.Share.InBlocks && !want.Share.InBlocks:
+		return p, pb.Errorf(pb.Code_CODE_INVALID, "the feed's position splits the streams in blocks, as the first release did, so together with a share "+
+			"that started later it would skip streams: give every share of this feed the option --block-split (BlockSplit, block_split)")
+	case p.Share.Of > 1 && !p.Share.InBlocks && want.Share.InBlocks:
+		return p, pb.Errorf(pb.Code_CODE_INVALID, "the feed's position splits the streams evenly, so together with shares that are split in blocks "+
+			"it would skip streams: start this share again with no position")
+	}
+	return p, nil
+}
+
+func (p *position) read(b []byte) error {
+	switch size := len(b) - crc32.Size; {
+	case size < 1 || binary.LittleEndian.Uint32(b[size:]) != crc32.ChecksumIEEE(b[:size]):
+		return errNoPosition
+	case b[0] < 1 || b[0] > positionVersion:
+		return pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "the feed's position has version %d, and this server reads versions 1 to %d", b[0], positionVersion)
+	case !p.decode(b[:size]):
+		return errNoPosition
+	}
+	return nil
+}
+
+// lacking returns how many bytes at the end of a position an earlier version does not have.
+func lacking(version uint8) int {
+	if version == 2 {
+		return binary.Size(pace{})
+	}
+	return 0
+}
+
+func (p *position) decode(b []byte) bool {
+	whole := func(b []byte, fields any) bool {
+		n, err := binary.Decode(b, binary.LittleEndian, fields)
+		return err == nil && n == len(b)
+	}
+	if b[0] == 1 {
+		var first firstPosition
+		if !whole(b, &first) {
+			return false
+		}
+		p.Cluster, p.Began, p.Share.InBlocks, p.At = first.Cluster, first.Began, true, first.Place
+	} else if !whole(append(slices.Clip(b), make([]byte, lacking(b[0]))...), p) {
+		return false
+	}
+	p.Version = positionVersion
+	if p.At.After < state.Origin || p.At.Through != 0 && p.At.Through <= p.At.After {
+		return false
+	}
+	if p.To.Index == 0 {
+		return p.Set == 0
+	}
+	return state.Origin <= p.From.Index && p.From.Index <= p.At.After && max(p.At.After, p.At.Through) <= p.To.Index
+}

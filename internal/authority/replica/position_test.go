@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+	"reflect"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// These were written by the release that had version 1. One is from before a feed's first event,
+// and the other from inside a run.
+const (
+	version1Fresh  = "010c7e7fd8010000000000000000000000000000000000000000000000000000000000000000000000010100000000000000a918290c"
+	version1Inside = "010c7e7fd80700000000000000d2040000000000005a000000000000000410000037000000000000000003000000000000005dfb6921"
+)
+
+func TestAPositionOfVersion1KeepsItsPlaceAndItsSplit(t *testing.T) {
+	for text, want := range map[string]struct {
+		place
+		began uint64
+	}{
+		version1Fresh:  {place{After: 1}, 1},
+		version1Inside: {place{After: 7, Milli: 1234, Through: 90, Shard: 4100, Seq: 55}, 3},
+	} {
+		req := &pb.FeedRequest{Prefix: "scans/", Part: 1, Parts: 3, BlockSplit: true, Position: must(hex.DecodeString(text))}
+		for range 2 { // as it was saved, and as it is given out again
+			p := must(parsePosition("test", req))
+			if p.To.Index != 0 || p.At != want.place || p.Began != want.began {
+				t.Fatalf("got %+v, want %+v", p, want)
+			}
+			for id := range wire.ShardID(20_000) {
+				if p.Share.Has(id) != (id/4096%3 == 1) {
+					t.Fatalf("stream %d has changed its share", id)
+				}
+			}
+			req.Position = p.encode()
+		}
+		if _, err := parsePosition("test", &pb.FeedRequest{Position: req.Position}); pb.CodeOf(err) != pb.Code_CODE_INVALID {
+			t.Errorf("once used, it was taken for other streams: %v", err)
+		}
+	}
+}
+
+func TestAPositionOfVersion2KeepsItsPlace(t *testing.T) {
+	const written = "02f239f11412000000000000004feb06dcaa912f6e00000000010000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000001200000000000000f9000000000000000000000000000000000000000000000000000000fdca5a36"
+	req := &pb.FeedRequest{Prefix: "s/", Position: must(hex.DecodeString(written))}
+	for range 2 { // as release 3835a9c saved it, and as it is given out again
+		p := must(parsePosition("hjrxezsiih7lhzw2", req))
+		if p.At != (place{After: 18, Milli: 249}) || p.Began != 18 {
+			t.Fatalf("got %+v", p)
+		}
+		if req.Position = p.encode(); len(req.Position) > wire.MaxCursorBytes {
+			t.Fatalf("a position of %d bytes does not fit in a cursor", len(req.Position))
+		}
+	}
+}
+
+func TestSharesThatAreSplitInDifferentWaysAreNotMixed(t *testing.T) {
+	even := newPosition("test", &pb.FeedRequest{Parts: 2})
+	even.At.After = 1
+	old := must(hex.DecodeString(version1Inside))
+	for _, c := range []struct {
+		req     *pb.FeedRequest
+		refused bool
+	}{
+		{&pb.FeedRequest{Parts: 2, Position: old}, true},
+		{&pb.FeedRequest{Parts: 2, Position: even.encode(), BlockSplit: true}, true},
+		{&pb.FeedRequest{Parts: 2, Position: even.encode()}, false},
+		{&pb.FeedRequest{Position: old}, false}, // one share has no split
+	} {
+		if _, err := parsePosition("test", c.req); (err != nil) != c.refused {
+			t.Errorf("%v: %v", c.req, err)
+		}
+	}
+	if !newPosition("test", &pb.FeedRequest{Parts: 2, BlockSplit: true}).Share.InBlocks {
+		t.Error("a new share does not join the split in blocks")
+	}
+}
+
+// What is accepted must survive being written and read again.
+func FuzzPosition(f *testing.F) {
+	two := newPosition("test", nil)
+	two.From, two.To, two.Set, two.At = mark{Index: 1}, mark{Index: 12}, 1, place{After: 5, Through: 9}
+	for _, coded := range [][]byte{two.encode(), must(hex.DecodeString(version1Inside))} {
+		f.Add(coded[:len(coded)-crc32.Size])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		p, err := parsePosition("test", &pb.FeedRequest{Position: binary.LittleEndian.AppendUint32(bytes.Clone(body), crc32.ChecksumIEEE(body))})
+		if err != nil {
+			return
+		}
+		if again, err := parsePosition("test", &pb.FeedRequest{Position: p.encode()}); err != nil || !reflect.DeepEqual(again, p) {
+			t.Fatalf("%+v came back as %+v: %v", p, again, err)
+		}
+	})
+}

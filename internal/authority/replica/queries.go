@@ -1,0 +1,332 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/turns"
+)
+
+const (
+	// catchUpTimeout is how long a query waits for this server to catch up before the door tries another.
+	catchUpTimeout = 500 * time.Millisecond
+	freshBeats     = 2
+)
+
+// asked is one query being answered.
+type asked struct {
+	*Replica
+	ctx         context.Context // ends when the door withdraws the query, or its connection ends
+	key, caller uint64
+	door        *wire.Outbox
+	pageBytes   int
+	packed      bool // a page of the feed is to be compressed
+	local       bool // only this server's own copy of a set may answer
+	// admitting is nil unless the query needs other nodes. See admittedTo.
+	admitting *turns.Scheduler[flow]
+}
+
+// serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
+func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	frames, out := wire.NewReader(conn), wire.NewOutbox(conn, maxDoorSend)
+	var running sync.Map // of *context.CancelFunc, by the query's id
+	for {
+		t, body, err := frames.Next()
+		if err != nil || t != wire.TypeRequest {
+			return
+		}
+		req := new(pb.Request)
+		id, body, err := wire.SplitID(body)
+		if err != nil || wire.ParseMessage(body, req) != nil {
+			return
+		}
+		if earlier, ok := running.LoadAndDelete(id); ok {
+			(*earlier.(*context.CancelFunc))()
+		}
+		if wire.IsWithdrawal(body) {
+			continue
+		}
+		wanted, withdraw := context.WithCancel(ctx)
+		running.Store(id, &withdraw)
+		go func() {
+			defer withdraw()
+			defer running.CompareAndDelete(id, &withdraw)
+			asked{Replica: r, ctx: wanted, key: req.GetKeyId(), caller: req.GetCaller(), door: out, local: req.GetLocal(), packed: req.GetPacked(),
+				pageBytes: int(min(cmp.Or(req.GetPageBytes(), pageBytes), pageBytes))}.reply(id, req)
+		}()
+	}
+}
+
+func (a asked) reply(id uint64, req *pb.Request) {
+	var resp *pb.Response
+	err := a.knowKey(req)
+	switch {
+	case err != nil:
+	case req.GetRead() != nil:
+		err = a.read(id, req.GetRead())
+	case req.GetFeed() != nil:
+		err = a.feed(id, req.GetFeed())
+	default:
+		resp, err = a.respond(req)
+	}
+	if a.ctx.Err() != nil {
+		return // nobody wants this answer, and a refusal could be taken for that of a later copy
+	}
+	if errors.Is(err, context.Canceled) {
+		err = a.unavailable("stopped waiting, because it is shutting down or its leader changed")
+	}
+	if err != nil {
+		resp = pb.Failure(err)
+	}
+	if resp != nil {
+		a.door.SendCall(wire.TypeReply, id, resp)
+	}
+}
+
+func (a asked) respond(req *pb.Request) (*pb.Response, error) {
+	switch body := req.GetBody().(type) {
+	case *pb.Request_Changes:
+		// Changes are numbered and never altered, so any server that has seen the session open may tell them.
+		if err := a.waitApplied(a.ctx, body.Changes.GetSession().GetOpened()); err != nil {
+			return nil, err
+		}
+		return a.watch(req, body.Changes.GetWaitMs(), func(_ *state.Machine, resp *pb.Response) []topic {
+			if resp.GetUpdate().GetVersion() > body.Changes.GetHave() {
+				return nil
+			}
+			return []topic{{changed: wire.Secret(body.Changes.GetSession().GetSecret())}}
+		})
+	case *pb.Request_Authenticate:
+		return a.authenticate(req)
+	case *pb.Request_Digest:
+		return a.digest(body.Digest.GetIndex())
+	case *pb.Request_MemberStatus:
+		return a.status(a.ctx, body.MemberStatus), a.barred()
+	case *pb.Request_Incarnation:
+		return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: a.incarnation}}}, nil
+	case *pb.Request_Activity:
+		return a.activity()
+	case *pb.Request_CheckAdmin:
+		return a.verdict()
+	case *pb.Request_ChangeSets:
+		return a.changeSets(req.GetStamp(), body.ChangeSets)
+	case *pb.Request_RaiseVersion:
+		return &pb.Response{}, a.raiseVersion(req.GetStamp(), body.RaiseVersion.GetVersion())
+	case *pb.Request_Member:
+		if wire.IsVouch(req) {
+			return &pb.Response{}, a.vouch(req.GetStamp())
+		}
+		return &pb.Response{}, a.changeMembers(req.GetStamp(), body.Member)
+	}
+	if err := a.barrier(); err != nil {
+		return nil, err
+	}
+	switch body := req.GetBody().(type) {
+	case *pb.Request_Compare:
+		return a.compare(body.Compare)
+	case *pb.Request_GetErasure:
+		return a.getErasure()
+	case *pb.Request_Settle:
+		return a.settle(body.Settle)
+	case *pb.Request_Describe:
+		known := body.Describe
+		return a.watch(req, known.GetWaitMs(), func(m *state.Machine, resp *pb.Response) []topic {
+			if resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld() {
+				return nil
+			}
+			lease := topic{shard: known.GetShard()}
+			if id, ok := m.Lookup(lease.shard); ok {
+				lease.shard = string(m.AppendName(nil, m.LeaseOf(id)))
+			}
+			if !resp.GetShard().GetHeld() {
+				return []topic{lease}
+			}
+			return []topic{lease, {ended: m.Holder(wire.ShardID(resp.GetShard().GetShardId()))}}
+		})
+	}
+	// The rest are lists, which take long enough to need a turn.
+	var resp *pb.Response
+	err := a.inTurn(0, func(context.Context) (err error) {
+		resp, err = a.askMachine(req)
+		return err
+	})
+	return resp, err
+}
+
+// knowKey catches up if the state machine does not know the request's key. Clients take the refusal
+// of a key as final, so it must never come from a server that is only behind.
+func (a asked) knowKey(req *pb.Request) error {
+	if req.GetAuthenticate() != nil || req.GetMemberStatus() != nil || req.GetIncarnation() != nil || req.GetCheckAdmin() != nil || wire.IsVouch(req) ||
+		a.authorize(pb.Role_ROLE_UNSPECIFIED, "") == nil {
+		return nil
+	}
+	return a.barrier()
+}
+
+// barred says why the key will never be good again, even while the state is not fit to answer from.
+func (a asked) barred() error {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if a.machine == nil {
+		return nil
+	}
+	return a.machine.Barred(a.key)
+}
+
+var noSecret = sha256.Sum256(nil)
+
+// authenticate answers from the present state if it can. With no leader it accepts the keys that
+// it knows, so that status, vouching and stale reads work then, and refuses none. A state with no
+// keys may be older than the first, and must not bind the bearer of one to the id of nobody.
+func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
+	if a.standing.Load().Leader == 0 {
+		resp, err := a.askMachine(req)
+		keyless := resp.GetKey() != nil && bytes.Equal(req.GetAuthenticate().GetHash(), noSecret[:])
+		if err != nil || resp.GetKey().GetId() != 0 || keyless {
+			return resp, err
+		}
+	}
+	if err := a.barrier(); err != nil {
+		return nil, err
+	}
+	return a.askMachine(req)
+}
+
+func (r *Replica) askMachine(req *pb.Request) (resp *pb.Response, err error) {
+	_, err = r.view(func(m *state.Machine) error {
+		resp = m.Query(req)
+		addLag(m, resp.GetPools().GetPools())
+		addShareLag(m, append(resp.GetShards().GetShards(), resp.GetShard())...)
+		return nil
+	})
+	return resp, err
+}
+
+// barrier returns once the state machine has everything that was confirmed before the call.
+func (a asked) barrier() error {
+	if err := a.ctx.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, catchUpTimeout)
+	defer cancel()
+	began := a.beats.Load()
+	index, err := a.node.ReadIndex(ctx)
+	if err != nil {
+		return a.unavailable("cannot confirm with a majority that it is up to date: see `driftproof status`")
+	}
+	if err = a.waitApplied(ctx, index); err == nil {
+		a.freshUntil.Store(began + freshBeats)
+	}
+	return err
+}
+
+// keepingUp reports whether a barrier has passed lately.
+func (r *Replica) keepingUp() bool {
+	return r.standing.Load().serving() && r.beats.Load() < r.freshUntil.Load()
+}
+
+func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
+	reached := func() bool {
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		return r.index >= index
+	}
+	if reached() {
+		return nil
+	}
+	ctx, cancel := clock.WithTimeout(ctx, r.cfg.Clock, catchUpTimeout)
+	defer cancel()
+	for {
+		rose := r.applied.Wait()
+		if reached() {
+			return nil
+		}
+		select {
+		case <-rose:
+		case <-ctx.Done():
+			return r.unavailable("is still catching up")
+		}
+	}
+}
+
+// patience returns the context of a long poll. It also ends if this server loses its leader,
+// since it may then hear of nothing for a long time.
+func (a asked) patience(waitMs uint32) (context.Context, context.CancelFunc) {
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, min(time.Duration(waitMs)*time.Millisecond, wire.MaxWait))
+	stop := context.AfterFunc(a.standing.Load().ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// watch asks the state machine until its answer is an error, awaits finds nothing in it to wait for, or the wait is over.
+func (a asked) watch(req *pb.Request, waitMs uint32, awaits func(*state.Machine, *pb.Response) []topic) (resp *pb.Response, err error) {
+	if waitMs == 0 {
+		return a.askMachine(req)
+	}
+	ctx, cancel := a.patience(waitMs)
+	defer cancel()
+	err = a.until(ctx, func(m *state.Machine) []topic {
+		if resp = m.Query(req); resp.GetError() != nil {
+			return nil
+		}
+		return awaits(m, resp)
+	})
+	return resp, err
+}
+
+func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
+	leases := req.GetLeases()
+	if len(leases) > wire.MaxShardsPerCall {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "one request settles at most %d leases, and this one has %d", wire.MaxShardsPerCall, len(leases))
+	}
+	settlements := make([]*pb.Settlement, len(leases))
+	for i, l := range leases {
+		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
+		var ended, older bool
+		var stored wire.Range
+		var s stream
+		_, err := a.view(func(m *state.Machine) error {
+			if int(id) >= m.Shards() {
+				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
+			}
+			id = m.GrantedAs(id, token)
+			stored.Saves = m.Saves(id, token)
+			if ended, stored.End, older = m.Settle(id, token); older {
+				s = streamOf(m, id)
+			}
+			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
+		})
+		if err == nil && older {
+			a.awaitOwn(a.ctx, s.sources[0])
+			err = a.admittedTo(s.sources).inTurn(0, func(ctx context.Context) (err error) {
+				stored, err = a.endOf(ctx, s, token)
+				return err
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		settlements[i] = &pb.Settlement{Ended: ended || older, End: uint64(stored.End), Saves: stored.Saves}
+	}
+	return &pb.Response{Body: &pb.Response_Settle{Settle: &pb.SettleResponse{Settlements: settlements}}}, nil
+}
+
+func (a asked) authorize(role pb.Role, name string) error {
+	_, err := a.view(func(m *state.Machine) error { return m.Authorize(a.key, role, name) })
+	return err
+}

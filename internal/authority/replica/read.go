@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+func (a asked) lookUp(name string) (s stream, err error) {
+	s.first, s.end = 1, 1
+	_, err = a.view(func(m *state.Machine) error {
+		if id, exists := m.Lookup(name); exists {
+			s = streamOf(m, id)
+		}
+		return m.Authorize(a.key, pb.Role_ROLE_READ, name)
+	})
+	return s, err
+}
+
+func (a asked) read(id uint64, req *pb.ReadRequest) error {
+	if err := checkRead(req); err != nil {
+		return err
+	}
+	// A follower of a stream takes events as they come, so it needs the majority's word only for "there are
+	// none", and now and then to leave a server that has fallen behind.
+	following := req.GetWaitMs() > 0 && req.GetFrom() > 0 && a.keepingUp()
+	if err := a.freshen(req.GetStale() || following); err != nil {
+		return err
+	}
+	s, err := a.lookUp(req.GetShard())
+	if err != nil {
+		return err
+	}
+	from, err := a.start(req, s)
+	if err != nil {
+		return err
+	}
+	if from >= s.end && req.GetWaitMs() > 0 {
+		if err := a.freshen(a.waitForEvent(req, s, from) || req.GetStale()); err != nil {
+			return err
+		}
+		if s, err = a.lookUp(req.GetShard()); err == nil && req.GetSinceUnixMs() != 0 {
+			from, err = a.start(req, s) // what came during the wait may still be too early
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err = a.sendEvents(id, s, from, req.GetLimit()); err == nil {
+		return nil
+	}
+	// A trim may also have overtaken the read.
+	if now, lookErr := a.lookUp(req.GetShard()); lookErr == nil && from < now.first {
+		trimmed := pb.Errorf(pb.Code_CODE_TRIMMED, "event %d of %q was trimmed: the first one kept is %d", from, req.GetShard(), now.first)
+		trimmed.First = uint64(now.first)
+		return trimmed
+	}
+	return err
+}
+
+func checkRead(req *pb.ReadRequest) error {
+	if err := wire.CheckName(req.GetShard()); err != nil {
+		return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+	}
+	from, last, since := req.GetFrom() != 0, req.GetLast() != 0, req.GetSinceUnixMs() != 0
+	if (from && last) || (from && since) || (last && since) {
+		return pb.Errorf(pb.Code_CODE_INVALID, "a read starts from a number, from the last N or from a time, not from several")
+	}
+	return nil
+}
+
+// freshen makes the state machine fit to read. Even a stale read must not come from a disk that may have gone back.
+func (a asked) freshen(stale bool) error {
+	if !stale {
+		return a.barrier()
+	}
+	if !a.standing.Load().Sure {
+		return a.unavailable("is not sure that its disk is current: see `driftproof status`")
+	}
+	return nil
+}
+
+func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
+	switch {
+	case req.GetFrom() != 0:
+		return wire.Seq(req.GetFrom()), nil
+	case req.GetLast() != 0:
+		return s.end - min(wire.Seq(req.GetLast()), s.end-s.first), nil
+	case req.GetSinceUnixMs() != 0 && s.first < s.end:
+		var from wire.Seq
+		a.awaitOwn(a.ctx, s.eventSources[0])
+		err := a.admittedTo(s.sources).inTurn(responseRead, func(ctx context.Context) (err error) {
+			from, err = a.seek(ctx, s, req.GetSinceUnixMs())
+			return err
+		})
+		return from, err
+	}
+	return s.first, nil
+}
+
+// waitForEvent reports whether the event came within the request's wait.
+func (a asked) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
+	ctx, cancel := a.patience(req.GetWaitMs())
+	defer cancel()
+	if !s.exists {
+		_ = a.until(ctx, func(m *state.Machine) []topic { // the caller looks again, and meets any error then
+			if s.id, s.exists = m.Lookup(req.GetShard()); s.exists {
+				return nil
+			}
+			return []topic{{shard: req.GetShard()}}
+		})
+	}
+	return s.exists && a.awaitEvent(ctx, s.id, seq)
+}
+
+func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error {
+	if from < s.first {
+		return pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", from)
+	}
+	next, end := from, s.end
+	if from >= end {
+		a.door.SendCall(wire.TypeReply, id, &pb.Response{Body: &pb.Response_Read{Read: &pb.ReadResponse{Next: uint64(next), End: uint64(end)}}})
+		return nil
+	}
+	if limit > 0 {
+		end = min(end, from+wire.Seq(limit))
+	}
+	a.awaitOwn(a.ctx, s.eventSources[0])
+	_, err := a.admittedTo(s.sources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
+		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
+			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
+			return len(p.body) < a.pageBytes
+		})
+		p.body = wire.AppendMessage(p.body, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end)})
+		return true, err
+	})
+	return err
+}

@@ -1,0 +1,216 @@
+// Package replica is one server's copy of the service. It applies the log to the state machine, feeds
+// storage nodes the verdicts, takes doors' entries while it leads, and answers their queries.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/blob"
+	"github.com/driftproof/driftproof/internal/net/transport"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/sys/turns"
+	"github.com/driftproof/driftproof/internal/sys/wake"
+)
+
+const beat = wire.Beat
+
+// Config sets up a replica.
+type Config struct {
+	Cluster string
+	ID      uint64
+	// Seeds stand in for the membership until the log tells it.
+	Seeds       []*pb.Member
+	FS, Witness disk.FS
+	Net         *transport.Network
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	Storage     storage.Options
+	Limits      Limits
+
+	wrap func(storage.Host) storage.Host // lets a test come between the replica and its storage nodes
+}
+
+// Limits are thresholds that tests make small, so that a little load reaches them. Zero means the default.
+type Limits struct {
+	// SnapshotBytes is the growth of the log at which a snapshot is due.
+	SnapshotBytes int64
+	// WindowBytes is the weight at which a set's window is cut.
+	WindowBytes int
+	// Cores is how many cores the replica sizes its background work for.
+	Cores int
+	Log   consensus.Limits
+}
+
+// Replica is a running copy of the service.
+type Replica struct {
+	cfg     Config
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	tasks   sync.WaitGroup
+	started chan struct{} // closed once node is set
+	node    *consensus.Node
+	storage *storage.Node
+	blobs   *blob.Exchange
+	nodes   storageNodes
+	// incarnation is random, and so tells this process from every other that has had the server's id.
+	incarnation     uint64
+	changingMembers chan struct{} // one slot, so that member requests are acted on in the order of their turns
+
+	applyLoad applyLoad
+
+	// mu guards the state machine. Only the apply goroutine and snapshots take it to write, and
+	// readers hold it briefly, since every append waits for them.
+	mu      sync.RWMutex
+	machine *state.Machine // nil until a snapshot is loaded, which a wiped server must first fetch
+	index   uint64         // the last entry applied to machine
+	sample  sample
+	taking  *taking     // nil unless a backup is under way
+	applied wake.Signal // index rose
+	grew    wake.Signal // a ledger did
+	// pulse fires at each beat and when the sets change. news rings when a node has reported.
+	pulse     wake.Signal
+	news      wake.Bell
+	followers followers
+	layout    atomic.Pointer[pb.Layout]  // the machine's
+	health    atomic.Pointer[setsHealth] // nil unless it leads
+	// While keepTrimmed is above zero, this server lets no trimmed event be dropped.
+	keepTrimmed atomic.Int32
+	retention   *retention // nil unless this server leads and there are rules; belongs to tendRetention
+
+	watchers watchers
+	reading  *turns.Scheduler[flow] // gives a turn to each read that is working, not waiting
+	feeds    atomic.Int64           // being answered
+	names    nameCache
+	searches timeSearches
+	prefixes prefixRanges
+	ahead    pagesAhead
+
+	batch             state.Batch   // the apply goroutine's
+	applying          atomic.Bool   // the apply goroutine is at work, and fires applied when it is done
+	version           atomic.Uint32 // the machine's
+	lastTrim          atomic.Uint64 // the machine's
+	logNeededAfter    atomic.Uint64 // the machine's, as of the last snapshot or change of the sets
+	verifying         atomic.Pointer[verification]
+	snapshots         snapshots
+	space             space
+	leader            leader
+	doors             doors
+	passes            passSecrets
+	standing          atomic.Pointer[standing]
+	free              atomic.Uint64 // bytes on the disk, less what accepted appends will take
+	fillRate          atomic.Int64  // bytes a second by which free has lately shrunk
+	backups           atomic.Uint64 // sent in full
+	replayed          atomic.Uint64 // the commit index that the disk had at the start
+	beats, freshUntil atomic.Int64  // the second is the beat until which the last barrier counts as recent
+}
+
+// Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
+func Start(cfg Config) (*Replica, error) {
+	cfg.Limits.Cores = cmp.Or(cfg.Limits.Cores, runtime.GOMAXPROCS(0))
+	r := &Replica{cfg: cfg, started: make(chan struct{}), reading: turns.New[flow](cfg.Clock, readSlots(cfg.Limits.Cores))}
+	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
+	r.ctx, r.fail = context.WithCancelCause(context.Background())
+	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
+	r.snapshots.every = cfg.Limits.SnapshotBytes
+	r.loadPassSecrets()
+	r.space.recheck, r.news = wake.NewBell(), wake.NewBell()
+
+	var err error
+	r.blobs = blob.New(cfg.Net, cfg.Clock)
+	context.AfterFunc(r.ctx, r.blobs.Close)
+	outdated := r.versions().Outdated()
+	context.AfterFunc(outdated, func() { r.fail(context.Cause(outdated)) })
+	r.storage, err = storage.Open(storage.Config{ID: cfg.ID, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Blobs: r.blobs,
+		Cores: cfg.Limits.Cores, StreamEnds: r.streamEnds, RaftLog: raftLog{r}, Options: cfg.Storage})
+	if err != nil {
+		r.fail(err)
+		return nil, err
+	}
+	r.nodes.own, r.nodes.remote = &storageNode{Host: r.storage, id: cfg.ID, ctx: r.ctx}, map[uint64]*storageNode{}
+	if cfg.wrap != nil {
+		r.nodes.own.Host = cfg.wrap(r.storage)
+	}
+	r.nodes.fed.Store(&[]*storageNode{r.nodes.own})
+	r.checkDisk()
+	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
+		Net: cfg.Net, Blobs: r.blobs, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log})
+	if err != nil {
+		r.fail(err)
+		_ = r.storage.Close()
+		return nil, err
+	}
+	r.replayed.Store(r.node.Status().Commit)
+	close(r.started)
+	cfg.Net.Handle(transport.Link, r.serveLink)
+	cfg.Net.Handle(transport.Query, r.serveQueries)
+	cfg.Net.Handle(transport.Renewal, r.serveRenewals)
+	r.tasks.Go(func() {
+		clock.Every(r.ctx, cfg.Clock, beat, func() {
+			r.beats.Add(1)
+			r.space.recheck.Ring()
+			r.pulse.Fire()
+			r.feedLedgers(true)
+			r.dropSilentDoors()
+			r.judgeDoors()
+		})
+	})
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, fillEvery, fillMeter(r.free.Load, &r.fillRate)) })
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
+	r.tasks.Go(r.steward)
+	r.tasks.Go(r.eraseLogs)
+	r.tasks.Go(r.keepSavingPassSecrets)
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, upkeepPause, r.tendRetention) })
+	r.startUpkeep(r.ctx, r.nodes.own)
+	r.watchSpace()
+	r.tasks.Go(func() {
+		<-r.node.Done()
+		r.fail(r.node.Err())
+	})
+	return r, nil
+}
+
+// Done is closed when the replica has stopped or failed.
+func (r *Replica) Done() <-chan struct{} { return r.ctx.Done() }
+
+// Err returns why the replica failed, or nil.
+func (r *Replica) Err() error {
+	if err := context.Cause(r.ctx); err != context.Canceled { //nolint:errorlint // only a plain stop gives exactly this
+		return err
+	}
+	return nil
+}
+
+// Stop hands over leadership, if the replica has it, and closes its files.
+func (r *Replica) Stop() error {
+	err := r.node.Stop()
+	r.fail(nil)
+	err = errors.Join(err, r.storage.Close())
+	r.tasks.Wait()
+	return err
+}
+
+func (r *Replica) unavailable(why string) error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "server %d %s", r.cfg.ID, why)
+}
+
+func (r *Replica) bounds(id wire.ShardID) (first, next wire.Seq) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.machine == nil || int(id) >= r.machine.Shards() {
+		return 1, 1
+	}
+	return r.machine.Bounds(id)
+}

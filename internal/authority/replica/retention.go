@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const (
+	// A sweep rests as long as it worked. One by size, or one that failed, rests this many times as long. None rests longer than
+	// maxSweepRest, since a clock that jumps makes any sweep seem long.
+	sweepRest    = 4
+	maxSweepRest = 10 * time.Minute
+	// trimBatch streams take the state machine about 100 µs. A sweep has so many batches on their way at once.
+	trimBatch, trimsAtOnce = 2048, 4
+)
+
+// retention is a leader's sweeps for one version of the rules. Each set has one by age and one by size, and one more
+// compares the sizes of streams that lie in several sets. None waits for another, and new rules start them all afresh.
+type retention struct {
+	*Replica
+	leading *standing
+	ctx     context.Context
+	stop    context.CancelFunc
+	rules   []*pb.RetentionRule
+	version uint64
+
+	sets int // how many have their sweeps
+	// failing counts each set's sweeps whose last try failed.
+	failing [sets.Max]atomic.Int32
+}
+
+// tendRetention starts the sweeps that the rules call for, if this server leads, and ends the others.
+func (r *Replica) tendRetention() {
+	s := r.standing.Load()
+	var rules []*pb.RetentionRule
+	var version uint64
+	var sources []source
+	if _, err := r.viewAs(s, func(m *state.Machine) error {
+		if sources = allSources(m); s.Leading {
+			rules, version = m.Rules()
+		}
+		return nil
+	}); err != nil {
+		return
+	}
+	if t := r.retention; t != nil && (t.ctx.Err() != nil || t.version != version || !slices.Equal(t.rules, rules)) {
+		t.stop()
+		r.retention = nil
+	}
+	if r.retention == nil && len(rules) > 0 {
+		r.retention = &retention{Replica: r, leading: s, rules: rules, version: version}
+		r.retention.ctx, r.retention.stop = context.WithCancel(s.ctx)
+	}
+	for _, src := range sources {
+		if r.retention == nil || r.retention.failing[src.set].Load() == 0 {
+			r.clearExpiry(s, src.set)
+		}
+	}
+	if r.retention != nil {
+		r.retention.start(len(sources))
+	}
+}
+
+// clearExpiry ends the failures to apply the rules that the nodes which this server feeds report. A node reports its last one until it is next asked.
+func (r *Replica) clearExpiry(s *standing, set wire.SetID) {
+	for _, n := range *r.nodes.fed.Load() {
+		if report := n.report.Load(); n == r.nodes.own || report != nil && report.Of(set).GetProblem() != "" {
+			_ = n.Set(set).Expire(s.ctx, storage.At{}, storage.Retention{})
+		}
+	}
+}
+
+func (t *retention) start(sets int) {
+	bySize := slices.ContainsFunc(t.rules, func(rule *pb.RetentionRule) bool { return rule.GetMaxBytes() > 0 })
+	for ; t.sets < sets; t.sets++ {
+		set := wire.SetID(t.sets)
+		t.repeat(&t.failing[set], false, func(s *sweep) error { return s.byAge(set) })
+		if bySize {
+			t.repeat(&t.failing[set], true, func(s *sweep) error { return s.bySize(set) })
+		}
+		if bySize && set == 1 {
+			t.repeat(new(atomic.Int32), true, (*sweep).acrossSets)
+		}
+	}
+}
+
+// sweep is one try at applying the rules, as of one state.
+type sweep struct {
+	*retention
+	storage.Retention
+	ctx     context.Context
+	sources []source
+	// since is the log index of the state at the last sweep of this kind that was whole, or zero.
+	since uint64
+
+	batching sync.Mutex
+	batch    *pb.TrimMany
+	commits  *errgroup.Group
+}
+
+// repeat sweeps over and over. A sweep passes over what the last whole one has seen to.
+func (t *retention) repeat(failing *atomic.Int32, rests bool, do func(*sweep) error) {
+	t.tasks.Go(func() {
+		var since uint64
+		var sinceTime time.Duration
+		failed := false
+		for rest := time.Duration(0); clock.Sleep(t.ctx, t.cfg.Clock, rest) == nil; {
+			began, s := t.cfg.Clock.Now(), &sweep{retention: t, since: since, batch: new(pb.TrimMany)}
+			s.commits, s.ctx = errgroup.WithContext(t.ctx)
+			s.commits.SetLimit(trimsAtOnce)
+			index, err := t.viewAs(t.leading, func(m *state.Machine) error {
+				s.sources = allSources(m)
+				s.Retention = storage.Retention{Streams: m.Shards(), Now: m.ServiceTime(), Since: sinceTime, First: t.firstKept, Trim: s.trim}
+				return nil
+			})
+			if err == nil {
+				err = do(s)
+			}
+			s.commit()
+			if err = errors.Join(err, s.commits.Wait()); err == nil {
+				since, sinceTime = index, s.Now
+			}
+			if failed != (err != nil) {
+				if failed = !failed; failed {
+					failing.Add(1)
+				} else {
+					failing.Add(-1)
+				}
+			}
+			if rest = t.cfg.Clock.Now().Sub(began); rests || failed {
+				rest *= sweepRest
+			}
+			rest = min(max(rest, upkeepPause), maxSweepRest)
+		}
+	})
+}
+
+func (s *sweep) trim(id wire.ShardID, before wire.Seq) error {
+	s.batching.Lock()
+	defer s.batching.Unlock()
+	if s.batch.ShardIds, s.batch.Before = append(s.batch.ShardIds, uint32(id)), append(s.batch.Before, uint64(before)); len(s.batch.ShardIds) == trimBatch {
+		s.commit()
+	}
+	return s.ctx.Err()
+}
+
+func (s *sweep) commit() {
+	if trims := s.batch; len(trims.ShardIds) > 0 {
+		// A sweep may be long, and an operator who has lifted a rule must not see it go on deleting.
+		s.batch, trims.RulesVersion = new(pb.TrimMany), &s.version
+		s.commits.Go(func() error {
+			return s.submit(s.ctx, s.leading, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
+		})
+	}
+}
+
+func ageOf(rule *pb.RetentionRule) time.Duration {
+	if rule.GetMaxAgeMs() == 0 {
+		return 0
+	}
+	// An event's service time is that of the tick before it, which makes it seem older than it is.
+	return time.Duration(min(rule.GetMaxAgeMs(), math.MaxInt64/2/uint64(time.Millisecond)))*time.Millisecond + wire.TickCap
+}
+
+// limits returns the sweep's Retention for a set. Only the streams that keep events, and that the set may hold, have a limit.
+func (s *sweep) limits(set wire.SetID, limit func(*state.Machine, wire.ShardID) storage.Limit) storage.Retention {
+	rules := s.Retention
+	rules.Limit = func(id wire.ShardID) storage.Limit {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		m := s.machine
+		if int(id) >= m.Shards() {
+			return storage.Limit{}
+		}
+		if first, next := m.Bounds(id); first < next {
+			if l := limit(m, id); l != (storage.Limit{}) && (m.SetCount() == 1 || slices.Contains(m.Holders(id), set)) {
+				return l
+			}
+		}
+		return storage.Limit{}
+	}
+	return rules
+}
+
+// expire has one of a set's nodes work out the trims.
+func (s *sweep) expire(set wire.SetID, rules storage.Retention) error {
+	return s.ask(s.ctx, s.sources[set], false, func(h storage.History) error { return h.Expire(s.ctx, s.sources[set].at, rules) })
+}
+
+func (s *sweep) byAge(set wire.SetID) error {
+	if !slices.ContainsFunc(s.rules, func(rule *pb.RetentionRule) bool { return s.Due(ageOf(rule)) }) {
+		return nil
+	}
+	return s.expire(set, s.limits(set, func(m *state.Machine, id wire.ShardID) storage.Limit {
+		return storage.Limit{Age: ageOf(m.Retention(id))}
+	}))
+}
+
+// bySize holds each stream to its limit by what this set alone has of it.
+func (s *sweep) bySize(set wire.SetID) error {
+	if !s.hasGrown(set) {
+		return nil
+	}
+	return s.expire(set, s.limits(set, func(m *state.Machine, id wire.ShardID) storage.Limit {
+		return storage.Limit{Bytes: s.sizeOf(m, id)}
+	}))
+}
+
+func (s *sweep) hasGrown(set wire.SetID) bool { return s.sources[set].at.Index > s.since }
+
+// sizeOf returns a stream's size limit, or zero if it has not grown since it was last held to that.
+func (s *sweep) sizeOf(m *state.Machine, id wire.ShardID) uint64 {
+	if s.since > 0 && m.LastAppend(id) <= s.since {
+		return 0
+	}
+	return m.Retention(id).GetMaxBytes()
+}

@@ -1,0 +1,349 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// History that is gone from every disk of its set leaves holes in streams, and a stream has none. So accepting the loss
+// trims each stream through its last lost event. Only then do the nodes store stand-ins, with which they go on.
+// See journal/accepting-a-loss.md.
+
+const (
+	// Nodes are asked one after another, while runs take the place of bundles. So a piece is lost only if two surveys
+	// miss it, with enough time between them for a node to sort what it has.
+	surveyPause = 3 * time.Second
+	// An answer names at most so many streams.
+	maxLostNamed = 1000
+)
+
+// lostPiece is a run or a bundle that no node has. Its Spans are what feeds must be told there.
+type lostPiece struct {
+	set wire.SetID
+	storage.Holding
+}
+
+// heldStretch is consecutive events of a stream that some node of a set has. The first is in the piece `in`,
+// and the last in one that begins after the log index `last`.
+type heldStretch struct {
+	first, end wire.Seq
+	in         run.Extent
+	last       uint64
+	set        wire.SetID
+}
+
+// survey is what all nodes hold, as against one state.
+type survey struct {
+	sources []source
+	ends    []wire.Seq // by stream
+	held    [][]heldStretch
+	lost    []lostPiece
+	// holes has, for each stream of which no node holds some kept event, the number from which it is whole. That takes
+	// no lost piece: entries that the log has since lost may have trimmed the events.
+	holes map[wire.ShardID]wire.Seq
+	// freed has, by stream, the end of its last span that is trimmed or whose object is lost.
+	freed []wire.Seq
+}
+
+type lossQuestion struct {
+	key, stamp uint64
+	dryRun     bool
+}
+
+type lossAnswer struct {
+	lossQuestion
+	set *pb.StorageSet
+	err error
+}
+
+// answerLoss gives every copy of a request the answer to the first. A survey lasts longer than a client waits at one door,
+// so the first copy's answer is often lost, and so would be that of a new request.
+func (a asked) answerLoss(q lossQuestion) (*pb.Response, error) {
+	answer := func() *lossAnswer {
+		if last := a.nodes.lastLoss.Load(); last != nil && last.lossQuestion == q {
+			return last
+		}
+		return nil
+	}
+	var found *lossAnswer
+	err := a.inMemberTurn(q.stamp, func(context.Context) error {
+		if found = answer(); found == nil {
+			found = &lossAnswer{lossQuestion: q}
+			if found.set, found.err = a.acceptLoss(a.standing.Load(), q.key, q.dryRun); found.err == nil || pb.CodeOf(found.err) == pb.Code_CODE_REFUSED {
+				a.nodes.lastLoss.Store(found)
+			}
+		}
+		return found.err
+	})
+	if pb.CodeOf(err) == pb.Code_CODE_SUPERSEDED {
+		found = answer()
+	}
+	if found == nil {
+		return nil, err
+	}
+	return &pb.Response{Body: &pb.Response_Set{Set: found.set}}, found.err
+}
+
+// acceptLoss returns the streams that have lost events. With dryRun it changes nothing.
+func (r *Replica) acceptLoss(s *standing, key uint64, dryRun bool) (*pb.StorageSet, error) {
+	ctx := s.ctx // a survey reads every index, and may outlast its request
+	found, err := r.surveyTwice(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	answer, trims := new(pb.StorageSet), new(pb.TrimMany)
+	for id := range wire.ShardID(len(found.ends)) {
+		before := max(r.markGap(ctx, found, id), found.holes[id])
+		if before <= r.firstKept(id) {
+			continue
+		}
+		name := string(r.appendName(nil, id))
+		if answer.LostStreams++; answer.LostStreams <= maxLostNamed {
+			answer.Lost = append(answer.Lost, &pb.MissedEvents{Shard: name, Before: uint64(before)})
+		}
+		if trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(before)); !dryRun {
+			r.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream is trimmed", "shard", name, "before", before)
+		}
+	}
+	if dryRun {
+		return answer, nil
+	}
+	for i := 0; i < len(trims.ShardIds); i += trimBatch {
+		end := min(i+trimBatch, len(trims.ShardIds))
+		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end]}
+		if err := r.submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
+			return nil, err
+		}
+	}
+	for _, piece := range found.lost {
+		if err := r.onEachNode(found.sources[piece.set], func(n storage.Salvager) error { return n.StandIn(ctx, piece.set, piece.Holding) }); err != nil {
+			return nil, err
+		}
+	}
+	if slices.ContainsFunc(found.lost, func(p lostPiece) bool { return p.set == 0 && p.Bundle }) {
+		// A server keeps and reports a damaged log entry until the window after the entry's own is sealed.
+		cut := &pb.Request{KeyId: key, Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
+		for range 2 {
+			if err := r.submit(ctx, s, cut); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return answer, nil
+}
+
+func (r *Replica) holders(id wire.ShardID) []wire.SetID {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.Holders(id)
+}
+
+func (r *Replica) onEachNode(src source, do func(storage.Salvager) error) error {
+	for _, m := range sets.Nodes(src.state) {
+		if err := do(r.storageNode(m)); err != nil {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "every node must take part, even if on an empty folder, and node %d of set %d did not: %v", m.GetId(), src.set, err)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) surveyTwice(ctx context.Context, s *standing) (*survey, error) {
+	first, err := r.survey(ctx, s)
+	if err != nil || len(first.lost)+len(first.holes) == 0 {
+		return new(survey), err
+	}
+	if clock.Sleep(ctx, r.cfg.Clock, surveyPause) != nil {
+		return nil, r.unavailable("is no longer the leader")
+	}
+	second, err := r.survey(ctx, s)
+	if err == nil && !slices.EqualFunc(first.lost, second.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
+		return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the nodes are still finding events: try again")
+	}
+	if err == nil {
+		maps.DeleteFunc(second.holes, func(id wire.ShardID, before wire.Seq) bool { return first.holes[id] != before })
+	}
+	return second, err
+}
+
+func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
+	v := new(survey)
+	var verdicts [][]*pb.Verdict
+	var archived [][]string
+	if _, err := r.viewAs(s, func(m *state.Machine) error {
+		v.sources, v.ends, v.held = allSources(m), make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards())
+		v.freed = make([]wire.Seq, m.Shards())
+		for id := range v.ends {
+			_, v.ends[id] = m.Bounds(wire.ShardID(id))
+		}
+		for _, src := range v.sources {
+			verdicts, archived = append(verdicts, m.Verdicts(src.set, 0)), append(archived, archivedRuns(m, src.set))
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	for set, src := range v.sources {
+		runs, bundles, objects := map[run.Extent]bool{}, map[uint64]bool{}, new(surveyedObjects)
+		if err := r.onEachNode(src, func(n storage.Salvager) error {
+			return n.Survey(ctx, src.set, src.at.Index, func(h storage.Holding) {
+				if objects.add(h); h.Bundle {
+					bundles[h.Through] = true
+				} else if h.Object != storage.ObjectAndIndexMissing {
+					runs[h.Extent] = true
+				}
+				v.add(src.set, h)
+				v.noteFreed(h)
+			})
+		}); err != nil {
+			return nil, err
+		}
+		v.noteFreed(objects.lost())
+		v.findLost(src, slices.Collect(maps.Keys(runs)), bundles, verdicts[set])
+		for _, name := range archived[set] {
+			info, _ := run.ParseName(name)
+			if !objects.goneWhole(info.Extent, len(sets.Nodes(src.state))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.set && p.After < info.Through && info.After < p.Through }) {
+				return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", name, set)
+			}
+		}
+	}
+	v.holes = map[wire.ShardID]wire.Seq{}
+	for id := range wire.ShardID(len(v.ends)) {
+		if whole, _ := v.lastStretch(id); max(whole.first, v.freed[id]) > r.firstKept(id) {
+			v.holes[id] = r.pastStandIn(ctx, v, id, max(whole.first, v.freed[id]))
+		}
+	}
+	return v, nil
+}
+
+func (v *survey) noteFreed(h storage.Holding) {
+	for _, span := range h.Spans {
+		if span.Trimmed && int(span.Shard) < len(v.ends) {
+			v.freed[span.Shard] = max(v.freed[span.Shard], min(span.End, v.ends[span.Shard]))
+		}
+	}
+}
+
+// pastStandIn returns the number after a hole, or the one after that if a node has stored a stand-in there, which looks like an event to a survey.
+func (r *Replica) pastStandIn(ctx context.Context, v *survey, id wire.ShardID, seq wire.Seq) wire.Seq {
+	if seq == v.ends[id] || len(v.lost) > 0 { // while a piece is lost, a read may only wait
+		return seq
+	}
+	for _, set := range r.holders(id) {
+		src := v.sources[set]
+		if pb.CodeOf(r.ask(ctx, src, false, func(h storage.History) error {
+			return h.Read(ctx, src.at, id, seq, seq+1, src.at.Index, func(storage.Event) bool { return false })
+		})) == pb.Code_CODE_TRIMMED {
+			return seq + 1
+		}
+	}
+	return seq
+}
+
+// lastStretch returns the stretch from which a stream is held to its end, if any, and a log index at or after its first event.
+func (v *survey) lastStretch(id wire.ShardID) (whole heldStretch, index uint64) {
+	whole, index = heldStretch{first: v.ends[id]}, math.MaxUint64
+	slices.SortFunc(v.held[id], func(a, b heldStretch) int { return cmp.Compare(b.end, a.end) })
+	for _, s := range v.held[id] {
+		if s.first < whole.first && whole.first <= s.end {
+			whole, index = s, s.in.Through
+		}
+	}
+	return whole, index
+}
+
+// fitsGap reports whether a set's events of a stream stay in order if a lost piece holds the one before number `before`.
+func (v *survey) fitsGap(p lostPiece, id wire.ShardID, before wire.Seq) bool {
+	return !slices.ContainsFunc(v.held[id], func(s heldStretch) bool {
+		return s.set == p.set && (s.first < before && s.last >= p.Through || s.first >= before && s.in.Through <= p.After)
+	})
+}
+
+// add joins a piece's stretches with those of its set that they touch.
+func (v *survey) add(set wire.SetID, h storage.Holding) {
+	for _, span := range h.Spans {
+		if int(span.Shard) >= len(v.ends) || span.First >= v.ends[span.Shard] {
+			continue // it is newer than the state
+		}
+		joined := heldStretch{span.First, span.End, h.Extent, h.After, set}
+		apart := slices.DeleteFunc(v.held[span.Shard], func(o heldStretch) bool {
+			if o.set != set || o.end < span.First || span.End < o.first {
+				return false
+			} else if o.first < joined.first {
+				joined.first, joined.in = o.first, o.in
+			}
+			joined.end, joined.last = max(joined.end, o.end), max(joined.last, o.last)
+			return true
+		})
+		v.held[span.Shard] = append(apart, joined)
+	}
+}
+
+// findLost adds the holes between a set's sealed runs, and then the verdicts whose bundles nothing holds.
+func (v *survey) findLost(src source, runs []run.Extent, bundles map[uint64]bool, verdicts []*pb.Verdict) {
+	sealed := src.state.GetSealed()
+	runs = append(runs, run.Extent{After: sealed, Through: sealed, AfterDigest: src.state.GetSealedDigest(), Digest: src.state.GetSealedDigest()})
+	slices.SortFunc(runs, func(a, b run.Extent) int { return cmp.Compare(a.After, b.After) })
+	reached := run.Extent{Through: state.Origin}
+	for _, r := range runs {
+		if r.After > reached.Through && r.After <= sealed {
+			hole := run.Extent{After: reached.Through, AfterDigest: reached.Digest, Through: r.After, Digest: r.AfterDigest}
+			v.lost = append(v.lost, lostPiece{src.set, storage.Holding{Extent: hole}})
+		}
+		if r.Through > reached.Through {
+			reached = r
+		}
+	}
+	for _, verdict := range verdicts {
+		index := verdict.GetIndex()
+		inRun := slices.ContainsFunc(runs, func(r run.Extent) bool { return r.After < index && index <= r.Through })
+		if len(verdict.GetName()) > 0 && !bundles[index] && !inRun {
+			v.lost = append(v.lost, lostPiece{src.set, storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
+		}
+	}
+}
+
+// markGap returns the number from which a stream is whole, or 0 if no lost piece can have held any of it. In each set that may
+// have held it, it marks the last lost piece before that event, so that a feed learns of the gap before it goes on.
+func (r *Replica) markGap(ctx context.Context, v *survey, id wire.ShardID) (before wire.Seq) {
+	whole, index := v.lastStretch(id)
+	if whole.first <= 1 {
+		return 0
+	}
+	holders := r.holders(id)
+	// If the slot has moved, another set's lost pieces may lie beside the run that has the event.
+	if len(holders) > 1 && whole.in.Through > whole.in.After+1 {
+		src := v.sources[whole.set]
+		_ = r.ask(ctx, src, false, func(h storage.History) error { // or else a feed is told later in that run's time
+			return h.Read(ctx, storage.At{Index: index, Digest: whole.in.Digest}, id, whole.first, whole.first+1, index, func(e storage.Event) bool {
+				index = e.Index
+				return false
+			})
+		})
+	}
+	return v.mark(id, holders, whole, index)
+}
+
+// mark is markGap for a stream that is whole from a stretch on, whose first event is at or before a log index.
+func (v *survey) mark(id wire.ShardID, holders []wire.SetID, whole heldStretch, index uint64) (before wire.Seq) {
+	for _, set := range holders {
+		for i, p := range slices.Backward(v.lost) {
+			if p.set == set && p.After+1 < index && v.fitsGap(p, id, whole.first) {
+				v.lost[i].Spans, before = append(p.Spans, run.Span{Shard: id, First: whole.first - 1, End: whole.first}), whole.first
+				break
+			}
+		}
+	}
+	return before
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// A lost object needs no stand-in while some node has its index. Once its events are trimmed, the run is written again
+// from the index alone, like any other that has been trimmed.
+
+// surveyedObjects is what a set's nodes say of the archive.
+type surveyedObjects struct {
+	// unread has, for each run whose object some node cannot read, where each of its streams ends.
+	unread map[run.Extent]map[wire.ShardID]wire.Seq
+	states map[run.Extent][]storage.ObjectState
+}
+
+func (o *surveyedObjects) add(h storage.Holding) {
+	if o.states == nil {
+		o.unread, o.states = map[run.Extent]map[wire.ShardID]wire.Seq{}, map[run.Extent][]storage.ObjectState{}
+	}
+	if h.Bundle {
+		return
+	}
+	o.states[h.Extent] = append(o.states[h.Extent], h.Object)
+	if h.Object != storage.ObjectMissing && h.Object != storage.ObjectDamaged {
+		return
+	}
+	if o.unread[h.Extent] == nil {
+		o.unread[h.Extent] = map[wire.ShardID]wire.Seq{}
+	}
+	for _, span := range h.Spans {
+		o.unread[h.Extent][span.Shard] = max(o.unread[h.Extent][span.Shard], span.End)
+	}
+}
+
+// lost returns the events of the objects that are lost, as trimmed spans. One node that finds an object shows that the others
+// only look in the wrong place. But a node knows of damage only if it has read those bytes.
+func (o *surveyedObjects) lost() (all storage.Holding) {
+	for extent, ends := range o.unread {
+		states := o.states[extent]
+		if slices.Contains(states, storage.NotArchived) || slices.Contains(states, storage.ObjectFound) && !slices.Contains(states, storage.ObjectDamaged) {
+			continue
+		}
+		for id, end := range ends {
+			all.Spans = append(all.Spans, run.Span{Shard: id, End: end, Trimmed: true})
+		}
+	}
+	return all
+}
+
+// goneWhole reports whether each of so many nodes has neither a run's object nor its index.
+func (o *surveyedObjects) goneWhole(extent run.Extent, nodes int) bool {
+	return slices.Equal(o.states[extent], slices.Repeat([]storage.ObjectState{storage.ObjectAndIndexMissing}, nodes))
+}

@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"cmp"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A snapshot is due once the log has grown by this much, and by snapshotRatio times the last
+// snapshot, which keeps snapshots a small part of all writing. Each entry counts for entryCost
+// more than its size, so that an idle cluster's ticks are cut off too, and each append for appendCost
+// more, so that a restart has a second or two of them to apply.
+const (
+	snapshotEvery = 256 << 20
+	snapshotRatio = 10
+	entryCost     = 640
+	appendCost    = 16
+	// Applying is slower while a snapshot is open. So when the log grows fast, snapshots are kept this
+	// far apart in service time, for up to snapshotStretch times the bytes.
+	snapshotGap     = 6 * time.Second
+	snapshotStretch = 3
+
+	// A leader waits this long for a follower to have a newer snapshot that it can copy.
+	copyPatience = 5 * time.Second
+
+	// A server that stays busy for giveWayFor loses most by keeping a snapshot open, since apply must then save each
+	// record that it changes. So it takes many pieces at once.
+	giveWayFor, busyPieces = 2 * time.Millisecond, 16
+)
+
+type snapshots struct {
+	every int64 // takes the place of snapshotEvery, unless it is zero
+
+	// The apply goroutine has these: the bytes since the last one began, and the service time then.
+	logged int64
+	began  time.Duration
+
+	size    atomic.Int64
+	writing atomic.Bool
+}
+
+func (s *snapshots) due(now time.Duration) bool {
+	enough := max(cmp.Or(s.every, snapshotEvery), snapshotRatio*s.size.Load())
+	return s.logged >= enough && now-s.began >= snapshotGap || s.logged >= snapshotStretch*enough
+}
+
+// countLogged counts an applied entry toward the next snapshot.
+func (r *Replica) countLogged(e consensus.Entry, out *state.Outcome) {
+	r.snapshots.logged += int64(len(e.Data) + entryCost + appendCost*len(out.Statuses))
+	if len(out.Statuses) > 0 {
+		r.space.noteAppends(len(e.Data), out.Weight)
+	}
+}
+
+// maybeSnapshot starts a snapshot at e, the last entry applied, if one is due.
+func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
+	s := &r.snapshots
+	if !s.due(now) && !r.space.freeLog.Load() || !s.writing.CompareAndSwap(false, true) {
+		return
+	}
+	s.logged, s.began = 0, now
+	r.logNeededAfter.Store(r.machine.LogNeededAfter()) // only this goroutine changes the machine
+	if wanted := r.space.freeLog.Swap(false); !wanted && r.standing.Load().Leading {
+		r.tasks.Go(r.copySnapshot)
+		return
+	}
+	covered := r.space.appended.Swap(0)
+	r.mu.Lock()
+	snapshot := r.machine.BeginSnapshot()
+	r.mu.Unlock()
+	r.tasks.Go(func() {
+		defer s.writing.Store(false)
+		defer r.abort(snapshot)
+		err := r.node.SaveSnapshot(e.Index, func(w io.Writer) error {
+			size, err := r.stream(snapshot, w)
+			if err == nil {
+				s.size.Store(size)
+			}
+			return err
+		})
+		if err != nil && r.ctx.Err() == nil {
+			r.space.appended.Add(covered)
+			r.cfg.Logger.Warn("cannot save a snapshot; the log grows until the next one", "index", e.Index, "error", err)
+		}
+	})
+}
+
+// copySnapshot takes a follower's snapshot, or else has the next entry start one.
+func (r *Replica) copySnapshot() {
+	defer r.snapshots.writing.Store(false)
+	ctx, cancel := clock.WithTimeout(r.ctx, r.cfg.Clock, copyPatience)
+	defer cancel()
+	if r.node.CopySnapshot(ctx) != nil {
+		r.space.freeLog.Store(true)
+	}
+}
+
+// stream writes out an open snapshot, holding the state machine for one small piece at a time.
+func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err error) {
+	var chunk []byte
+	var pieces []byte
+	for done := false; !done && err == nil; {
+		n := r.giveWay()
+		r.mu.Lock()
+		for pieces = pieces[:0]; n > 0 && !done; n-- {
+			chunk, done = snapshot.Next(chunk[:0])
+			pieces = append(pieces, chunk...)
+		}
+		r.mu.Unlock()
+		size += int64(len(pieces))
+		if _, err = w.Write(pieces); err == nil {
+			err = r.ctx.Err()
+		}
+	}
+	return size, err
+}
+
+// giveWay waits for the entries that are being applied. If each had to wait for a piece of a snapshot,
+// a busy server would fall behind. But one that is never idle must still get its snapshot.
+// It returns how many pieces to take.
+func (r *Replica) giveWay() int {
+	applied := r.applied.Wait()
+	if !r.applying.Load() {
+		return 1
+	}
+	patience, cancel := clock.WithTimeout(r.ctx, r.cfg.Clock, giveWayFor)
+	defer cancel()
+	select {
+	case <-applied:
+		return 1
+	case <-patience.Done():
+		return busyPieces
+	}
+}
+
+func (r *Replica) abort(snapshot *state.Snapshot) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	snapshot.Abort()
+}

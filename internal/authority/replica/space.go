@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/wake"
+)
+
+const (
+	// diskReserve is the free space at which appends stop, so that renewals, trims and snapshots can go on.
+	diskReserve = 256 << 20
+	// The disk is measured at each beat, and also after this many bytes of appends: a fast load
+	// would use up the reserve between two beats.
+	recheckBytes = 8 << 20
+
+	// The log is cut short only if that frees this much, and as much as the snapshot takes.
+	worthFreeing = 16 << 20
+	freeEvery    = 500 * time.Millisecond
+	// A server is not told of the others' disks, for which it keeps its log. But when those are full, appends
+	// stop. So it also cuts the log short after this many times freeEvery with no append.
+	quietRounds = 10
+)
+
+// space is what a replica knows of the use of its disk.
+type space struct {
+	recheck  wake.Bell
+	appended atomic.Int64 // bytes of appends in the log since the last snapshot
+	stored   int          // the apply goroutine's count toward recheckBytes
+	freeLog  atomic.Bool  // a snapshot is wanted before it is due
+}
+
+func (s *space) noteAppends(logged, weight int) {
+	s.appended.Add(int64(logged))
+	if s.stored += logged + weight; s.stored >= recheckBytes {
+		s.stored = 0
+		s.recheck.Ring()
+	}
+}
+
+var lacksReserve = fmt.Sprintf("has less than its reserve of %d MiB free on its disk", diskReserve>>20)
+
+// unclaimed returns a node's free space, less what the events in its bundle log will take in runs.
+func unclaimed(report *pb.NodeReport) uint64 {
+	free := report.GetFreeBytes()
+	for _, set := range report.GetSets() {
+		free -= min(free, set.GetUnsortedBytes())
+	}
+	return free
+}
+
+func (r *Replica) diskFull() bool { return r.free.Load() < diskReserve }
+
+func (r *Replica) watchSpace() {
+	r.tasks.Go(func() {
+		for {
+			select {
+			case <-r.space.recheck:
+				r.checkDisk()
+			case <-r.ctx.Done():
+				return
+			}
+		}
+	})
+	r.tasks.Go(func() {
+		ballast := ballast{fs: r.cfg.FS}
+		clock.Every(r.ctx, r.cfg.Clock, freeEvery, func() {
+			if err := errors.Join(r.node.SpareSpace(r.diskFull()), ballast.tend()); err != nil && r.ctx.Err() == nil {
+				r.cfg.Logger.Warn("cannot manage the disk's spare space", "error", err)
+			}
+		})
+	})
+	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, freeEvery, r.logCutter()) })
+}
+
+// checkDisk counts as used the space that accepted appends will take: each goes into the log, and then into a run.
+func (r *Replica) checkDisk() {
+	r.leader.mu.Lock()
+	owed := 2 * uint64(r.leader.lanes.Unapplied())
+	r.leader.mu.Unlock()
+	report, err := r.storage.Report(r.ctx)
+	if err != nil {
+		r.cfg.Logger.Warn("cannot measure the free disk space", "error", err)
+		return
+	}
+	was, free := r.diskFull(), unclaimed(report)
+	if r.free.Store(free - min(owed, free)); r.diskFull() != was {
+		r.announce()
+	}
+}
+
+// logCutter returns what runs every freeEvery, to ask for a snapshot. The log goes only up to one,
+// and on a full disk no append comes to make it due.
+func (r *Replica) logCutter() func() {
+	var last int64
+	quiet := 0
+	return func() {
+		if quiet++; r.space.appended.Load() != last {
+			last, quiet = r.space.appended.Load(), 0
+		}
+		if last >= max(worthFreeing, r.snapshots.size.Load()) && (quiet >= quietRounds || r.diskFull()) {
+			r.space.freeLog.Store(true)
+		}
+	}
+}

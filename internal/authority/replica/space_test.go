@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// fillDisk appends so many MiB that do not compress, and returns the next number.
+func (r *rig) fillDisk(l lease, mib wire.Seq) wire.Seq {
+	noise, event := rand.NewChaCha8([32]byte{}), make([]byte, 512<<10)
+	for seq := range 2 * mib {
+		_, _ = noise.Read(event)
+		if got := r.append(l, seq+1, string(event)); got != wire.Stored {
+			r.t.Fatal(got)
+		}
+	}
+	return 2*mib + 1
+}
+
+func (r *rig) bytesIn(dir string) (sum int64) {
+	for _, name := range must(r.cfg.FS.List(dir)) {
+		if data, err := disk.ReadFile(r.cfg.FS, dir+"/"+name); err == nil {
+			sum += int64(len(data))
+		}
+	}
+	return sum
+}
+
+func TestEventsThatAreNotYetInRunsCountAsUsedSpace(t *testing.T) {
+	r := startAlone(t)
+	r.fillDisk(r.acquire("a"), 4)
+	r.until("they are counted", func() bool {
+		owed := ballastBelow - r.free.Load()
+		return owed >= 4<<20 && owed < 5<<20
+	})
+}
+
+func TestAFullDiskGetsBackTheSpaceOfTheLogAndOfUnsealedEvents(t *testing.T) {
+	r := startAlone(t)
+	l := r.acquire("a")
+	next := r.fillDisk(l, worthFreeing>>20+1)
+	r.low.Store(true)
+	r.until("the events are sealed", func() bool { return r.stored().events == uint64(next-1) })
+	r.until("the bundle log has been dropped", func() bool { return must(r.storage.Report(r.ctx)).GetSets()[0].GetLogBytes() < 1<<20 })
+	r.call(trim("a", uint64(next)))
+	r.until("the runs are empty", func() bool { return r.bytesIn("runs") < 1<<10 })
+}
+
+type measuredDisk struct {
+	disk.FS
+	free uint64
+}
+
+func (d *measuredDisk) Free() (uint64, error) { return d.free, nil }
+
+func TestBallastIsGivenUpOnlyWhenTheReserveIsGone(t *testing.T) {
+	fs := &measuredDisk{FS: disk.Dir(t.TempDir())}
+	b := ballast{fs: fs}
+	for _, step := range []struct{ free, held uint64 }{
+		{ballastBelow, 0}, {ballastBelow - 1, ballastBytes}, {diskReserve / 2, ballastBytes}, {0, 0}, {diskReserve, 0}, {2 * diskReserve, ballastBytes},
+	} {
+		fs.free = step.free
+		must(0, b.tend())
+		if data, _ := disk.ReadFile(fs, "spare/ballast"); uint64(len(data)) != step.held {
+			t.Errorf("with %d bytes free the ballast has %d, not %d", step.free, len(data), step.held)
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/transport"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// verdictTimeout is how long a vouch waits for another server to judge its key.
+const verdictTimeout = time.Second
+
+// vouch has the server trust its disk. That disk may be empty or old, and there is seldom a leader
+// then, so the key is judged by whichever member that answers has applied the most. The operator's word
+// is about the disk that this process started on, so a vouch that was meant for an earlier one is refused.
+func (a asked) vouch(incarnation uint64) error {
+	if incarnation != a.incarnation {
+		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d has restarted since the vouch was given: check its disk, and vouch again", a.cfg.ID)
+	}
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, verdictTimeout)
+	defer cancel()
+	members := a.standing.Load().Members
+	verdicts := make([]*pb.KeyVerdict, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		if m.GetId() != a.cfg.ID {
+			asking.Go(func() { verdicts[i] = a.askVerdict(ctx, m) })
+		}
+	}
+	asking.Wait()
+	own, _ := a.verdict()
+	best := own.GetVerdict()
+	for _, v := range verdicts {
+		if v.GetIndex() > best.GetIndex() {
+			best = v
+		}
+	}
+	switch {
+	case best == nil:
+		return a.unavailable("cannot check the key, since neither it nor a server that answers has loaded any data")
+	case best.GetRefusal() != nil:
+		return best.GetRefusal()
+	}
+	return a.node.Vouch()
+}
+
+// verdict says whether the key is an admin's by this server's state, which needs no leader.
+func (a asked) verdict() (*pb.Response, error) {
+	v := new(pb.KeyVerdict)
+	index, err := a.view(func(m *state.Machine) error {
+		if err := m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""); err != nil {
+			v.Refusal = pb.Failure(err).GetError()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	v.Index = index
+	return &pb.Response{Body: &pb.Response_Verdict{Verdict: v}}, nil
+}
+
+// askVerdict returns another server's verdict, or nil if it gives none.
+func (a asked) askVerdict(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
+	conn, err := a.cfg.Net.Dial(ctx, m, transport.Query)
+	if err != nil {
+		return nil
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	req := &pb.Request{KeyId: a.key, Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}
+	if _, err := conn.Write(wire.AppendFrame(nil, wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, 1), req))); err != nil {
+		return nil
+	}
+	t, body, err := wire.NewReader(conn).Next()
+	if err != nil || t != wire.TypeReply {
+		return nil
+	}
+	var resp pb.Response
+	if _, body, err = wire.SplitID(body); err != nil || wire.ParseMessage(body, &resp) != nil {
+		return nil
+	}
+	return resp.GetVerdict()
+}
+
+// streamEnds lets the server's own node keep the start of a released run whose end the log has lost.
+func (r *Replica) streamEnds() (latest uint64, ends []storage.StreamEnd) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	ends = make([]storage.StreamEnd, r.machine.Shards())
+	for id := range wire.ShardID(len(ends)) {
+		_, next := r.machine.Bounds(id)
+		ends[id] = storage.StreamEnd{TokenFirst: r.machine.TokenFirst(id), Next: next}
+	}
+	return r.machine.Latest(0).Index, ends
+}
+
+// tellTails lets a node learn which of the events that lost entries trimmed are ones that the log still counts.
+func (r *Replica) tellTails(ctx context.Context, n *storageNode) {
+	clock.Every(ctx, r.cfg.Clock, upkeepPause, func() {
+		r.eachSet(n, func(s *standing, set wire.SetID, _ bool) {
+			if applied, err := r.viewAs(s, func(*state.Machine) error { return nil }); err == nil {
+				_ = n.TellTails(ctx, set, applied, r.streamTail) // or else the node asks again
+			}
+		})
+	})
+}
+
+func (r *Replica) streamTail(id wire.ShardID) (tail storage.StreamTail) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if int(id) >= r.machine.Shards() {
+		return tail
+	}
+	_, tail.Next = r.machine.Bounds(id)
+	if tail.LastAppend = r.machine.LastAppend(id); len(r.machine.Holders(id)) > 1 {
+		for _, index := range r.machine.Moves() {
+			if index < tail.LastAppend {
+				tail.Moved = index
+			}
+		}
+	}
+	return tail
+}

@@ -1,0 +1,197 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	maxWaitersPerShard = 1 << 16
+	maxWaitsPerSession = 1 << 16
+	maxWaiters         = 1 << 22
+)
+
+// waiter is a place in a shard's queue, which is sorted by ticket. A vacant shard has no queue.
+type waiter struct {
+	ticket uint64
+	slot   slot
+}
+
+func byTicket(a, b waiter) int { return cmp.Compare(a.ticket, b.ticket) }
+
+// waitLists has the queue of sessions for each shard that some wait for.
+type waitLists struct {
+	queues  map[wire.ShardID][]waiter
+	waiters int
+	tickets uint64 // the last place given in any queue
+}
+
+func errTooManyShards(n int) error {
+	return invalid("a request names at most %d shards, and this one has %d", wire.MaxShardsPerCall, n)
+}
+
+func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
+	if err := s.log.checkRoom(); err != nil {
+		return err
+	}
+	if n := len(r.GetShards()); n > wire.MaxShardsPerCall {
+		m.refuse(s, "", "", errTooManyShards(n))
+		return nil
+	}
+	for _, name := range r.GetShards() {
+		if err := m.acquireOne(s, name, r.GetWait()); err != nil {
+			m.refuse(s, name, "", err)
+		}
+	}
+	return nil
+}
+
+func (m *Machine) acquireOne(s *session, name string, wait bool) error {
+	if err := m.checkAccess(s.key, pb.Role_ROLE_WRITE, name); err != nil {
+		return err
+	}
+	if p, index := m.poolNamed(name); p != nil {
+		if err := cmp.Or(m.checkBlockAccess(s.key, pb.Role_ROLE_WRITE, p), m.checkByName(p, name, index)); err != nil {
+			return err
+		}
+	}
+	id, ok := m.Lookup(name)
+	if !ok {
+		if m.shardCount == maxShards || m.names.full() {
+			return invalid("the cluster has reached its limit of %d shards, or of 4 GiB of their names", maxShards)
+		}
+		id = wire.ShardID(m.shardCount)
+		m.shardCount++
+		m.names.add(id, name)
+	}
+	// The sweep may not have come to this shard yet. Freeing it here serves its queue first.
+	if sh := m.shard(id); sh.phase != vacant && m.sessions[sh.holder].ended {
+		m.free(m.holdingOf(id), id)
+	}
+	switch {
+	case m.shard(id).phase == vacant:
+		m.grant(s.holdings[0], id)
+	case wait:
+		return m.enqueue(s, id)
+	default:
+		m.record(s, change{kind: pb.Change_KIND_BUSY, shard: id})
+	}
+	return nil
+}
+
+func (m *Machine) enqueue(s *session, id wire.ShardID) error {
+	full := func(what string, limit int) error {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s has its limit of %d queued acquires: try later, or use a pool", what, limit)
+	}
+	switch {
+	case s.waiting[id] != 0:
+		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "the session is already in the queue for %q", m.name(id))
+	case len(m.queues[id]) >= maxWaitersPerShard:
+		return full("the shard", maxWaitersPerShard)
+	case len(s.waiting) >= maxWaitsPerSession:
+		return full("the session", maxWaitsPerSession)
+	case m.waiters >= maxWaiters:
+		return full("the cluster", maxWaiters)
+	}
+	m.tickets++
+	m.addWaiter(s, id, m.tickets)
+	return nil
+}
+
+func (wl *waitLists) addWaiter(s *session, id wire.ShardID, ticket uint64) {
+	if s.waiting == nil {
+		s.waiting = map[wire.ShardID]uint64{}
+	}
+	s.waiting[id] = ticket
+	wl.queues[id] = append(wl.queues[id], waiter{ticket, s.slot})
+	wl.waiters++
+}
+
+func (m *Machine) dequeue(s *session, id wire.ShardID) {
+	m.editSession(s)
+	queue := m.queues[id]
+	switch i, _ := slices.BinarySearchFunc(queue, waiter{ticket: s.waiting[id]}, byTicket); {
+	case len(queue) == 1:
+		delete(m.queues, id)
+	case i == 0:
+		m.queues[id] = queue[1:]
+	default:
+		m.queues[id] = slices.Delete(queue, i, i+1)
+	}
+	delete(s.waiting, id)
+	m.waiters--
+}
+
+func (m *Machine) grantToWaiter(id wire.ShardID) {
+	for len(m.queues[id]) > 0 {
+		s := m.sessions[m.queues[id][0].slot]
+		m.dequeue(s, id)
+		if m.mayWrite(s) {
+			m.grant(s.holdings[0], id)
+			return
+		}
+	}
+}
+
+func (m *Machine) release(s *session, r *pb.ReleaseRequest) error {
+	if n := max(len(r.GetLeases()), len(r.GetWithdraw())); n > wire.MaxShardsPerCall {
+		if err := s.log.checkRoom(); err != nil {
+			return err
+		}
+		m.refuse(s, "", "", errTooManyShards(n))
+		return nil
+	}
+	for _, name := range r.GetWithdraw() {
+		if id, ok := m.Lookup(name); ok && s.waiting[id] != 0 {
+			m.dequeue(s, id)
+			m.record(s, change{kind: pb.Change_KIND_WITHDRAWN, shard: id})
+		}
+	}
+	for _, lease := range r.GetLeases() {
+		id := wire.ShardID(lease.GetShardId())
+		sh := m.shard(id)
+		if sh.holder != s.slot || sh.token != wire.Token(lease.GetToken()) || sh.phase == resting {
+			continue
+		}
+		if h := m.holdingOf(id); h.member && sh.phase == held {
+			m.rest(h, id)
+		} else {
+			m.free(h, id)
+		}
+	}
+	return nil
+}
+
+func (m *Machine) revokeByName(key uint64, r *pb.RevokeRequest) error {
+	id, err := m.findShard(key, pb.Role_ROLE_ADMIN, r.GetShard())
+	if err != nil {
+		return err
+	}
+	id = m.LeaseOf(id)
+	p, _ := m.poolOf(id)
+	if err := m.checkBlockAccess(key, pb.Role_ROLE_ADMIN, p); err != nil {
+		return err
+	}
+	switch sh, token := m.shard(id), wire.Token(r.GetToken()); {
+	case token == 0 || token > sh.token:
+		return invalid("%q was never granted with token %d; its latest token is %d", r.GetShard(), token, sh.token)
+	case token == sh.token && m.live(sh):
+		m.revoke(m.holdingOf(id), id)
+	}
+	return nil
+}
+
+// findShard returns a shard that must exist and that the key may use.
+func (m *Machine) findShard(key uint64, role pb.Role, name string) (wire.ShardID, error) {
+	if err := m.checkAccess(key, role, name); err != nil {
+		return 0, err
+	}
+	id, ok := m.Lookup(name)
+	if !ok {
+		return 0, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no shard %q: nobody has ever acquired it", name)
+	}
+	return id, nil
+}

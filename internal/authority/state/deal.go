@@ -1,0 +1,230 @@
+package state
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Dealing keeps no plan. A fair share is the pool's blocks divided by its fit members. Free blocks go
+// to the least loaded member, up to that share, and blocks are recalled from the most loaded while it
+// has more. Both are the top of a heap, so no step walks the workers or the shards.
+//
+// The share counts the blocks of overdue workers as if they were already free. When half a fleet dies,
+// its sessions end over several seconds, and each survivor still gets all its new shards at once.
+
+const (
+	// A pool with no members holds its first deal until joins pause for warmUpQuiet, and a little more
+	// for each shard: the larger the pool, the more a wrong first deal costs.
+	warmUpQuiet    = 400 * time.Millisecond
+	warmUpPerShard = 500 * time.Nanosecond
+	maxWarmUpQuiet = 2 * time.Second
+	maxWarmUp      = 7 * time.Second
+
+	// maxDelays is for how many rebalance delays a membership that never calms can put off rebalancing.
+	maxDelays = 10
+
+	// manyNotices is about as many members as fetch their grants in a tenth of a second.
+	manyNotices = 2048
+
+	// Rebalancing is never urgent, so it recalls one shard in each recallSpacing at most. It also waits
+	// while recallWindow shards, or a 32nd of the pool if that is more, are on their way back. So a busy
+	// cluster, whose workers flush slowly, is rebalanced slowly.
+	recallSpacing = 20 * time.Microsecond
+	recallBurst   = 50 * time.Millisecond // what one tick brings
+	recallWindow  = 16384
+
+	// A shard that comes back unasked rests for firstRest, and twice as long with each strike. A grant
+	// that lasts forgiveSeconds clears them, unless it too comes back unasked with nothing stored.
+	firstRest      = 100 * time.Millisecond
+	maxStrikes     = 8
+	forgiveSeconds = 30
+)
+
+// noteChurn comes just before a member joins or leaves.
+func (p *pool) noteChurn(now time.Duration, joins bool) {
+	if joins && p.members == 0 {
+		p.warmUp.begin(now)
+	}
+	if joins && (p.members == 0 || now < p.warmUp.ends) {
+		p.warmUp.extend(now, min(warmUpQuiet+warmUpPerShard*time.Duration(p.size), maxWarmUpQuiet), maxWarmUp)
+	}
+	if p.mustRecall(now) {
+		return // rebalancing has begun, and steady churn must not stop it
+	}
+	if now >= p.calm.ends {
+		p.calm.begin(now)
+	}
+	p.calm.extend(now, p.delay, maxDelays*p.delay)
+}
+
+// share returns the blocks that each fit member should have, and how many of them get one more.
+func (p *pool) share() (each, extra int) {
+	blocks := p.blocksOf(int(p.size)) - p.departed
+	return blocks / p.givers.Len(), blocks % p.givers.Len()
+}
+
+func (p *pool) freeBlocks() int { return p.blocksOf(int(p.size)) - p.busy.count }
+
+func (p *pool) canDeal(now time.Duration) bool {
+	return p.active() && now >= p.warmUp.ends && p.freeBlocks() > 0 && p.takers.Len() > 0
+}
+
+func (p *pool) mustRecall(now time.Duration) bool {
+	return p.active() && now >= p.calm.ends && p.surplus() > 0
+}
+
+// recallsNow says whether a recall is needed, and the pace allows it. Entries of version 1 have no pace.
+func (m *Machine) recallsNow(p *pool) bool {
+	paced := m.clock.now < p.recallAt || p.inPhase[recalled] >= max(recallWindow, int(p.size)/32)
+	return (m.upgraded == 0 || !paced) && p.mustRecall(m.clock.now)
+}
+
+// surplus returns how many blocks the most loaded member should give up.
+func (p *pool) surplus() int {
+	if p.givers.Len() == 0 {
+		return 0
+	}
+	each, extra := p.share()
+	load := p.givers.top().filed.load
+	if over := load - min(each+one(extra > 0), p.maxLoad()); over > 0 {
+		return over
+	}
+	return one(load > each && p.atLoad[load] > extra)
+}
+
+// balance deals and then recalls, until the pool is even or the budget is spent.
+func (m *Machine) balance(p *pool, budget int) int {
+	for budget > 0 {
+		switch {
+		case p.toRecall > 0:
+			budget -= recallCost * m.recallNext(p)
+		case p.mustAdmit():
+			m.admit(p)
+		case p.canDeal(m.clock.now):
+			budget -= grantCost * m.dealShare(p)
+		case m.recallsNow(p):
+			budget -= recallCost * m.recallSurplus(p)
+		default:
+			return budget
+		}
+		budget -= sessionCost
+		m.reindex()
+	}
+	return budget
+}
+
+// blocksPerTurn bounds what one member is dealt, or asked for, at a time. A turn is never cut short
+// by the budget, so that a share of an ordinary size comes with one notice.
+func (p *pool) blocksPerTurn() int { return p.blocksOf(1024) }
+
+// portion returns how many blocks a member with some load is due.
+//
+// Telling a member costs far more than a grant. So when many shards would be spread thinly over many
+// members, some take a quarter of a share too much, and rebalancing evens that out at its own pace.
+func (m *Machine) portion(p *pool, load int) int {
+	each, extra := p.share()
+	if m.upgraded == 0 || min(p.freeBlocks(), p.takers.Len()) <= manyNotices {
+		return max(each-load, 1)
+	}
+	return max(each+one(p.atLoad[each+1] < extra)-load, each/4, 1)
+}
+
+// dealShare tops up the least loaded member, and returns the number of shards granted.
+func (m *Machine) dealShare(p *pool) (shards int) {
+	h := p.takers.top()
+	room := p.maxLoad() - p.blocksOf(len(h.shards))
+	blocks := min(m.portion(p, h.filed.load), room, p.freeBlocks(), p.blocksPerTurn())
+	h.reserve(blocks * int(p.block))
+	for range blocks {
+		for index, end := p.span(p.busy.lowestMissing()); index < end; index++ {
+			m.grant(h, p.id(index))
+			shards++
+		}
+	}
+	p.grants += uint64(shards)
+	return shards
+}
+
+// recallSurplus asks the most loaded member for its latest blocks, and returns their size. A wary pool
+// picks them all over, so that a worker that dies of its work does not hold up the same ones each time.
+func (m *Machine) recallSurplus(p *pool) (shards int) {
+	h := p.givers.top()
+	for n := min(p.surplus(), p.blocksPerTurn()); n > 0 && h.kept > 0; n-- {
+		pos := h.kept - 1
+		if p.wary(m.clock.now) {
+			pos = int(scatter(p.grants+uint64(shards)) % uint64(h.kept))
+		}
+		_, index := m.poolOf(h.shards[pos])
+		m.recall(p, index/p.block)
+		shards += int(p.block)
+	}
+	if m.upgraded != 0 {
+		p.recallAt = max(p.recallAt, m.clock.now-recallBurst) + time.Duration(shards)*recallSpacing
+	}
+	return shards
+}
+
+// scatter maps neighbouring numbers to distant ones, by Fibonacci hashing.
+func scatter(n uint64) uint64 { return n * 0x9e3779b97f4a7c15 >> 32 }
+
+// recall asks for a block back. What has not come back after one lease is revoked.
+func (m *Machine) recall(p *pool, block uint32) {
+	for index, end := p.span(block); index < end; index++ {
+		id := p.id(index)
+		sh := m.shard(id)
+		if !sh.phase.kept() || sh.byName() {
+			continue
+		}
+		if h := m.holdingOf(id); sh.phase == resting || h.session.ended {
+			m.vacate(h, id)
+		} else {
+			m.setPhase(h, id, recalled)
+			m.record(h.session, change{kind: pb.Change_KIND_RECALLED, shard: id, token: sh.token})
+			m.setTimer(h.session, id, m.clock.now+h.session.lease)
+		}
+	}
+}
+
+// rest takes back a shard that was released unasked. It still counts toward the member's share, so a
+// failing handler attracts no other shards.
+func (m *Machine) rest(h *holding, id wire.ShardID) {
+	sh := m.setPhase(h, id, resting)
+	pause := firstRest << sh.strikes
+	if m.heldFor(sh) >= forgiveSeconds*time.Second {
+		if pause = firstRest; m.version < 3 || !m.storedNothing(id) {
+			sh.strikes = 0
+		}
+	}
+	m.setTimer(h.session, id, m.clock.now+pause)
+	sh.strikes = min(sh.strikes+1, maxStrikes)
+	m.noteFailure(h, id)
+}
+
+// returnToPool frees a shard and keeps its block together: if others of the block are held, the shard
+// goes to the same member again, or else they are recalled.
+func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
+	if sh := m.shard(id); m.version >= 3 && sh.phase != resting && m.heldFor(sh) >= forgiveSeconds*time.Second {
+		m.editShard(id).strikes = 0
+	}
+	if h.session.ended {
+		m.vacate(h, id)
+		return
+	}
+	if h.penalized() {
+		m.editShard(id).strikes = 0 // they were the member's fault
+	}
+	p, index := m.poolOf(id)
+	block := index / p.block
+	others := int(p.blocks.peek(block).held) - one(m.shard(id).phase == held)
+	if others > 0 && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !h.penalized() {
+		m.grant(h, id)
+		p.grants++
+		return
+	}
+	m.vacate(h, id)
+	if others > 0 {
+		m.recall(p, block)
+	}
+}

@@ -1,0 +1,152 @@
+package state
+
+import (
+	"hash/maphash"
+	"sort"
+	"strconv"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+const (
+	arenaChunk = 64 << 10
+	// maxArenaChunks lets a place in the arena fit 32 bits.
+	maxArenaChunks = 1 << 16
+)
+
+// names maps between ids and names for the shards that are not in a pool. It holds no pointer for
+// each name, so the garbage collector does not walk it. Names never change.
+type names struct {
+	arena  [][]byte      // a length byte, then the name
+	places table[uint32] // by id
+	seed   maphash.Seed
+	// The indexes are keyed by a hash. On a collision, the next key is tried.
+	byName map[uint32]wire.ShardID
+	// byStem has, for each P, one shard that is named like a shard of a pool P.
+	byStem map[uint32]wire.ShardID
+}
+
+func newNames() names {
+	return names{seed: maphash.MakeSeed(), byName: map[uint32]wire.ShardID{}, byStem: map[uint32]wire.ShardID{}}
+}
+
+func (n *names) of(id wire.ShardID) []byte {
+	place := *n.places.peek(uint32(id))
+	b := n.arena[place/arenaChunk][place%arenaChunk:]
+	return b[1:][:b[0]]
+}
+
+// find returns the shard of that name, or else the key under which to add it.
+func (n *names) find(name string) (id wire.ShardID, key uint32, ok bool) {
+	for key = uint32(maphash.String(n.seed, name)); ; key++ {
+		if id, ok = n.byName[key]; !ok || string(n.of(id)) == name {
+			return id, key, ok
+		}
+	}
+}
+
+// findStem is find for a shard named "<stem>/<number>".
+func (n *names) findStem(stem string) (id wire.ShardID, key uint32, ok bool) {
+	for key = uint32(maphash.String(n.seed, stem)); ; key++ {
+		if id, ok = n.byStem[key]; !ok {
+			return 0, key, false
+		}
+		if other, _, _ := splitName(string(n.of(id))); other == stem {
+			return id, key, true
+		}
+	}
+}
+
+func (n *names) full() bool { return len(n.arena) == maxArenaChunks }
+
+// add names a new shard. No shard has that name yet.
+func (n *names) add(id wire.ShardID, name string) {
+	if len(n.arena) == 0 || len(n.arena[len(n.arena)-1])+1+len(name) > arenaChunk {
+		n.arena = append(n.arena, make([]byte, 0, arenaChunk))
+	}
+	chunk := &n.arena[len(n.arena)-1]
+	*n.places.at(uint32(id)) = uint32((len(n.arena)-1)*arenaChunk + len(*chunk))
+	*chunk = append(append(*chunk, byte(len(name))), name...)
+
+	_, key, _ := n.find(name)
+	n.byName[key] = id
+	if stem, _, ok := splitName(name); ok {
+		if _, key, ok := n.findStem(stem); !ok {
+			n.byStem[key] = id
+		}
+	}
+}
+
+// splitName takes apart a name of the form "<stem>/<number>", with the number as a pool would write it.
+func splitName(name string) (stem string, index uint32, ok bool) {
+	slash := strings.LastIndexByte(name, '/')
+	digits := name[slash+1:]
+	if slash < 0 || digits == "" || digits[0] < '0' || digits[0] > '9' || (digits[0] == '0' && len(digits) > 1) {
+		return "", 0, false
+	}
+	number, err := strconv.ParseUint(digits, 10, 32)
+	return name[:slash], uint32(number), err == nil
+}
+
+// extent is a stretch of a pool's shards that have adjacent ids. Their names are not stored.
+type extent struct {
+	pool  *pool
+	id    wire.ShardID // of the first shard
+	index uint32       // of the first shard in its pool
+	count uint32
+	// adopted is the log index at which the pool took the shards over, or 0 if it created them.
+	adopted uint64
+}
+
+// extentOf returns the extent that holds a shard, or nil if it is not in a pool.
+func (ps *poolTable) extentOf(id wire.ShardID) *extent { return findExtent(ps.extents, id) }
+
+func findExtent(extents []extent, id wire.ShardID) *extent {
+	i := sort.Search(len(extents), func(i int) bool { return extents[i].id > id }) - 1
+	if i < 0 || uint32(id-extents[i].id) >= extents[i].count {
+		return nil
+	}
+	return &extents[i]
+}
+
+// poolOf returns a shard's pool, if it has one, and its index there.
+func (ps *poolTable) poolOf(id wire.ShardID) (*pool, uint32) {
+	if e := ps.extentOf(id); e != nil {
+		return e.pool, e.index + uint32(id-e.id)
+	}
+	return nil, 0
+}
+
+// poolNamed returns the pool that a shard's name is reserved for, if any. The index may lie past its end.
+func (ps *poolTable) poolNamed(name string) (*pool, uint32) {
+	if stem, index, ok := splitName(name); ok {
+		return ps.poolsBy[stem], index
+	}
+	return nil, 0
+}
+
+// Lookup returns the id of the shard with that name.
+func (m *Machine) Lookup(name string) (wire.ShardID, bool) {
+	if p, index := m.poolNamed(name); p != nil && index < p.size {
+		return p.id(index), true
+	}
+	id, _, ok := m.names.find(name)
+	return id, ok
+}
+
+// AppendName appends a shard's name to dst, or nothing if there is no such shard.
+func (m *Machine) AppendName(dst []byte, id wire.ShardID) []byte {
+	if int(id) >= m.shardCount {
+		return dst
+	}
+	if p, index := m.poolOf(id); p != nil {
+		return strconv.AppendUint(append(append(dst, p.name...), '/'), uint64(index), 10)
+	}
+	return append(dst, m.names.of(id)...)
+}
+
+func (m *Machine) name(id wire.ShardID) string {
+	var buf [wire.MaxNameBytes]byte
+	return string(m.AppendName(buf[:0], id))
+}

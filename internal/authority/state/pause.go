@@ -1,0 +1,94 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// A pool that is paused or retired deals nothing, and recalls what it has dealt. Its shards can then be acquired by
+// name. Such a grant is in its session's holding of named shards, and the pool leaves it alone, even once it is active again.
+
+// byNameStrikes stands in a shard's strikes while it belongs to a pool and is held by name.
+const byNameStrikes = maxStrikes + 1
+
+func (sh *shard) byName() bool { return sh.strikes == byNameStrikes }
+
+func (m *Machine) markByName(p *pool, sh *shard, byName bool) {
+	p.byName += one(byName) - one(sh.byName())
+	sh.strikes = byNameStrikes * uint8(one(byName))
+}
+
+func (p *pool) active() bool { return p.state == pb.PoolState_POOL_STATE_ACTIVE }
+
+func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool) (*pb.Response, error) {
+	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetName())
+	if err != nil {
+		return nil, err
+	}
+	if r.GetState() < pb.PoolState_POOL_STATE_ACTIVE || r.GetState() > pb.PoolState_POOL_STATE_RETIRED {
+		return nil, invalid("a pool's state is POOL_STATE_ACTIVE, POOL_STATE_PAUSED or POOL_STATE_RETIRED")
+	}
+	if apply && r.GetState() == pb.PoolState_POOL_STATE_ACTIVE {
+		if err := m.checkBlockCursors(p); err != nil {
+			return nil, err
+		}
+	}
+	if dealt := p.dealt(); apply {
+		if dealt.active() {
+			dealt.toRecall = uint32(dealt.blocksOf(int(dealt.size)))
+		}
+		if dealt.state = r.GetState(); dealt.active() {
+			dealt.toRecall = 0
+			m.dismissWaiters(dealt)
+		}
+	}
+	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
+}
+
+// dismissWaiters refuses the acquires that wait for shards of a pool that now deals them.
+func (m *Machine) dismissWaiters(p *pool) {
+	var queued []wire.ShardID
+	for id := range m.queues {
+		if of, _ := m.poolOf(id); of == p {
+			queued = append(queued, id)
+		}
+	}
+	slices.Sort(queued)
+	for _, id := range queued {
+		why := m.checkByName(p, m.name(id), 0)
+		for len(m.queues[id]) > 0 {
+			s := m.sessions[m.queues[id][0].slot]
+			if m.dequeue(s, id); m.mayWrite(s) {
+				m.refuse(s, m.name(id), "", why)
+			}
+		}
+	}
+}
+
+// recallNext recalls some more of a paused pool's blocks, and returns their size.
+func (m *Machine) recallNext(p *pool) (shards int) {
+	for n := p.blocksPerTurn(); n > 0 && p.toRecall > 0; n-- {
+		p.toRecall--
+		m.recall(p, p.toRecall)
+		shards += int(p.block)
+	}
+	return shards
+}
+
+// checkByName says why a name that is reserved for a pool cannot be acquired now.
+func (m *Machine) checkByName(p *pool, name string, index uint32) error {
+	switch {
+	case m.upgraded == 0: // a refusal is part of the state, so entries of version 1 keep their wording
+		return invalid("%q belongs to the pool %q, which deals it: join the pool", name, p.name)
+	case index >= p.size:
+		return invalid("%q belongs to the pool %q, and lies past its end: grow the pool first", name, p.named().name)
+	case p.inner != nil:
+		return invalid("%q belongs to the pool %q, which has partitions: join the pool, or pause it and acquire the block %q",
+			name, p.name, p.inner.nameOf(index/p.block))
+	case p.active():
+		return invalid("%q belongs to the pool %q, which deals it: join the pool, or pause it first", name, p.named().name)
+	}
+	return nil
+}

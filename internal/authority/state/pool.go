@@ -1,0 +1,218 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"strconv"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	maxPools   = 1024
+	maxExtents = 16 * maxPools
+	maxBlock   = 4096
+	// maxPoolName leaves room for a slash and the largest index.
+	maxPoolName = wire.MaxNameBytes - len("/67108863")
+
+	defaultRebalanceDelay = 3 * time.Second
+)
+
+// poolTable has the pools, and says which shards are in them.
+type poolTable struct {
+	pools    []*pool // in the order of their creation
+	poolsBy  map[string]*pool
+	extents  []extent // in the order of their ids
+	nextPool int      // whose turn it is to deal
+}
+
+// pool is numbered shards that are dealt to its members, a block at a time.
+//
+// A block is dealt only while all of its shards are vacant, so they never have two holders. And while
+// any of them is held by a live session none is vacant, so none is forgotten.
+type pool struct {
+	name         string
+	size, block  uint32
+	maxPerWorker uint32 // 0 for no cap
+	delay        time.Duration
+	grants       uint64
+	// Nothing is dealt before warmUp ends, and nothing recalled for evenness before calm does.
+	warmUp, calm debounce
+	// recallAt is when the pace of rebalancing allows the next recall.
+	recallAt time.Duration
+	// Whoever joins before waryUntil is on probation.
+	waryUntil time.Duration
+	// A pool with partitions has an inner one, which comes next in order. See blocks.go.
+	inner, outer *pool
+	// adoptedToken is the highest token of the streams that a pool with partitions has adopted.
+	adoptedToken wire.Token
+	// cursorTimes has the service time at which each partition's cursor was last stored. See progress.go.
+	cursorTimes []time.Duration
+	group       *Group // nil unless it is a consumer group
+	// Of a pool with partitions, the inner one has the state. The first toRecall blocks have yet to hear of a pause.
+	state    pb.PoolState
+	toRecall uint32
+
+	// The rest are indexes.
+	number  int // in the order of creation
+	extents []extent
+	members int
+	byName  int         // shards that are held by name
+	inPhase [phases]int // the count of vacant shards is not kept
+	blocks  table[blockCount]
+	busy    bitmap // blocks with a shard that is not vacant
+	// givers are the members that are fit to work, most loaded first. takers are those of them that
+	// have room under the cap, least loaded first.
+	takers, givers heap[*holding]
+	atLoad         map[int]int // how many givers have each load
+	departed       int         // the load of live sessions that have left
+	// probation has the members that would be fit to work but for that, and established counts such givers.
+	probation   heap[*holding]
+	established int
+	serving     int // established givers that have room, and whose handlers are not failing
+}
+
+// blockCount counts a block's shards that are not vacant, and those in the held phase.
+type blockCount struct{ busy, held int16 }
+
+// filing is how a holding stands in its pool's indexes.
+type filing struct {
+	load                     int // blocks that it keeps
+	fit, hasRoom, departing  bool
+	established, onProbation bool
+	serving                  bool
+	probationLeft            time.Duration
+}
+
+// debounce is a wait for things to stop happening, with a bound.
+type debounce struct{ began, ends time.Duration }
+
+func (l *debounce) begin(now time.Duration) { l.began = now }
+
+func (l *debounce) extend(now, quiet, bound time.Duration) { l.ends = min(now+quiet, l.began+bound) }
+
+func (ps *poolTable) addPool(name string, block uint32) *pool {
+	lighter := func(a, b *holding) bool {
+		return a.filed.load < b.filed.load || (a.filed.load == b.filed.load && a.session.slot < b.session.slot)
+	}
+	p := &pool{name: name, number: len(ps.pools), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
+		takers:    heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.takerAt }},
+		givers:    heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.giverAt }},
+		probation: heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
+	}
+	ps.pools, ps.poolsBy[name] = append(ps.pools, p), p
+	return p
+}
+
+// addExtent gives a pool its next shards. Unless their ids are above those of every extent, sortExtents must follow.
+func (ps *poolTable) addExtent(e extent) {
+	ps.extents, e.pool.extents = append(ps.extents, e), append(e.pool.extents, e)
+	e.pool.size += e.count
+}
+
+// sortExtents works on a copy, since open snapshots share the old order.
+func (ps *poolTable) sortExtents() {
+	ps.extents = slices.SortedFunc(slices.Values(ps.extents), func(a, b extent) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (p *pool) nameOf(index uint32) string { return p.name + "/" + strconv.Itoa(int(index)) }
+
+func (p *pool) id(index uint32) wire.ShardID {
+	e := &p.extents[sort.Search(len(p.extents), func(i int) bool { return p.extents[i].index > index })-1]
+	return e.id + wire.ShardID(index-e.index)
+}
+
+// span returns the indexes of a block's shards. The last block may be short.
+func (p *pool) span(block uint32) (first, end uint32) {
+	return block * p.block, min((block+1)*p.block, p.size)
+}
+
+func (p *pool) blocksOf(shards int) int { return (shards + int(p.block) - 1) / int(p.block) }
+
+// maxLoad is the cap in blocks.
+func (p *pool) maxLoad() int {
+	if p.maxPerWorker == 0 {
+		return math.MaxInt
+	}
+	return int(p.maxPerWorker / p.block)
+}
+
+func (p *pool) countPhase(index uint32, from, to phase) {
+	p.inPhase[from]--
+	p.inPhase[to]++
+	block := index / p.block
+	c := p.blocks.at(block)
+	c.held += int16(one(to == held) - one(from == held))
+	switch {
+	case from == vacant:
+		if c.busy++; c.busy == 1 {
+			p.busy.add(block)
+		}
+	case to == vacant:
+		if c.busy--; c.busy == 0 {
+			p.busy.remove(block)
+		}
+	}
+}
+
+// file brings the indexes up to date with a holding, whose session may or may not be fit to work.
+func (p *pool) file(h *holding, fit bool) {
+	onProbation := fit && h.member && h.onProbation
+	fit = fit && h.member && !h.onProbation
+	now := filing{load: p.blocksOf(h.kept), fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
+		departing: !h.member && !h.session.ended, established: fit && h.established(), onProbation: onProbation}
+	now.serving = now.established && now.hasRoom && !h.failing()
+	if onProbation {
+		now.probationLeft = h.probationLeft()
+	}
+	if now == h.filed {
+		return
+	}
+	p.tally(h.filed, -1)
+	p.tally(now, +1)
+	h.filed = now
+	p.givers.file(h, now.fit)
+	p.takers.file(h, now.hasRoom)
+	p.probation.file(h, now.onProbation)
+}
+
+func (p *pool) tally(f filing, n int) {
+	p.established += n * one(f.established)
+	p.serving += n * one(f.serving)
+	if f.departing {
+		p.departed += n * f.load
+	}
+	if f.fit {
+		if p.atLoad[f.load] += n; p.atLoad[f.load] == 0 {
+			delete(p.atLoad, f.load)
+		}
+	}
+}
+
+// info gives the least and most shards among the members that are fit to work.
+func (p *pool) info() *pb.PoolInfo {
+	if p.inner != nil {
+		return p.partitionedInfo()
+	}
+	info := &pb.PoolInfo{
+		Spec: &pb.PoolSpec{Name: p.name, Shards: p.size, Block: p.block, MaxPerWorker: p.maxPerWorker,
+			RebalanceDelayMs: uint32(p.delay.Milliseconds())},
+		Workers: uint32(p.members), Held: uint32(p.inPhase[held] + p.inPhase[recalled]),
+		Recalling: uint32(p.inPhase[recalled]), Grants: p.grants, State: p.state, OnProbation: uint32(p.probation.Len()),
+	}
+	if p.group != nil {
+		info.Spec.Group = &pb.GroupSpec{Prefix: p.group.Prefix, FromNow: p.group.FromNow}
+	}
+	for i, h := range p.givers.items {
+		kept := uint32(h.kept)
+		if i == 0 || kept < info.LeastPerWorker {
+			info.LeastPerWorker = kept
+		}
+		info.MostPerWorker = max(info.MostPerWorker, kept)
+	}
+	return info
+}

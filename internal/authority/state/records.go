@@ -1,0 +1,262 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// This file is the layout of a snapshot's items, each writer beside its reader. Numbers are uvarints,
+// and strings have their length first. The readers check everything that later code relies on.
+
+// counts says how many items of each sort follow the head.
+type counts struct{ keys, rules, runs, slots, subjects uint64 }
+
+func (m *Machine) appendHead(b []byte) []byte {
+	c, t := &m.clock, &m.totals
+	b = varint.Append(b, m.index, uint64(m.drift), uint64(m.floor), m.tickets,
+		uint64(c.now), uint64(c.grace), uint64(c.holdover), uint64(c.gap),
+		t.Grants, t.Revokes, t.Expired, t.Appends, t.Fenced, t.Events,
+		uint64(len(m.keys)), uint64(len(m.rules)), uint64(len(m.archive)), uint64(len(m.sessions)-1),
+		uint64(m.shardCount), uint64(len(m.pools)))
+	for _, p := range m.pools {
+		b = varint.Append(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
+			uint64(p.warmUp.began), uint64(p.warmUp.ends), uint64(p.calm.began), uint64(p.calm.ends), uint64(p.recallAt), uint64(p.waryUntil),
+			uint64(one(p.outer != nil)), uint64(p.adoptedToken), uint64(p.state), uint64(p.toRecall), uint64(one(p.group != nil)))
+		if g := p.group; g != nil {
+			b = varint.Append(appendBytes(b, g.Prefix), uint64(g.Shares), uint64(one(g.FromNow)), g.Index, uint64(g.Created))
+		}
+		b = p.appendProgress(b)
+	}
+	b = varint.Append(b, uint64(m.nextPool), uint64(len(m.extents)))
+	for _, e := range m.extents {
+		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count), uint64(e.index), e.adopted)
+	}
+	return varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)), m.upgraded, uint64(m.version))
+}
+
+func (m *Machine) readHead(d *decoder) counts {
+	m.index, m.drift, m.floor, m.tickets = d.any(), int64(d.upTo(maxDriftPPM)), d.token(), d.count()
+	m.clock = serviceClock{d.duration(), d.duration(), d.duration(), d.duration()}
+	m.totals = Totals{d.count(), d.count(), d.count(), d.count(), d.count(), d.count()}
+	n := counts{keys: d.count(), rules: d.upTo(maxRules), runs: d.count(), slots: d.upTo(maxSessions)}
+	m.shardCount = int(d.upTo(maxShards))
+	for range d.upTo(maxPools) {
+		name, block := d.name(), uint32(d.upTo(maxShards))
+		if !d.require(m.poolsBy[name] == nil && len(name) <= maxPoolName && block > 0, "a pool is not valid") {
+			break
+		}
+		p := m.addPool(name, block)
+		p.maxPerWorker, p.delay, p.grants = d.uint32(), time.Duration(d.uint32())*time.Millisecond, d.count()
+		p.warmUp, p.calm = debounce{d.duration(), d.duration()}, debounce{d.duration(), d.duration()}
+		if d.version >= 2 {
+			p.recallAt, p.waryUntil = d.duration(), d.duration()
+			if d.bool() && d.require(p.number > 0, "blocks belong to no pool") {
+				m.pools[p.number-1].setInner(p)
+			}
+			p.adoptedToken, p.state, p.toRecall = d.token(), pb.PoolState(d.upTo(uint64(pb.PoolState_POOL_STATE_RETIRED))), d.uint32()
+			if d.bool() {
+				p.group = &Group{Prefix: d.prefix(d.text(wire.MaxNameBytes + 1)), Shares: uint32(d.upTo(maxShares)), FromNow: d.bool(), Index: d.upTo(m.index), Created: d.duration()}
+			}
+		}
+		if d.version >= 3 {
+			m.readProgress(d, p)
+		}
+	}
+	m.nextPool = int(d.below(max(len(m.pools), 1)))
+	m.readExtents(d)
+	m.checkBlocks(d)
+	if d.version >= 2 {
+		m.rulesVersion, m.stamps.issued, m.stamps.forgotten, n.subjects = d.count(), d.count(), d.count(), d.upTo(maxSubjects)
+		m.upgraded = d.upTo(m.index)
+	}
+	if d.version >= 3 {
+		m.version = uint8(d.upTo(1<<8 - 1))
+	} else {
+		m.version = wire.FirstEntryVersion + uint8(one(m.upgraded != 0))
+	}
+	return n
+}
+
+func (m *Machine) readExtents(d *decoder) {
+	end := uint64(0)
+	for range d.upTo(maxExtents) {
+		pool, id, count := d.below(len(m.pools)), d.upTo(maxShards), d.upTo(maxShards)
+		if !d.require(id >= end && count > 0 && id+count <= uint64(m.shardCount), "a pool's shards are out of range") {
+			return
+		}
+		e := extent{pool: m.pools[pool], id: wire.ShardID(id), index: m.pools[pool].size, count: uint32(count)}
+		if d.version >= 2 {
+			e.index, e.adopted = d.uint32(), d.upTo(m.index)
+		}
+		m.addExtent(e)
+		end = id + count
+	}
+	for _, p := range m.pools {
+		slices.SortFunc(p.extents, func(a, b extent) int { return cmp.Compare(a.index, b.index) })
+		next := uint32(0)
+		for _, e := range p.extents {
+			d.require(e.index == next, "a pool's shards have a gap")
+			next += e.count
+		}
+		d.require(p.state != 0 && int(p.toRecall) <= p.blocksOf(int(p.size)) && (p.group == nil || p.group.Shares == p.size), "a pool is not valid")
+	}
+}
+
+// appendShard writes one byte for a shard that was never granted.
+func (m *Machine) appendShard(b []byte, id wire.ShardID) []byte {
+	sh := m.shard(id)
+	if sh.token == 0 {
+		return append(b, 0)
+	}
+	trimmed := m.trims.peek(uint32(id)).through
+	b = varint.Append(b, uint64(sh.token), uint64(sh.last), uint64(sh.before), uint64(trimmed),
+		uint64(sh.holder), uint64(sh.pos), uint64(sh.granted), sh.appended)
+	if trimmed > 0 {
+		b = varint.Append(b, m.recordedTrim(id))
+	}
+	save := m.saves.peek(uint32(id))
+	b = varint.Append(b, uint64(sh.phase)+uint64(phases)*uint64(one(save.next != 0)), uint64(sh.strikes), uint64(sh.earlier))
+	if save.next != 0 {
+		b = varint.Append(b, uint64(save.next), save.number, save.sum)
+	}
+	return appendBytes(b, m.cursors.get(sh))
+}
+
+// peekShard reads the start of what appendShard wrote.
+func peekShard(record []byte) (token wire.Token, first wire.Seq) {
+	var v [4]uint64
+	for i := 0; i < len(v) && len(record) > 0; i++ {
+		var n int
+		v[i], n = binary.Uvarint(record)
+		record = record[n:]
+	}
+	return wire.Token(v[0]), wire.Seq(v[3]) + 1
+}
+
+func (m *Machine) readShard(d *decoder, id wire.ShardID) {
+	token := d.token()
+	if token == 0 {
+		return
+	}
+	sh, last := m.editShard(id), d.count()
+	sh.token, sh.last, sh.before = token, wire.Seq(last), wire.Seq(d.upTo(last))
+	trimmed := wire.Seq(d.upTo(last))
+	sh.holder, sh.pos, sh.granted, sh.appended = slot(d.uint32()), d.uint32(), d.uint32(), d.count()
+	if trimmed > 0 && d.version >= 2 {
+		m.loadTrim(id, trimmed, d.upTo(m.index))
+	} else if trimmed > 0 {
+		m.loadTrim(id, trimmed, 0)
+	}
+	marked := phase(d.below(int(phases) * (1 + one(d.version >= 2)))) // it is raised by phases if a save follows
+	sh.phase, sh.strikes = marked%phases, uint8(d.upTo(byNameStrikes))
+	if d.version >= 2 {
+		sh.earlier = earlierTokens(d.upTo(math.MaxUint8))
+	}
+	if marked >= phases {
+		*m.saves.at(uint32(id)) = lastSave{next: wire.Seq(d.upTo(last + 1)), number: d.upTo(wire.MaxSave), sum: d.any()}
+	}
+	m.cursors.set(sh, d.bytes(wire.MaxCursorBytes))
+	d.require((sh.phase == vacant) == (sh.holder == 0) && (!sh.byName() || sh.phase != vacant && m.extentOf(id) != nil), "a shard's phase does not match its holder")
+}
+
+// appendSession writes one byte for a free slot.
+func appendSession(b []byte, s *session) []byte {
+	if s == nil {
+		return append(b, 0)
+	}
+	b = varint.Append(b, uint64(s.secret), s.opened, s.key, uint64(s.lease.Milliseconds()), uint64(s.renewed), s.number,
+		s.heard, uint64(s.deaf), s.rate.millis, uint64(s.rate.at), s.rate.ppm,
+		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
+	b = varint.Append(appendBytes(b, s.worker), uint64(s.bypassed), uint64(len(s.holdings)-1))
+	for _, h := range s.holdings[1:] {
+		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)), uint64(h.since), uint64(one(h.onProbation)), uint64(h.penalty), uint64(h.failingUntil))
+	}
+	b = varint.Append(b, uint64(len(s.waiting)))
+	if len(s.waiting) > 0 {
+		for _, id := range slices.Sorted(maps.Keys(s.waiting)) {
+			b = varint.Append(b, uint64(id), s.waiting[id])
+		}
+	}
+	// Adding a heap's items in their order builds the same heap.
+	b = varint.Append(b, uint64(s.timers.Len()))
+	for _, t := range s.timers.items {
+		b = varint.Append(b, uint64(t.at), uint64(t.token), uint64(t.shard), uint64(t.phase))
+	}
+	b = varint.Append(b, s.log.forgotten, uint64(len(s.log.changes)))
+	for i := range s.log.changes {
+		b = appendChange(b, &s.log.changes[i])
+	}
+	return b
+}
+
+func (m *Machine) readSession(d *decoder, at slot) *session {
+	secret := wire.Secret(d.any())
+	if secret == 0 {
+		return nil
+	}
+	s, now := newSession(at), uint64(m.clock.now)
+	s.secret, s.opened, s.key = secret, d.any(), d.upTo(uint64(len(m.keys)))
+	s.lease, s.renewed, s.number = time.Duration(d.uint32())*time.Millisecond, time.Duration(d.upTo(now)), d.any()
+	s.heard, s.deaf, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
+	overdue := d.bool()
+	s.ended, s.counter, s.worker = d.bool(), d.count(), d.text(wire.MaxNameBytes)
+	if d.version >= 3 {
+		s.bypassed = d.duration()
+	}
+	m.setOverdue(s, overdue)
+	d.require(s.lease >= wire.MinLease && s.lease <= wire.MaxLease && (!s.ended || !overdue), "a session's lease is not valid")
+
+	for range d.upTo(maxPools) {
+		pool, member := d.below(len(m.pools)), d.bool()
+		if !d.ok() || !d.require(s.holdingIn(m.pools[pool]) == nil && (!s.ended || !member), "a session's pools are not valid") {
+			break
+		}
+		h := &holding{session: s, pool: m.pools[pool], member: member}
+		if d.version >= 2 {
+			h.since, h.onProbation, h.penalty, h.failingUntil = time.Duration(d.upTo(now)), d.bool(), d.duration(), d.duration()
+		}
+		s.holdings = append(s.holdings, h)
+		m.pools[pool].members += one(member)
+	}
+	for range d.upTo(maxWaitsPerSession) {
+		id, ticket := wire.ShardID(d.below(m.shardCount)), d.upTo(m.tickets)
+		if !d.require(ticket != 0 && s.waiting[id] == 0 && m.shard(id).phase != vacant, "a queue is not valid") {
+			break
+		}
+		m.addWaiter(s, id, ticket)
+	}
+	for n := d.count(); n > 0 && d.ok(); n-- {
+		t := timer{d.duration(), d.token(), wire.ShardID(d.below(m.shardCount)), phase(d.below(int(phases)))}
+		d.require(t.phase > held && !s.ended && (!m.pending(t) || m.shard(t.shard).holder == at), "a timer is not valid")
+		s.timers.add(t)
+	}
+	s.log.forgotten = d.count()
+	for n := d.count(); n > 0 && d.ok(); n-- {
+		s.log.changes = append(s.log.changes, m.readChange(d))
+	}
+	return s
+}
+
+func appendChange(b []byte, c *change) []byte {
+	if r := c.refusal; r != nil {
+		return appendBytes(appendBytes(appendBytes(varint.Append(b, uint64(c.kind), uint64(r.code)), r.shard), r.pool), r.message)
+	}
+	return appendBytes(varint.Append(b, uint64(c.kind), uint64(c.shard), uint64(c.token), uint64(c.next), uint64(one(c.byName))), c.cursor)
+}
+
+func (m *Machine) readChange(d *decoder) change {
+	kind := pb.Change_Kind(d.upTo(uint64(pb.Change_KIND_WITHDRAWN)))
+	if kind == pb.Change_KIND_REFUSED {
+		return change{kind: kind, refusal: &refusal{code: pb.Code(d.below(1 << 16)), shard: d.text(large), pool: d.text(large), message: d.text(large)}}
+	}
+	return change{kind: kind, shard: wire.ShardID(d.below(m.shardCount)), token: d.token(), next: wire.Seq(d.count()),
+		byName: d.version >= 2 && d.bool(), cursor: string(d.bytes(wire.MaxCursorBytes))}
+}

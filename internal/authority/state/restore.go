@@ -1,0 +1,94 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// These change the state outside the log. They are for a backup's, before a cluster is founded on it.
+
+// TokenFloor is the floor that this cluster was restored with, or 0.
+func (m *Machine) TokenFloor() wire.Token { return m.floor }
+
+// TokenCeiling is above every token that this cluster has issued or will issue.
+func (m *Machine) TokenCeiling() wire.Token { return m.floor + tokenSpan }
+
+// HighestToken returns the highest token issued so far, or the floor if that is higher.
+func (m *Machine) HighestToken() wire.Token {
+	highest := m.floor
+	for id := range wire.ShardID(m.shardCount) {
+		highest = max(highest, m.shard(id).token)
+	}
+	return highest
+}
+
+// Restored makes the state of a backup that of a new cluster. It ends every session, puts every later
+// token above floor, and forgets the old cluster's object storage and storage nodes.
+func (m *Machine) Restored(floor wire.Token) error {
+	floor = max(floor, m.floor)
+	if floor >= tokenLimit-tokenSpan {
+		return fmt.Errorf("a token floor of %d leaves no room for tokens below 2^53", floor)
+	}
+	m.floor, m.archive, m.out = floor, nil, &Outcome{Quiet: true}
+	m.restoreSets()
+	for _, s := range m.sessions {
+		if s != nil && !s.ended {
+			m.endSession(s)
+		}
+	}
+	m.reindex()
+	m.finishEntry()
+	return nil
+}
+
+// RestorePositions replaces the cursor of each consumer group's share by what move makes of it.
+func (m *Machine) RestorePositions(move func(cursor []byte) []byte) {
+	for _, p := range m.pools {
+		for share := range p.size * uint32(one(p.group != nil)) {
+			if cursor := m.Cursor(p.id(share)); len(cursor) > 0 {
+				m.cursors.set(m.editShard(p.id(share)), move(slices.Clone(cursor)))
+			}
+		}
+	}
+}
+
+// RestoreTrim deletes a stream's events below a number.
+func (m *Machine) RestoreTrim(id wire.ShardID, before wire.Seq) { m.trim(id, before) }
+
+// ValidKeys returns the keys that are not revoked, by id. The caller must not change them.
+func (kr *keyring) ValidKeys() []*pb.Key {
+	return slices.DeleteFunc(slices.Clone(kr.keys), func(k *pb.Key) bool { return !kr.keyIsValid(k.GetId()) })
+}
+
+// HasAdmin reports whether anyone may do everything: by a key, or because the cluster needs none.
+func (kr *keyring) HasAdmin() bool {
+	return !kr.needsKeys() || slices.ContainsFunc(kr.keys, isRoot)
+}
+
+// RevokeKeysExcept revokes every key whose id is not in kept, which is sorted. Call it after Restored.
+func (kr *keyring) RevokeKeysExcept(kept []uint64) {
+	for _, k := range kr.ValidKeys() {
+		if _, keep := slices.BinarySearch(kept, k.GetId()); !keep {
+			kr.markRevoked(k)
+		}
+	}
+}
+
+// RestoreKey adds a key, unless the state has it. At the limit of keys, the last one must be revoked, and gives way.
+func (kr *keyring) RestoreKey(k *pb.Key) error {
+	if _, known := kr.keyIDs[string(k.GetHash())]; known {
+		return nil
+	}
+	if n := len(kr.keys); n >= maxKeys {
+		if kr.keyIsValid(uint64(n)) {
+			return fmt.Errorf("the backup has the limit of %d keys, so a new admin key needs the place of key %d: do not keep that one", maxKeys, n)
+		}
+		delete(kr.keyIDs, string(kr.keys[n-1].GetHash()))
+		kr.keys = kr.keys[:n-1]
+	}
+	kr.addKey(k)
+	return nil
+}

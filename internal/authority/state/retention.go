@@ -1,0 +1,97 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func (m *Machine) trimByName(key uint64, r *pb.TrimRequest) (*pb.Response, error) {
+	id, err := m.findShard(key, pb.Role_ROLE_ADMIN, r.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	// Cutting the request down to the stream's end would let a late copy delete newer events.
+	if _, next := m.Bounds(id); wire.Seq(r.GetBefore()) > next {
+		return nil, invalid("%q cannot be trimmed before %d, since its next number is %d", r.GetShard(), r.GetBefore(), next)
+	}
+	m.trim(id, wire.Seq(r.GetBefore()))
+	return shardResponse(m.info(id)), nil
+}
+
+func (m *Machine) trimMany(r *pb.TrimMany) error {
+	if len(r.GetShardIds()) != len(r.GetBefore()) {
+		return invalid("a trim names %d shards and %d numbers", len(r.GetShardIds()), len(r.GetBefore()))
+	}
+	if r.RulesVersion != nil && r.GetRulesVersion() != m.rulesVersion {
+		return pb.Errorf(pb.Code_CODE_SUPERSEDED, "the retention rules have changed since these trims were worked out")
+	}
+	for i, id := range r.GetShardIds() {
+		m.trim(wire.ShardID(id), wire.Seq(r.GetBefore()[i]))
+	}
+	return nil
+}
+
+func (m *Machine) trim(id wire.ShardID, before wire.Seq) {
+	if first, next := m.Bounds(id); first < before && before <= next {
+		m.editShard(id)
+		m.noteTrim(id, trim{before - 1, m.index})
+	}
+}
+
+// trim is a stream's last trim. It lies apart from the shard's record, since appends do not need it.
+type trim struct {
+	// through is the number of the last deleted event. It only grows, and never passes the stream's last.
+	through wire.Seq
+	index   uint64
+}
+
+func (m *Machine) noteTrim(id wire.ShardID, t trim) {
+	m.lastTrim, *m.trims.at(uint32(id)) = m.index, t
+}
+
+// recordedTrim is LastTrimOf as a snapshot holds it. Snapshots of version 1 lack it, so servers may differ
+// about the trims of that version's entries, and all write 0 for those.
+func (m *Machine) recordedTrim(id wire.ShardID) uint64 {
+	if index := m.LastTrimOf(id); m.upgraded != 0 && index >= m.upgraded {
+		return index
+	}
+	return 0
+}
+
+// loadTrim takes what recordedTrim gave. For 0, the latest index at which the trim can have been stands in.
+func (m *Machine) loadTrim(id wire.ShardID, through wire.Seq, recorded uint64) {
+	m.noteTrim(id, trim{through, cmp.Or(recorded, max(m.upgraded, 1)-1, m.index)})
+}
+
+// LastTrim returns the log index of the last trim, or zero if there never was one. After Load it
+// may be too high: the snapshot's index stands in for it.
+func (st *streams) LastTrim() uint64 { return st.lastTrim }
+
+// LastTrimOf returns the log index of a stream's last trim, or zero. It may be too high only for an entry of version 1.
+func (st *streams) LastTrimOf(id wire.ShardID) uint64 { return st.trims.peek(uint32(id)).index }
+
+func compareRuns(a, b *pb.ArchivedRun) int {
+	return cmp.Or(cmp.Compare(a.GetSet(), b.GetSet()), strings.Compare(a.GetName(), b.GetName()))
+}
+
+// changeArchive removes and then adds. Adding a name again replaces its run.
+func (m *Machine) changeArchive(c *pb.ArchiveChange) {
+	if l := m.ledger(c.GetSet()); l != nil {
+		m.editState(l, func(*pb.SetState) {}) // so that its nodes are told
+	}
+	for _, name := range c.GetRemove() {
+		i, found := slices.BinarySearchFunc(m.archive, &pb.ArchivedRun{Name: name, Set: c.GetSet()}, compareRuns)
+		m.archive = slices.Delete(m.archive, i, i+one(found))
+	}
+	for _, run := range c.GetAdd() {
+		i, found := slices.BinarySearchFunc(m.archive, run, compareRuns)
+		m.archive = slices.Replace(m.archive, i, i+one(found), run)
+	}
+}
+
+// Archived returns the runs in object storage, sorted by set and name. The caller must not change them.
+func (ts *setTable) Archived() []*pb.ArchivedRun { return slices.Clone(ts.archive) }

@@ -1,0 +1,201 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
+)
+
+// Retention rules. There is one for each exact name, and one for each stem of a prefix: "scans" and "scans*" replace each other.
+
+const maxRules = 10_000
+
+type ruleBook struct {
+	rules []*pb.RetentionRule // sorted by compareRules; the messages are immutable
+	// rulesVersion changes whenever the rules do.
+	rulesVersion uint64
+}
+
+// Rules returns the retention rules, which the caller must not change, and their version for a TrimMany.
+func (rb *ruleBook) Rules() (rules []*pb.RetentionRule, version uint64) {
+	return slices.Clone(rb.rules), rb.rulesVersion
+}
+
+// scopeOf returns the names that a rule matches. For an exact name, it also has those under it, which no key tells apart.
+func scopeOf(r *pb.RetentionRule) prefix.Prefix {
+	if r.GetIsPrefix() {
+		return prefix.Parse(r.GetName())
+	}
+	return prefix.Prefix{Stem: r.GetName(), Whole: true}
+}
+
+func stemOf(r *pb.RetentionRule) string { return scopeOf(r).Stem }
+
+// compareRules puts exact names before prefixes.
+func compareRules(a, b *pb.RetentionRule) int {
+	return cmp.Or(one(a.GetIsPrefix())-one(b.GetIsPrefix()), strings.Compare(stemOf(a), stemOf(b)))
+}
+
+func isRemoval(r *pb.RetentionRule) bool { return r.GetMaxAgeMs() == 0 && r.GetMaxBytes() == 0 }
+
+// keepsLess says whether a rule can delete an event that another would keep. A nil rule keeps everything.
+func keepsLess(r, other *pb.RetentionRule) bool {
+	below := func(a, b uint64) bool { return a != 0 && (b == 0 || a < b) }
+	return below(r.GetMaxAgeMs(), other.GetMaxAgeMs()) || below(r.GetMaxBytes(), other.GetMaxBytes())
+}
+
+// ruleCommand puts or removes a rule.
+func (m *Machine) ruleCommand(r *pb.Request) adminCommand {
+	put := r.GetPutRetention()
+	rule := &pb.RetentionRule{Name: put.GetName(), IsPrefix: put.GetIsPrefix(), MaxAgeMs: put.GetMaxAgeMs(), MaxBytes: put.GetMaxBytes()}
+	kind := "rule/false"
+	if rule.IsPrefix {
+		kind, rule.Name = "rule/true", m.prefixOf(rule.Name).String()
+	}
+	return adminCommand{kind: kind, name: stemOf(rule),
+		run: func() (*pb.Response, error) {
+			mayBeLate := r.GetStampedByDoor() && m.stamps.about(kind, stemOf(rule)).GetDecided() != 0
+			return nil, m.putRule(r.GetKeyId(), r.GetStamp(), rule, mayBeLate)
+		},
+		confirm: func() (*pb.Response, error) { return nil, m.checkRule(r.GetKeyId(), rule) }}
+}
+
+func (m *Machine) checkRule(key uint64, r *pb.RetentionRule) error {
+	if err := m.AuthorizePrefix(key, pb.Role_ROLE_ADMIN, scopeOf(r)); err != nil {
+		return err
+	}
+	if r.GetIsPrefix() {
+		return checkPrefix(scopeOf(r))
+	}
+	return checkName(r.GetName())
+}
+
+// putRule is told whether the command may be a late copy from before the rule's last change. Deleting cannot be undone, so such a command may only keep more.
+func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate bool) error {
+	if err := m.checkRule(key, rule); err != nil {
+		return err
+	}
+	var old *pb.RetentionRule
+	i, found := slices.BinarySearchFunc(m.rules, rule, compareRules)
+	if found {
+		old = m.rules[i]
+		if err := m.checkReplacing(key, old, rule); err != nil {
+			return err
+		}
+	}
+	switch remove := isRemoval(rule); {
+	case remove && !found, proto.Equal(rule, old):
+		return nil
+	case mayBeLate && m.deletesMore(old, rule):
+		return pb.Errorf(pb.Code_CODE_REFUSED, "this would delete more than the last command about %q does, and with no stamp it could be a late copy of an earlier one: "+
+			"call Stamp, and send its number in the Driftproof-Stamp header", rule.GetName())
+	case remove:
+		m.rules = slices.Delete(m.rules, i, i+1)
+	case !found && len(m.rules) >= maxRules:
+		return invalid("the cluster has its limit of %d retention rules: use prefixes", maxRules)
+	default:
+		m.rules = slices.Replace(m.rules, i, i+one(found), rule)
+	}
+	if m.version >= 3 { // one stamp may serve the commands about several rules
+		stamp = m.rulesVersion + 1
+	}
+	m.rulesVersion = stamp
+	return nil
+}
+
+// checkReplacing guards the streams that only the old rule matches, as when "scans" replaces "scans*". The command does not name them.
+func (m *Machine) checkReplacing(key uint64, old, rule *pb.RetentionRule) error {
+	if scopeOf(rule).Includes(scopeOf(old)) {
+		return nil
+	}
+	if err := m.checkRule(key, old); err != nil {
+		return err
+	}
+	if wider := m.ruleAround(old); keepsLess(wider, old) {
+		return pb.Errorf(pb.Code_CODE_REFUSED, "the rule for %q also matches other streams than those of %q, and the rule for %q would delete more of them: "+
+			"name it as %[1]q to change or remove it", old.GetName(), rule.GetName(), wider.GetName())
+	}
+	return nil
+}
+
+// deletesMore says whether some stream could lose events sooner once a rule has replaced the old one, which may be nil.
+func (rb *ruleBook) deletesMore(old, rule *pb.RetentionRule) bool {
+	wider := rb.ruleAround(rule)
+	if isRemoval(rule) {
+		return keepsLess(wider, old)
+	}
+	if old == nil || !scopeOf(old).Includes(scopeOf(rule)) {
+		return keepsLess(rule, wider) || old != nil && keepsLess(rule, old)
+	}
+	return keepsLess(rule, old)
+}
+
+// ruleAround returns the rule that a rule's streams would have without it, or nil.
+func (rb *ruleBook) ruleAround(r *pb.RetentionRule) *pb.RetentionRule {
+	name := []byte(stemOf(r))
+	return rb.prefixRule(name, len(name)-one(r.GetIsPrefix()))
+}
+
+// Retention returns the rule for a stream, or nil if it keeps everything. The caller must not change it.
+func (m *Machine) Retention(id wire.ShardID) *pb.RetentionRule {
+	if len(m.rules) == 0 {
+		return nil
+	}
+	var buf [wire.MaxNameBytes]byte
+	name := m.AppendName(buf[:0], id)
+	if r := lastRuleUpTo(m.rules[:m.exactRules()], name); r != nil && r.Name == string(name) {
+		return r
+	}
+	return m.prefixRule(name, len(name))
+}
+
+func (rb *ruleBook) exactRules() int {
+	return sort.Search(len(rb.rules), func(i int) bool { return rb.rules[i].IsPrefix })
+}
+
+// prefixRule returns the rule with the longest prefix that covers a name, among those whose stems are at most so long.
+func (rb *ruleBook) prefixRule(name []byte, longest int) *pb.RetentionRule {
+	// If the last rule up to the name does not cover it, any that does lies within what the two share.
+	for rules := rb.rules[rb.exactRules():]; longest >= 0; {
+		r := lastRuleUpTo(rules, name[:longest])
+		scope := scopeOf(r)
+		if r == nil || prefix.Covers(scope, name) {
+			return r
+		}
+		shared := 0
+		for shared < min(longest, len(scope.Stem)-1) && name[shared] == scope.Stem[shared] {
+			shared++
+		}
+		longest = shared
+	}
+	return nil
+}
+
+func lastRuleUpTo(rules []*pb.RetentionRule, name []byte) *pb.RetentionRule {
+	if i := sort.Search(len(rules), func(i int) bool { return stemOf(rules[i]) > string(name) }); i > 0 {
+		return rules[i-1]
+	}
+	return nil
+}
+
+// listRetention returns the rules that can apply to a stream within the key's reach.
+func (m *Machine) listRetention(key uint64) (*pb.Response, error) {
+	k, err := m.useKey(key, pb.Role_ROLE_READ)
+	if err != nil {
+		return nil, err
+	}
+	list := &pb.ListRetentionResponse{}
+	for _, r := range m.rules {
+		if reachOf(k).Includes(scopeOf(r)) || r.IsPrefix && scopeOf(r).Includes(reachOf(k)) {
+			list.Rules = append(list.Rules, r)
+		}
+	}
+	return &pb.Response{Body: &pb.Response_Retention{Retention: list}}, nil
+}

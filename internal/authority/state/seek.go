@@ -1,0 +1,174 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// These are an operator's ways to free a share or a block. journal/moving-positions.md has the options.
+
+// maxSkipped bounds the events that a group remembers to leave out.
+const maxSkipped = 256
+
+// Start says where a feed begins that has no position yet. A seek stores one as a share's cursor.
+type Start struct {
+	// Index and Time are the log index and the service time of the decision. What was trimmed by then is not missed.
+	Index uint64
+	Time  time.Duration
+	// With neither of these, it begins at the oldest kept event.
+	FromNow        bool
+	SinceUnixMilli int64
+}
+
+// startTag begins a coded Start. A feed's position begins with its version, which is lower.
+const startTag = 0xff
+
+func (s Start) encode() []byte {
+	return varint.Append([]byte{startTag}, s.Index, uint64(s.Time), uint64(one(s.FromNow)), uint64(s.SinceUnixMilli))
+}
+
+// ParseStart returns the Start that a cursor holds, if it is one.
+func ParseStart(cursor []byte) (_ Start, ok bool) {
+	if len(cursor) == 0 || cursor[0] != startTag {
+		return Start{}, false
+	}
+	r := varint.Reader{Rest: cursor[1:]}
+	s := Start{r.Next(), time.Duration(r.Next()), r.Next() == 1, int64(r.Next())}
+	return s, !r.Bad && len(r.Rest) == 0 && s.Index >= Origin
+}
+
+// seek only checks the request unless apply is set.
+func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
+	ids, whole, err := m.sought(key, r.GetName())
+	if err != nil {
+		return err
+	}
+	cursor, err := m.cursorFor(ids[0], r)
+	if err != nil || !apply {
+		return err
+	}
+	for _, id := range ids {
+		if m.live(m.shard(id)) { // or its next save would undo this
+			m.revoke(m.holdingOf(id), id)
+		}
+		sh := m.editShard(id)
+		sh.token = max(sh.token, 1) // a snapshot has no record of a shard with no token
+		m.cursors.set(sh, cursor)
+		m.noteCursor(m.blockAt(id))
+	}
+	if whole != nil {
+		whole.skipped = nil
+	}
+	return nil
+}
+
+// sought returns the shards that a seek names, and the group if it names a whole one.
+func (m *Machine) sought(key uint64, name string) (ids []wire.ShardID, whole *Group, err error) {
+	if p, err := m.findPool(key, pb.Role_ROLE_ADMIN, name); err == nil {
+		if p.group == nil {
+			return nil, nil, invalid("%q is a pool, whose cursors move one at a time: name one, such as %q", name, p.dealt().nameOf(0))
+		}
+		for share := range p.size {
+			ids = append(ids, p.id(share))
+		}
+		return ids, p.group, nil
+	}
+	id, err := m.findShard(key, pb.Role_ROLE_ADMIN, name)
+	switch {
+	case pb.CodeOf(err) == pb.Code_CODE_NOT_FOUND:
+		err = pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no consumer group, share, block or shard %q", name)
+	case err == nil && m.LeaseOf(id) != id:
+		err = invalid("%q has no cursor of its own: name its block, %q", name, m.name(m.LeaseOf(id)))
+	}
+	return []wire.ShardID{id}, nil, err
+}
+
+// cursorFor returns the cursor that a seek gives a shard.
+func (m *Machine) cursorFor(id wire.ShardID, r *pb.SeekRequest) ([]byte, error) {
+	_, byTime := r.GetTo().(*pb.SeekRequest_SinceUnixMs)
+	_, byCursor := r.GetTo().(*pb.SeekRequest_Cursor)
+	p, _ := m.poolOf(id)
+	switch share := p != nil && p.group != nil; {
+	case r.GetTo() == nil:
+		return nil, invalid("a seek needs one of start, since_unix_ms, now and cursor")
+	case share && byCursor:
+		return nil, invalid("%q reads the feed, so it moves to the start, to a time or to the present, and not to a cursor", r.GetName())
+	case share:
+		return Start{m.index, m.clock.now, r.GetNow() != nil, max(r.GetSinceUnixMs(), 0)}.encode(), nil
+	case byTime || r.GetNow() != nil:
+		return nil, invalid("the cursor of %q is a position in its source, which alone knows the times: give the cursor", r.GetName())
+	case byCursor && (len(r.GetCursor()) == 0 || len(r.GetCursor()) > wire.MaxCursorBytes):
+		return nil, invalid("a cursor has from 1 to %d bytes, and this one has %d", wire.MaxCursorBytes, len(r.GetCursor()))
+	}
+	return r.GetCursor(), nil
+}
+
+type eventID struct {
+	shard wire.ShardID
+	seq   wire.Seq
+}
+
+// Skips reports whether the group's pages leave an event out.
+func (g *Group) Skips(shard wire.ShardID, seq wire.Seq) bool {
+	return slices.Contains(g.skipped, eventID{shard, seq})
+}
+
+// SkipsTrim reports whether the group goes on past what the log entry at an index trimmed.
+func (g *Group) SkipsTrim(index uint64) bool { return g.trimsSkipped != 0 && index <= g.trimsSkipped }
+
+const everyTrim = math.MaxUint64
+
+// skipSubject is what a skip is about. Skips of different events do not replace each other.
+func skipSubject(r *pb.SkipRequest) string {
+	return fmt.Sprintf("%q %q %d", r.GetGroup(), r.GetEvent().GetShard(), r.GetEvent().GetSeq())
+}
+
+// skip only checks the request unless apply is set.
+func (m *Machine) skip(key uint64, r *pb.SkipRequest, apply bool) error {
+	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetGroup())
+	if err != nil {
+		return err
+	}
+	if p.group == nil {
+		return invalid("%q is a pool, and not a consumer group", p.name)
+	}
+	if err := m.checkLending(key, p); err != nil {
+		return err
+	}
+	g := *p.group
+	switch {
+	case r.GetTrimmed() == pb.SkipRequest_TRIMMED_SO_FAR:
+		g.trimsSkipped = m.index
+	case r.GetTrimmed() == pb.SkipRequest_TRIMMED_ALWAYS:
+		g.trimsSkipped = everyTrim
+	case r.GetEvent() == nil:
+		return invalid("a skip needs an event, TRIMMED_SO_FAR or TRIMMED_ALWAYS")
+	default:
+		err = m.skipEvent(&g, r.GetEvent().GetShard(), wire.Seq(r.GetEvent().GetSeq()))
+	}
+	if err == nil && apply {
+		*p.group = g
+	}
+	return err
+}
+
+func (m *Machine) skipEvent(g *Group, stream string, seq wire.Seq) error {
+	if !prefix.Covers(prefix.Parse(g.Prefix), stream) {
+		return invalid("the group reads the prefix %q, and so not the stream %q", g.Prefix, stream)
+	}
+	id, ok := m.Lookup(stream)
+	if !ok || seq == 0 || seq > m.shard(id).last {
+		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "the stream %q has no event %d", stream, seq)
+	}
+	if !g.Skips(id, seq) {
+		g.skipped = append(slices.Clone(g.skipped[one(len(g.skipped) == maxSkipped):]), eventID{id, seq})
+	}
+	return nil
+}

@@ -1,0 +1,309 @@
+package state
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const maxSessions = 1_000_000
+
+// slot is a session's dense number, from 1. It is reused only once no shard or queue refers to it.
+type slot uint32
+
+// sessionTable has the sessions, and the indexes over them.
+type sessionTable struct {
+	sessions  []*session // by slot; nil for a free one, and for slot 0
+	writers   []writer   // by slot
+	bySecret  map[wire.Secret]*session
+	freeSlots heap[slot]
+	agenda    heap[appointment] // sessions that have not ended, by when each next needs attention
+	ended     heap[*session]    // sessions that still have to be swept, oldest first
+	overdue   int
+	oddClocks int
+}
+
+func newSessionTable() sessionTable {
+	return sessionTable{
+		sessions:  []*session{nil},
+		writers:   []writer{{}},
+		bySecret:  map[wire.Secret]*session{},
+		freeSlots: heap[slot]{less: func(a, b slot) bool { return a < b }},
+		agenda:    heap[appointment]{less: comesFirst, place: func(a appointment) *int { return &a.session.agendaAt }},
+		ended:     heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
+	}
+}
+
+// session is one worker's hold on all of its shards.
+type session struct {
+	slot   slot
+	secret wire.Secret
+	opened uint64
+	key    uint64
+	worker string
+	lease  time.Duration
+
+	// renewed is the service time of the last renewal that extended the session, and number is that
+	// renewal's. Only renewals up to number are ever confirmed.
+	renewed time.Duration
+	number  uint64
+	// heard is the highest that the worker has reported, and deaf how long it has renewed without raising it.
+	heard uint64
+	deaf  time.Duration
+	// bypassed is how long only datagrams have renewed it.
+	bypassed time.Duration
+	rate     rateMeter
+	// overdue is set half a lease after the last renewal.
+	overdue bool
+	// ended is final. The session's shards are free from then, though they name it until they are swept.
+	ended bool
+
+	counter  uint64 // of the last acquire, release or join
+	log      changeLog
+	holdings []*holding              // the first is for named shards, then one for each pool ever joined
+	waiting  map[wire.ShardID]uint64 // its ticket in each queue
+	timers   heap[timer]
+
+	// The rest is not part of the record.
+	wake              time.Duration // the key in the agenda, or in the heap of ended sessions
+	agendaAt, endedAt int
+	odd               bool // counted in oddClocks
+	edited, noticed   bool
+}
+
+func newSession(at slot) *session {
+	s := &session{slot: at, timers: heap[timer]{less: firesFirst}}
+	s.holdings = []*holding{{session: s}}
+	return s
+}
+
+func (s *session) appointment() appointment { return appointment{s.wake, s.slot, s} }
+
+func wakesFirst(a, b *session) bool { return comesFirst(a.appointment(), b.appointment()) }
+
+// appointment is a session in the agenda. It has its own copy of the key, since every renewal passes
+// some thirty others, whose sessions are not in the processor's cache.
+type appointment struct {
+	wake    time.Duration
+	slot    slot
+	session *session
+}
+
+func comesFirst(a, b appointment) bool {
+	return a.wake < b.wake || (a.wake == b.wake && a.slot < b.slot)
+}
+
+func (s *session) overdueAt() time.Duration { return s.renewed + s.lease/2 }
+
+// editSession comes before any change to a session, and reindex after it.
+func (m *Machine) editSession(s *session) {
+	if !s.edited {
+		for _, snap := range m.snapshots {
+			snap.saveSession(s.slot)
+		}
+		s.edited = true
+		m.edited = append(m.edited, s)
+	}
+}
+
+// reindex brings every index up to date with the sessions that were edited.
+func (m *Machine) reindex() {
+	for _, s := range m.edited {
+		s.edited = false
+		m.indexSession(s)
+	}
+	clear(m.edited)
+	m.edited = m.edited[:0]
+}
+
+func (m *Machine) indexSession(s *session) {
+	s.wake = m.deadline(s)
+	if !s.ended && !s.overdue {
+		s.wake = s.overdueAt()
+	}
+	if s.timers.Len() > 0 {
+		s.wake = min(s.wake, s.timers.top().at)
+	}
+	m.agenda.file(s.appointment(), !s.ended)
+	odd := !s.ended && s.rate.odd(m.drift)
+	m.oddClocks += one(odd) - one(s.odd)
+	s.odd = odd
+
+	swept := m.sessions[s.slot] != s
+	m.ended.file(s, s.ended && !swept)
+	if swept {
+		return
+	}
+	m.writers[s.slot] = writer{}
+	if m.mayWrite(s) {
+		m.writers[s.slot] = writer{s.secret, s.secret.Bound(wire.BindingOf(m.key(s.key)))}
+	}
+	for _, h := range s.holdings[1:] {
+		h.pool.file(h, m.fit(s))
+	}
+}
+
+// fit says whether a pool may deal to the session.
+func (m *Machine) fit(s *session) bool {
+	return m.mayWrite(s) && !s.overdue && !s.log.full() && !s.unreachable()
+}
+
+// mayWrite turns false, for good, when the session ends or its key is revoked.
+func (m *Machine) mayWrite(s *session) bool { return !s.ended && m.keyIsValid(s.key) }
+
+// findSession returns the live session that a request names.
+func (m *Machine) findSession(key uint64, id *pb.Session) (*session, error) {
+	if _, err := m.useKey(key, pb.Role_ROLE_WRITE); err != nil {
+		return nil, err
+	}
+	s := m.bySecret[wire.Secret(id.GetSecret())]
+	if s == nil || s.opened != id.GetOpened() {
+		return nil, pb.Errorf(pb.Code_CODE_SESSION_ENDED, "the session has ended, and its leases with it: open a new one")
+	}
+	if m.needsKeys() && s.key != key {
+		return nil, pb.Errorf(pb.Code_CODE_DENIED, "the session was opened with another key")
+	}
+	return s, nil
+}
+
+func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Response, error) {
+	secret, lease := wire.Secret(r.GetSecret()), time.Duration(r.GetLeaseMs())*time.Millisecond
+	if s := m.bySecret[secret]; s != nil {
+		if _, err := m.findSession(key, s.id()); err != nil {
+			return nil, err
+		}
+		return m.update(s, 0, m.holdMillis(s)), nil
+	}
+	k, err := m.useKey(key, pb.Role_ROLE_WRITE)
+	switch {
+	case err != nil:
+		return nil, err
+	case secret == 0:
+		return nil, invalid("a session's secret must be random and not zero")
+	case lease < wire.MinLease || lease > wire.MaxLease:
+		return nil, invalid("a lease lasts from %v to %v, and this one asks for %v", wire.MinLease, wire.MaxLease, lease)
+	case m.freeSlots.Len() == 0 && len(m.sessions) > maxSessions:
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the cluster has its limit of %d sessions: close some, or wait for them to end", maxSessions)
+	}
+	if r.GetWorker() != "" {
+		if err := checkName(r.GetWorker()); err != nil {
+			return nil, err
+		}
+	}
+	s := newSession(m.takeSlot())
+	m.editSession(s)
+	s.secret, s.opened, s.key, s.worker, s.lease, s.renewed = secret, m.index, k.GetId(), r.GetWorker(), lease, m.clock.now
+	m.sessions[s.slot], m.bySecret[secret] = s, s
+	return m.update(s, 0, m.holdMillis(s)), nil
+}
+
+func (s *session) id() *pb.Session { return &pb.Session{Secret: uint64(s.secret), Opened: s.opened} }
+
+func (ss *sessionTable) takeSlot() slot {
+	if ss.freeSlots.Len() > 0 {
+		return ss.freeSlots.removeAt(0)
+	}
+	ss.sessions, ss.writers = append(ss.sessions, nil), append(ss.writers, writer{})
+	return slot(len(ss.sessions) - 1)
+}
+
+func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Response, error) {
+	s, err := m.findSession(key, r.GetSession())
+	if err != nil {
+		return nil, err
+	}
+	if r.GetNumber() == 0 {
+		return nil, invalid("a session's renewals are numbered from 1")
+	}
+	m.editSession(s)
+	s.log.forget(r.GetHave())
+	if !byDatagram { // even if its copy came first
+		s.bypassed = 0
+	}
+	if r.GetNumber() > s.number {
+		if !s.hears(min(r.GetHeard(), r.GetNumber()-1), m.clock.now) {
+			return m.update(s, r.GetHave(), 0), nil
+		}
+		if r.GetHeard() >= s.number { // so it was sent after the last one was applied
+			s.rate.observe(reading{r.GetClockMs(), m.clock.now - s.renewed}, s.lease, &m.clock, m.drift)
+		}
+		if byDatagram {
+			m.noteBypass(s, m.clock.now-s.renewed)
+		}
+		s.number, s.renewed = r.GetNumber(), m.clock.now
+		m.setOverdue(s, false)
+	}
+	return m.update(s, r.GetHave(), m.holdMillis(s)), nil
+}
+
+// hears says whether a new renewal should count. A worker that can send but not receive is suspended
+// and does no work, so its renewals must not keep its shards from others for ever. Silence is not
+// deafness: a gap between two renewals counts for half a lease at most.
+func (s *session) hears(heard uint64, now time.Duration) bool {
+	if heard > s.heard {
+		s.heard, s.deaf = heard, 0
+	} else if s.deaf < s.lease {
+		s.deaf += min(now-s.renewed, s.lease/2)
+	}
+	return s.deaf < s.lease
+}
+
+func (ss *sessionTable) setOverdue(s *session, overdue bool) {
+	ss.overdue += one(overdue) - one(s.overdue)
+	s.overdue = overdue
+}
+
+func (m *Machine) closeSession(key uint64, r *pb.CloseSessionRequest) error {
+	s, err := m.findSession(key, r.GetSession())
+	if err == nil {
+		m.endSession(s)
+	} else if pb.CodeOf(err) != pb.Code_CODE_SESSION_ENDED {
+		return err
+	}
+	return nil
+}
+
+// endSession ends all of a session's tokens at a cost that does not depend on how many there are.
+func (m *Machine) endSession(s *session) {
+	m.editSession(s)
+	for _, h := range s.holdings {
+		m.setMember(h, false)
+		m.out.Owners = m.out.Owners || len(h.shards) > 0
+	}
+	m.setOverdue(s, false)
+	s.ended, s.log, s.timers.items = true, changeLog{}, nil
+	delete(m.bySecret, s.secret)
+	m.out.Closed = append(m.out.Closed, s.secret)
+	m.notice(s)
+}
+
+// countedRequest is an acquire, a release or a join.
+type countedRequest interface {
+	GetSession() *pb.Session
+	GetCounter() uint64
+	GetHave() uint64
+}
+
+// counted runs do if the request is the session's next. If do fails it has changed nothing, and the
+// counter is not used up. What is wrong with a request's content is told in a change instead.
+func (m *Machine) counted(key uint64, r countedRequest, do func(*session) error) (*pb.Response, error) {
+	s, err := m.findSession(key, r.GetSession())
+	switch {
+	case err != nil:
+		return nil, err
+	case r.GetCounter() == 0:
+		return nil, invalid("a session's acquires, releases and joins share a counter, from 1")
+	case r.GetCounter() > s.counter+1:
+		return nil, pb.Errorf(pb.Code_CODE_OUT_OF_ORDER, "request %d of the session came before request %d: send them again in order", r.GetCounter(), s.counter+1)
+	}
+	m.editSession(s)
+	s.log.forget(r.GetHave())
+	if r.GetCounter() > s.counter {
+		if err := do(s); err != nil {
+			return nil, err
+		}
+		s.counter++
+	}
+	return m.update(s, r.GetHave(), 0), nil
+}

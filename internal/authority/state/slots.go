@@ -1,0 +1,109 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+)
+
+// balanceSlots shares the slots among the sets that are not drained, from the next entry on.
+func (m *Machine) balanceSlots() {
+	var among []wire.SetID
+	for set, l := range m.ledgers {
+		if !l.Drained {
+			among = append(among, wire.SetID(set))
+		}
+	}
+	next := &pb.SlotOwners{Index: m.index, Shards: uint32(m.shardCount)}
+	for _, set := range sets.Balance(sets.Owners(m.slotOwners()), among) {
+		next.Sets = append(next.Sets, byte(set))
+	}
+	if !slices.Equal(next.Sets, m.slotOwners()) {
+		m.owners, m.out.Sets = append(m.owners, next), true
+	}
+}
+
+// slotOwners is nil while there has only ever been one set.
+func (ts *setTable) slotOwners() []byte {
+	if len(ts.owners) == 0 {
+		return nil
+	}
+	return ts.owners[len(ts.owners)-1].Sets
+}
+
+func (e *extent) placed() sets.Extent {
+	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.named().number), ShardsABlock: e.pool.block}
+}
+
+func (ps *poolTable) slotOf(id wire.ShardID) int {
+	if e := ps.extentOf(id); e != nil {
+		return new(e.placed()).Slot(id)
+	}
+	return sets.NamedSlot(id)
+}
+
+// setOf returns the set that has a shard's slot.
+func (m *Machine) setOf(id wire.ShardID) wire.SetID {
+	if len(m.owners) == 0 {
+		return 0
+	}
+	return wire.SetID(m.slotOwners()[m.slotOf(id)])
+}
+
+// router finds the one set that takes a shard's appends. It keeps the last extent, which spares the search for the next shard.
+type router struct {
+	m      *Machine
+	owners []byte
+	near   sets.Extent
+}
+
+func (m *Machine) router() router { return router{m: m, owners: m.slotOwners()} }
+
+func (r *router) setOf(id wire.ShardID) wire.SetID {
+	if r.owners == nil {
+		return 0
+	}
+	if uint32(id-r.near.First) >= r.near.Count {
+		e := r.m.extentOf(id)
+		if e == nil {
+			return wire.SetID(r.owners[sets.NamedSlot(id)])
+		}
+		r.near = e.placed()
+		r.near.Shares = r.m.savesOnServers(e)
+	}
+	if r.near.Shares {
+		return 0
+	}
+	return wire.SetID(r.owners[r.near.Slot(id)])
+}
+
+// Holders returns the sets that may hold some of a stream's history, the present one first.
+func (m *Machine) Holders(id wire.ShardID) (holders []wire.SetID) {
+	add := func(set wire.SetID) []wire.SetID {
+		if !slices.Contains(holders, set) {
+			holders = append(holders, set)
+		}
+		return holders
+	}
+	slot, e := m.slotOf(id), m.extentOf(id)
+	for _, o := range slices.Backward(m.owners) {
+		if e != nil && o.Index <= e.adopted {
+			add(wire.SetID(o.Sets[slot]))
+			slot, e = sets.NamedSlot(id), nil
+		}
+		if add(wire.SetID(o.Sets[slot])); uint32(id) >= o.Shards {
+			return holders
+		}
+	}
+	return add(0)
+}
+
+// Moves returns the indexes at which slots moved, ascending.
+func (ts *setTable) Moves() (indexes []uint64) {
+	for _, o := range ts.owners {
+		indexes = append(indexes, o.Index)
+	}
+	return indexes
+}

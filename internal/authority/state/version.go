@@ -1,0 +1,29 @@
+package state
+
+import (
+	"errors"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Version returns the cluster's version. A program must apply nothing more to a machine whose version it does not support.
+func (m *Machine) Version() uint8 { return m.version }
+
+// parse reads an entry and its commands. A malformed one has neither a kind nor commands. The error is for one
+// that has anything which the cluster's version does not know.
+func (m *Machine) parse(entry []byte) (wire.Entry, []*pb.Request, error) {
+	e, err := wire.ParseEntry(entry)
+	if errors.Is(err, wire.ErrVersion) {
+		return e, nil, err
+	}
+	commands, err := e.Check(m.version)
+	return e, commands, err
+}
+
+// setVersion raises the cluster's version. The leader has checked that every node supports it.
+func (m *Machine) setVersion(to *pb.ClusterVersion) {
+	if v := wire.ClusterVersion(to.GetVersion()); v > m.version {
+		m.version, m.out.Raised = v, to
+	}
+}

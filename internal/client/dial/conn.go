@@ -1,0 +1,112 @@
+package dial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// outboxLimit is above what a client keeps in flight to the most sets that a cluster can have. Only copies for a door that has stopped
+// reading can reach it, and then closing the connection is right.
+const outboxLimit = 64 * wire.MostCredit
+
+// Conn is a connection that a door has welcomed.
+type Conn struct {
+	Addr string
+	Out  *wire.Outbox
+
+	raw     net.Conn // beneath TLS, so that closing never blocks
+	in      *wire.Reader
+	welcome *pb.Welcome // the latest that the handshake saw
+	dialled clock.Instant
+}
+
+// Next returns the door's next frame. The door's parting error comes as a *pb.Error.
+func (c *Conn) Next() (wire.Type, []byte, error) {
+	t, body, err := c.in.Next()
+	if err == nil && t == wire.TypeError {
+		refusal := &pb.Error{}
+		if err = wire.ParseMessage(body, refusal); err == nil {
+			err = refusal
+		}
+	}
+	return t, body, err
+}
+
+// OnPartial has Next call f whenever part of a frame has come and the rest has not.
+func (c *Conn) OnPartial(f func()) { c.in.Partial = f }
+
+// Close closes the connection at once.
+func (c *Conn) Close() { _ = c.raw.Close() }
+
+// SlotSets returns what the door's Welcome said of the storage sets.
+func (c *Conn) SlotSets() []byte { return c.welcome.GetSlotSets() }
+
+// Unreachable reports whether the door's machine is known not to acknowledge what is sent to it.
+func (c *Conn) Unreachable() bool { return socket.Unreachable(c.raw) }
+
+var errNoLeader = errors.New("the door has no leader")
+
+// open connects to one door and greets it. With needLeader, the door must be in touch with one.
+func (f *Finder) open(ctx context.Context, addr string, needLeader, gated bool) (*Conn, error) {
+	dialled := f.config.Clock.Now()
+	raw, stream, err := f.config.connect(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	if now := f.config.Clock.Now(); gated && !f.gate.pass(now, now.Sub(dialled)) {
+		_ = raw.Close()
+		return nil, errNoTurn
+	}
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), dialled: dialled}
+
+	stop := context.AfterFunc(ctx, c.Close)
+	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err == nil {
+		return c, nil
+	}
+	c.Close()
+	if !f.config.usesTLS() && (errors.Is(err, wire.ErrVersion) || errors.Is(err, wire.ErrGarbled) || errors.Is(err, io.EOF)) {
+		err = fmt.Errorf("it is not a Driftproof door, or it wants TLS (%w)", err)
+	}
+	return nil, err
+}
+
+func (c *Conn) greet(hello *pb.Hello, needLeader bool) error {
+	c.Out.SendMessage(wire.TypeHello, hello)
+	for {
+		t, body, err := c.Next()
+		switch {
+		case err != nil:
+			return err
+		case t == wire.TypeWelcome:
+			first := c.welcome == nil
+			c.welcome = &pb.Welcome{}
+			if err := wire.ParseMessage(body, c.welcome); err != nil || !needLeader {
+				return err
+			}
+			if first {
+				c.Probe()
+			}
+		case t != wire.TypeProbed || c.welcome == nil:
+			return fmt.Errorf("%w: the greeting was answered by a frame of type %d", wire.ErrGarbled, t)
+		case wire.ParseProbed(body).HasLeader:
+			return nil
+		default:
+			return errNoLeader
+		}
+	}
+}
+
+// Probe asks the door whether it is in touch with a leader, and whether it holds appends.
+func (c *Conn) Probe() { c.Out.Send(wire.TypeProbe, wire.AppendProbe) }

@@ -1,0 +1,99 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A renewal that the connection does not confirm promptly is also sent as a datagram, to one door after
+// another. A copy is the same renewal, with the same number and time, so the rules of validity.go hold for
+// it unchanged. Its confirmation says nothing about the connection, which is watched as before.
+
+const (
+	// The first copy follows after a fortieth of the lease, and the next ones a twentieth apart.
+	// The longer they go unanswered the further apart they come, but never more than a fifth of the lease.
+	firstCopyShare, copyShare, lateCopyShare = 40, 20, 5
+	// longestBypass is how long datagrams alone keep a session, or three leases if that is more. A worker
+	// without a connection stores nothing, so in the end its shards must go to one that can.
+	longestBypass = 2 * time.Minute
+)
+
+type bypass struct {
+	timer timer
+	// copied has the latest renewals that are unconfirmed, oldest first, and request the last one's.
+	copied  []renewal
+	request *pb.RenewRequest
+	tries   int // since the last confirmation
+	// connectedAt is when the connection last brought a confirmation.
+	connectedAt clock.Instant
+}
+
+// UseDatagrams gives the core a way to send renewals outside of the connection. send has the rules of
+// a Host's methods, and try counts a session's datagrams since its last confirmation.
+func (c *Core) UseDatagrams(send func(r *pb.RenewRequest, try int)) { c.calls.sendDatagram = send }
+
+// Datagram takes an authenticated answer to a datagram.
+func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response) {
+	s := c.bySecret[secret]
+	if s == nil {
+		return
+	}
+	copied := s.validity.bypass.copied
+	i := slices.IndexFunc(copied, func(r renewal) bool { return r.number == number })
+	switch err := response.GetError(); {
+	case i < 0:
+	case err == nil:
+		if !c.connected { // or else it would make the client patient with a door that is silent
+			c.delay.answered(copied[i].sentAt, c.now)
+		}
+		s.confirm(copied[i], response.GetUpdate())
+	case err.GetCode() != pb.Code_CODE_UNAVAILABLE && isFinal(err):
+		s.end(err)
+	}
+}
+
+func (s *Session) mayBypass() bool {
+	return s.core.calls.sendDatagram != nil && s.core.now.Sub(s.validity.bypass.connectedAt) < max(longestBypass, 3*s.duration)
+}
+
+// copyIfLate has a new renewal copied until it is confirmed, and at once if the connection is already late.
+func (s *Session) copyIfLate(r renewal, request *pb.RenewRequest, late bool) {
+	c, b := s.core, &s.validity.bypass
+	b.copied, b.request = c.keepRenewal(b.copied, r), request
+	switch {
+	case b.timer.isSet():
+	case late:
+		s.sendCopy()
+	default:
+		c.set(&b.timer, c.now.Add(s.beforeCopy(s.duration/firstCopyShare)))
+	}
+}
+
+func (s *Session) sendCopy() {
+	c, b := s.core, &s.validity.bypass
+	if !s.mayBypass() {
+		return
+	}
+	c.calls.sendDatagram(b.request, b.tries)
+	b.tries++
+	pause := max(s.duration/copyShare, c.now.Sub(b.copied[0].sentAt)/3)
+	c.set(&b.timer, c.now.Add(c.jitter(s.beforeCopy(pause))))
+}
+
+func (s *Session) beforeCopy(pause time.Duration) time.Duration {
+	return min(s.core.stretch(pause), s.duration/lateCopyShare)
+}
+
+// stopCopies follows the confirmation of a renewal.
+func (s *Session) stopCopies(through uint64) {
+	b := &s.validity.bypass
+	b.copied, b.tries = slices.DeleteFunc(b.copied, func(r renewal) bool { return r.number <= through }), 0
+	if len(b.copied) == 0 {
+		b.request = nil
+		s.core.stop(&b.timer)
+	}
+}

@@ -1,0 +1,96 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// bypassHarness also plays the doors that take datagrams.
+type bypassHarness struct {
+	*harness
+	datagrams []*pb.RenewRequest
+	firstSent map[uint64]clock.Instant // by number
+}
+
+func newBypassHarness(t *testing.T) *bypassHarness {
+	h := &bypassHarness{harness: newHarness(t), firstSent: map[uint64]clock.Instant{}}
+	h.core.UseDatagrams(func(r *pb.RenewRequest, _ int) {
+		if h.datagrams = append(h.datagrams, r); h.firstSent[r.Number] == 0 {
+			h.firstSent[r.Number] = h.boot
+		}
+	})
+	return h
+}
+
+func (h *bypassHarness) answer(r *pb.RenewRequest) {
+	h.core.Datagram(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: &pb.SessionUpdate{Version: h.version, HoldMs: uint32(testHold.Milliseconds())}}})
+}
+
+// answerFor answers every datagram for a while, and the connection not at all.
+func (h *bypassHarness) answerFor(d time.Duration) {
+	for end := h.boot.Add(d); h.boot < end; h.pass(10 * time.Millisecond) {
+		for _, r := range h.datagrams {
+			h.answer(r)
+		}
+		h.datagrams = nil
+	}
+}
+
+func TestAPromptConnectionNeedsNoDatagrams(t *testing.T) {
+	h := newBypassHarness(t)
+	for range 600 {
+		h.pass(100 * time.Millisecond)
+		for _, r := range takeAll(h.harness, (*pb.Request).GetRenew) {
+			h.reply(r, testHold)
+		}
+	}
+	h.want("no datagram was sent", len(h.datagrams) == 0, len(h.datagrams))
+}
+
+func TestDatagramsKeepASessionButNotASilentDoor(t *testing.T) {
+	h := newBypassHarness(t)
+	h.answerFor(time.Minute)
+	h.want("it was never suspended", h.count(Suspended) == 0)
+	h.want("the door counts as silent", h.core.Door() == DoorSilent, h.core.Door())
+	h.want("it renewed at its usual pace", len(h.firstSent) <= int(time.Minute/(testLease/5)), len(h.firstSent))
+}
+
+func TestDatagramsAloneKeepASessionOnlySoLong(t *testing.T) {
+	h := newBypassHarness(t)
+	h.core.Disconnected()
+	h.answerFor(longestBypass)
+	h.want("it was never suspended", h.count(Suspended) == 0)
+	h.answerFor(testLease)
+	h.want("it is suspended", h.session.Remaining() == 0, h.session.Remaining())
+
+	h.core.Connected()
+	h.reply(take(h.harness, (*pb.Request).GetRenew), testHold)
+	h.core.Disconnected()
+	h.answerFor(3 * testLease)
+	h.want("a connection starts the allowance afresh", h.count(Suspended) == 1 && h.session.Remaining() > 0)
+}
+
+func TestALateOrRepeatedDatagramCountsFromItsRenewal(t *testing.T) {
+	h := newBypassHarness(t)
+	h.core.Disconnected()
+	h.pass(6 * time.Second)
+	first := h.datagrams[0]
+	for range 2 {
+		h.answer(first)
+		want := h.firstSent[first.Number].Add(testHold).Sub(h.boot)
+		h.want("the time left", h.session.Remaining() == want, h.session.Remaining(), want)
+		h.pass(time.Second)
+	}
+}
+
+func TestADatagramExtendsNothingUntilItsVersionIsApplied(t *testing.T) {
+	h := newBypassHarness(t)
+	l := h.acquire("a")
+	h.core.Disconnected()
+	h.change(pb.Change_KIND_REVOKED, "a", 1)
+	h.answerFor(testHold)
+	h.want("the lease is not held", !l.Held())
+}

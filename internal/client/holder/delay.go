@@ -1,0 +1,51 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Every timeout after which a client does more (a probe, a move, another renewal, a datagram) grows with one
+// estimate of how long answers take. So the slower things get, the less a client adds to the load.
+const (
+	longestDelay = 4 * time.Second
+	// Quicker answers wear the estimate down to a third in about this long.
+	delayFades = 2 * time.Second
+)
+
+// delay jumps up to any slower sample. Only quicker samples wear it down, and never time alone.
+type delay struct {
+	is time.Duration
+	at clock.Instant
+	// outageAt is when the door last said that it had no leader. A wait through an election says nothing of load.
+	outageAt clock.Instant
+}
+
+// answered takes an answer to what was sent at sentAt.
+func (d *delay) answered(sentAt, now clock.Instant) {
+	if sentAt >= d.outageAt {
+		d.sample(now.Sub(sentAt), now)
+	}
+}
+
+// lateTimer takes a sign that this process is short of CPU. An answer then waits here both to be asked for and to be read.
+func (d *delay) lateTimer(by time.Duration, now clock.Instant) {
+	d.atLeast(2*min(by, longestDelay), now)
+}
+
+// atLeast takes the time of only a part of an answer's way, which cannot show that the rest is quick.
+func (d *delay) atLeast(took time.Duration, now clock.Instant) {
+	if took > d.is {
+		d.sample(took, now)
+	}
+}
+
+func (d *delay) sample(took time.Duration, now clock.Instant) {
+	passed := min(now.Sub(d.at), delayFades*3/4)
+	faded := d.is - d.is*passed/delayFades
+	d.is, d.at = min(max(took, faded), longestDelay), now
+}
+
+// stretch returns a pause that also leaves time for a slow answer.
+func (c *Core) stretch(pause time.Duration) time.Duration { return pause + 2*c.delay.is }

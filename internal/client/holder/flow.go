@@ -1,0 +1,130 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Most of what a small append costs, here and at the door, is its packet. So once answers show that
+// appends queue, a flow sends nothing while it awaits an answer, and then sends all that has gathered
+// (as in Nagle's algorithm). The slower the service, the fewer and larger the packets, and the more it carries.
+const (
+	// queueingFrom is how much slower than the quickest answer one must be to show a queue.
+	queueingFrom = 40 * time.Millisecond
+	// With this many bytes in flight the packets are large already, and waiting would only empty the pipeline.
+	largeFlight = 64 << 10
+	// A new door may be this much farther away than the last. Beyond farthest, any delay is a queue.
+	fartherDoor, farthest = 100 * time.Millisecond, 300 * time.Millisecond
+)
+
+// A flow is the client's appends to one storage set. Each has its own memory, credit and pauses, so a
+// set that is slow or has stopped holds back only its own shards.
+type flow struct {
+	arena   arena
+	blocked []*Session // those owed a Writable
+	ready   []*Lease   // those that wait for maySend, in turn
+
+	pending  int // bytes of the batches in its arena
+	inFlight int // bytes of the copies that await an answer
+	// credit is the door's bound on inFlight. A move keeps it until the new door has answered, so that a fleet's
+	// backlog does not arrive there at once.
+	credit   int
+	credited bool // by this door
+	// allowed is the client's own bound. A refusal halves it, and each batch that is stored raises it.
+	allowed  int
+	halvedAt clock.Instant
+
+	sentAt   clock.Instant // of the latest append
+	quickest time.Duration // answer
+	queued   time.Duration // how much longer the latest answer took
+	// A door answers a set's appends in order. It holds no copy that was sent before passedUpTo.
+	passedUpTo clock.Instant
+
+	retry      timer
+	pause      time.Duration
+	refusedAt  clock.Instant
+	turnedBack bool // by the door, until retry fires
+}
+
+// flowTo returns a set's flow.
+func (c *Core) flowTo(set uint8) *flow {
+	w := &c.window
+	for len(w.flows) <= int(set) {
+		f := &flow{credit: windowBytes, allowed: windowBytes, quickest: farthest}
+		f.retry.fire = func() { c.resendStalled(f) }
+		w.flows = append(w.flows, f)
+	}
+	return w.flows[set]
+}
+
+// setOf returns the set that a lease's next copy goes to.
+func (c *Core) setOf(l *Lease) uint8 { return c.window.slotSets[l.slot] }
+
+// Place takes the storage set of each slot, as a door's Welcome gives them.
+func (c *Core) Place(slotSets []byte) {
+	w, was := &c.window, c.window.slotSets
+	clear(w.slotSets[copy(w.slotSets[:], slotSets):])
+	if w.slotSets == was {
+		return
+	}
+	for _, f := range slices.Clone(w.flows) { // whoever waits for a flow may now belong to another
+		ready := f.ready
+		f.ready = nil
+		for _, l := range ready {
+			l.queued = false
+			c.send(l)
+		}
+		f.wakeWriters()
+	}
+	c.sendWaiting()
+}
+
+// newDoor does not forget the quickest answer, or a client that moved during an overload would take its delay for distance.
+func (f *flow) newDoor() {
+	f.allowed, f.turnedBack, f.credited = windowBytes, false, false
+	f.quickest = min(f.quickest+fartherDoor, farthest)
+}
+
+// answered takes an answer that has been through the door's queue.
+func (f *flow) answered(sentAt, now clock.Instant) {
+	took := now.Sub(sentAt)
+	f.quickest = min(f.quickest, took)
+	f.queued, f.passedUpTo = took-f.quickest, max(f.passedUpTo, sentAt)
+	if !f.credited { // a door that gives credit does so with its first answer
+		f.credit = windowBytes
+	}
+}
+
+// maySend reports whether one more append may go now.
+func (f *flow) maySend(now clock.Instant) bool {
+	lingers := f.queued >= queueingFrom && f.inFlight < largeFlight && f.sentAt != now
+	return !f.turnedBack && (f.inFlight == 0 || f.inFlight < min(f.allowed, f.credit) && !lingers)
+}
+
+// fits reports whether the pending batches fill less than so many quarters of the flow's room. That is twice the
+// credit, which is one flight on its way and one gathering. Any further backlog stays with the caller, who
+// can make larger batches of it, and those cost everyone less.
+func (f *flow) fits(quarters int) bool {
+	return f.arena.used < windowBytes*quarters/4 && f.pending <= 2*f.credit*quarters/4
+}
+
+// admit reports whether the flow has room for one more batch. If not, the session is owed a Writable.
+func (f *flow) admit(s *Session) bool {
+	if f.fits(4) {
+		return true
+	}
+	if !slices.Contains(s.blockedIn, f) {
+		s.blockedIn, f.blocked = append(s.blockedIn, f), append(f.blocked, s)
+	}
+	return false
+}
+
+func (f *flow) wakeWriters() {
+	for _, s := range f.blocked {
+		s.blockedIn = slices.DeleteFunc(s.blockedIn, func(other *flow) bool { return other == f })
+		s.tell(Event{Kind: Writable})
+	}
+	f.blocked = nil
+}

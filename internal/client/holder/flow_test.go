@@ -1,0 +1,117 @@
+package holder
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// roundTrip has one append answered after d.
+func (h *harness) roundTrip(l *Lease, d time.Duration) {
+	copies := h.send(l, 1)
+	h.pass(d)
+	h.ack(wire.Stored, copies...)
+}
+
+func TestAppendsGatherOnlyWhileAnswersShowAQueue(t *testing.T) {
+	for _, distance := range []time.Duration{time.Millisecond, 80 * time.Millisecond} {
+		h := newHarness(t)
+		a, b := h.acquire("a"), h.acquire("b")
+		trickle := func() (sent []wire.Ack) {
+			for _, l := range []*Lease{a, b, a, b} {
+				sent = append(sent, h.send(l, 1)...)
+				h.pass(distance / 4)
+			}
+			return sent
+		}
+		h.roundTrip(a, distance)
+		h.roundTrip(a, distance)
+		sent := trickle()
+		h.want("distance alone holds nothing back", len(sent) == 4, distance, sent)
+		h.pass(distance)
+		h.ack(wire.Stored, sent...)
+
+		h.roundTrip(a, distance+2*queueingFrom)
+		sent = trickle()
+		h.want("behind a queue, one goes", len(sent) == 1, distance, sent)
+		h.pass(2 * queueingFrom)
+		h.ack(wire.Stored, sent...)
+		sent = h.copies()
+		h.want("the rest go together", len(sent) == 3, distance, sent)
+
+		h.pass(distance)
+		h.ack(wire.Stored, sent...)
+		h.want("one quick answer ends it", len(trickle()) == 4, distance)
+	}
+}
+
+func TestASlowAppendIsNotSentAgainWhileTheDoorHoldsIt(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 3)
+	for range 10 {
+		h.reply(h.nextRenewal(), testHold)
+		_ = h.core.Frame(wire.TypeProbed, wire.Probed{HasLeader: true, HoldsAppends: true}.AppendTo(nil))
+	}
+	h.want("no second copy", len(h.copies()) == 0)
+}
+
+func TestAnAppendThatWasOvertakenIsSentAgain(t *testing.T) {
+	h := newHarness(t)
+	a, b := h.acquire("a"), h.acquire("b")
+	lost := h.send(a, 1)
+	h.pass(forgottenAfter + time.Millisecond)
+	h.ack(wire.Stored, h.send(b, 1)...)
+	h.pass(sweepEvery + firstPause)
+	h.want("sent again", slices.Equal(h.copies(), lost))
+}
+
+func TestAClientThatIsTurnedBackPausesAllItsLeasesEverLonger(t *testing.T) {
+	h := newHarness(t)
+	a, b := h.acquire("a"), h.acquire("b")
+	h.ack(wire.Busy, h.send(a, 1)...)
+	h.want("another lease waits too", len(h.send(b, 1)) == 0)
+	tries := 0
+	for range 3000 {
+		h.pass(time.Millisecond)
+		copies := h.copies()
+		tries += len(copies)
+		h.ack(wire.Busy, copies...)
+	}
+	h.want("few tries in 3 s", 6 <= tries && tries <= 14, tries)
+	h.pass(longestPause)
+	for copies := h.copies(); len(copies) > 0; copies = h.copies() {
+		h.ack(wire.Stored, copies...)
+		h.pass(firstPause)
+	}
+	h.want("both are stored", !a.Pending() && !b.Pending())
+}
+
+func TestAClientBehindALongQueueKeepsItsDoor(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.roundTrip(l, time.Millisecond)
+	for _, door := range []string{"at its first door", "at the next"} {
+		h.roundTrip(l, 1200*time.Millisecond)
+		copies := h.send(l, 1)
+		h.pass(1500 * time.Millisecond)
+		h.want("no slower than before is not silent", h.core.Door() == DoorWell, door)
+		h.ack(wire.Stored, copies...)
+		for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
+			h.reply(renewal, testHold)
+		}
+		h.core.Connected()
+		h.reply(take(h, (*pb.Request).GetRenew), testHold)
+	}
+}
+
+func TestASlowCommandIsSentAgainEverLessOften(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.ack(wire.Fenced, h.send(l, 1)...)
+	h.pass(30 * time.Second)
+	copies := len(takeAll(h, (*pb.Request).GetSettle))
+	h.want("a few copies in 30 s", 2 <= copies && copies <= 6, copies)
+}

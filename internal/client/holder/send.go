@@ -1,0 +1,249 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+const (
+	// After a refusal the pause doubles for as long as refusals keep coming and nothing is stored.
+	firstPause, longestPause = 8 * time.Millisecond, 512 * time.Millisecond
+	// stoppedPause is for a set that has stopped, or has no disk space.
+	stoppedPause = 500 * time.Millisecond
+
+	// A copy that the door no longer holds is taken for lost if the service answers other things this
+	// long after it was sent.
+	forgottenAfter = 3 * time.Second
+	sweepEvery     = time.Second
+)
+
+// Outcome is what became of an append.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Stored Outcome = iota
+	NotStored
+	// Unknown is said only if the service can no longer be asked, or after a conflict.
+	Unknown
+)
+
+// Ticket tells a batch from the others that are pending.
+type Ticket slot
+
+// Answer is the outcome of the append that has the numbers from Seq on, or of a save, whose Count is 0.
+type Answer struct {
+	Lease   *Lease
+	Tag     uint64
+	Seq     wire.Seq
+	Count   uint32
+	Ticket  Ticket
+	Outcome Outcome
+	Err     error // the cause, unless it was stored
+}
+
+// fetchLeases brings the leases of a frame of acks into the cache together. Ack would wait for each in turn.
+func (w *window) fetchLeases(acks []byte) {
+	var sum int
+	for ; len(acks) >= wire.AckSize; acks = acks[wire.AckSize:] {
+		if tag := wire.AckTag(acks); uint64(tag) < uint64(len(w.slots)) && w.slots[tag].lease != nil {
+			l := w.slots[tag].lease
+			sum += len(l.Shard) + int(l.head) // one from each line
+		}
+	}
+	w.fetched = sum
+}
+
+// Ack takes the answer to one copy of an append.
+func (c *Core) Ack(ack wire.Ack) {
+	w := &c.window
+	if ack.Status != wire.Busy && ack.Status != wire.SetStopped { // which a door that is cut off says by itself
+		w.movedAt, c.watch.progressAt = c.now, c.now
+		c.watch.leaderless = c.watch.leaderless && ack.Status == wire.DiskFull
+	}
+	if uint64(ack.Tag) >= uint64(len(w.slots)) {
+		return
+	}
+	b := &w.slots[ack.Tag]
+	l := b.lease
+	if l == nil || l.ID != ack.Shard || l.Token != ack.Token || b.seq != ack.Seq {
+		return // about a batch that has had its answer
+	}
+	f := w.flows[b.sentBy]
+	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
+		f.answered(b.sentAt, c.now)
+		c.delay.answered(b.sentAt, c.now)
+	}
+	switch ack.Status {
+	case wire.Stored:
+		f.pause = min(f.pause, firstPause)
+		for b.lease != nil && !w.slots[l.head].rejected {
+			f.allowed = min(f.allowed+len(w.slots[l.head].item)/4, windowBytes)
+			c.answer(l, Stored, nil)
+		}
+	case wire.Fenced:
+		if l.phase != PhaseLost {
+			l.lose(errRevoked)
+			l.session.fetchChanges() // the whole session may have ended
+		}
+	case wire.Conflict, wire.Misplaced:
+		b.rejected = true
+		l.giveUp(ErrConflict)
+	case wire.CursorRequired:
+		l.giveUp(ErrCursorRequired)
+	case wire.DiskFull, wire.SetStopped:
+		c.pushedBack(b, stoppedPause)
+	case wire.Busy:
+		c.pushedBack(b, firstPause)
+	default:
+		c.refused(b, firstPause)
+	}
+	c.sendReady()
+	c.send(l)
+	c.unwatchIfIdle()
+}
+
+// send sends what the lease may send now, and sees to it that the rest is sent later.
+func (c *Core) send(l *Lease) {
+	w := &c.window
+	if !l.Pending() || l.phase == PhaseLost {
+		return
+	}
+	set := c.setOf(l)
+	f := c.flowTo(set)
+	if l.stalled || !c.connected || l.session.Remaining() == 0 {
+		if !l.listed {
+			l.listed, w.waiting = true, append(w.waiting, l)
+		}
+		if l.stalled && l.inFlight == 0 {
+			c.retryAfterPause(f)
+		}
+		return
+	}
+	for l.unsent != none && f.maySend(c.now) {
+		if w.inFlight == 0 {
+			w.movedAt = c.now
+			c.watchBy(c.now.Add(overdueAfter))
+		}
+		b := &w.slots[l.unsent]
+		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
+		f.sentAt = c.now
+		l.unsent = b.next
+		l.inFlight++
+		f.inFlight += len(b.item)
+		w.inFlight += len(b.item)
+		c.host.SendAppend(b.item)
+	}
+	if l.unsent != none && !l.queued {
+		l.queued, f.ready = true, append(f.ready, l)
+	}
+}
+
+func (c *Core) sendReady() {
+	for _, f := range c.window.flows {
+		for len(f.ready) > 0 && f.maySend(c.now) {
+			l := f.ready[0]
+			f.ready[0], f.ready = nil, f.ready[1:]
+			l.queued = false
+			c.send(l)
+		}
+	}
+}
+
+func (c *Core) sendWaiting() {
+	c.sendReady()
+	waiting := c.window.waiting
+	c.window.waiting = nil
+	for _, l := range waiting {
+		l.listed = false
+		c.send(l)
+	}
+}
+
+// pushedBack follows a refusal that is meant for the whole flow, none of whose leases sends until the pause ends.
+func (c *Core) pushedBack(b *batch, pause time.Duration) {
+	if !b.inFlight {
+		return
+	}
+	f := c.window.flows[b.sentBy]
+	// One overload refuses many copies together, and counts once.
+	if b.sentAt >= f.halvedAt {
+		f.allowed, f.halvedAt = min(f.allowed, f.inFlight)/2, c.now+1
+	}
+	c.refused(b, pause)
+	f.turnedBack = true
+	c.retryAfterPause(f)
+}
+
+func (c *Core) retryAfterPause(f *flow) {
+	if !f.retry.isSet() {
+		c.set(&f.retry, c.now.Add(c.jitter(f.pause)))
+	}
+}
+
+func (c *Core) refused(b *batch, atLeast time.Duration) {
+	if !b.inFlight {
+		return
+	}
+	c.land(b)
+	b.lease.stalled = true
+	f := c.window.flows[b.sentBy]
+	if c.now.Sub(f.refusedAt) > 2*max(f.pause, longestPause) {
+		f.pause = 0
+	}
+	f.pause, f.refusedAt = max(f.pause, atLeast), c.now
+}
+
+func (c *Core) resendStalled(f *flow) {
+	f.pause, f.turnedBack = min(2*f.pause, longestPause), false
+	for _, l := range c.window.waiting {
+		if l.stalled && l.inFlight == 0 && c.flowTo(c.setOf(l)) == f {
+			l.stalled, l.unsent = false, l.head
+		}
+	}
+	c.sendWaiting()
+}
+
+// land notes that no copy of the batch awaits an answer.
+func (c *Core) land(b *batch) {
+	if b.inFlight {
+		b.inFlight = false
+		b.lease.inFlight--
+		c.window.flows[b.sentBy].inFlight -= len(b.item)
+		c.window.inFlight -= len(b.item)
+	}
+}
+
+// rewind stops waiting for answers to the lease's copies.
+func (c *Core) rewind(l *Lease) {
+	for at := l.head; at != none; at = c.window.slots[at].next {
+		c.land(&c.window.slots[at])
+	}
+	l.unsent, l.stalled = l.head, false
+}
+
+// rewindAll has every pending batch sent again on the next connection.
+func (c *Core) rewindAll() {
+	for at := range c.window.slots {
+		if l := c.window.slots[at].lease; l != nil && l.head == slot(at) {
+			c.rewind(l)
+			c.send(l)
+		}
+	}
+}
+
+// sweepForgotten treats a copy that the service has missed as refused. One that is only slow is never
+// sent again, since that would lengthen the queue that it waits in.
+func (c *Core) sweepForgotten() {
+	if c.window.inFlight == 0 {
+		return
+	}
+	for at := range c.window.slots {
+		if b := &c.window.slots[at]; b.inFlight && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
+			c.refused(b, firstPause)
+			c.send(b.lease)
+		}
+	}
+	c.sendReady()
+}

@@ -1,0 +1,187 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A door is probed only while a request is overdue, and answers by itself. That tells a door that
+// is paused or unreachable from one that waits for an election, which a client should sit out.
+// These times are for a calm service, and all but unreachableAfter grow with the delay.
+const (
+	overdueAfter = 150 * time.Millisecond
+	probeEvery   = 200 * time.Millisecond
+	// A door is silent if a probe goes unanswered for this long.
+	silentAfter = 200 * time.Millisecond
+	// The kernel of a swamped door still acknowledges packets. So if it does not, the client need not be patient.
+	unreachableAfter = 450 * time.Millisecond
+	// A door is cut off if it still has no leader this long after a request became overdue.
+	cutOffAfter = 450 * time.Millisecond
+	// It is also if it claims a leader and yet answers nothing for this long.
+	stuckAfter = 4 * time.Second
+	// Probes slow down to this once a wait is no ordinary election.
+	probeEveryInOutage = 800 * time.Millisecond
+)
+
+// Door is what a Core makes of its door.
+type Door uint8
+
+// The host should look for another door while this one is not DoorWell.
+const (
+	DoorWell Door = iota
+	DoorSilent
+	DoorCutOff
+)
+
+type watch struct {
+	timer   timer
+	verdict Door
+
+	heardAt    clock.Instant // of anything from the door
+	progressAt clock.Instant // of any answer from the service behind it
+	sweptAt    clock.Instant
+
+	overdue      bool
+	overdueSince clock.Instant
+	probing      bool // a probe is unanswered
+	probedAt     clock.Instant
+	leaderless   bool          // a probe was told so, and no leader has answered since
+	ledAt        clock.Instant // when the door last went from leaderless to having a leader
+}
+
+// Door says how the door is doing.
+func (c *Core) Door() Door { return c.watch.verdict }
+
+// Probed takes the answer to a probe from a door that holds none of this connection's appends.
+func (c *Core) Probed(hasLeader bool) { c.probed(wire.Probed{HasLeader: hasLeader}) }
+
+func (c *Core) probed(answer wire.Probed) {
+	if answer.Receiving {
+		c.Carrying()
+		return
+	}
+	c.heard()
+	w, hasLeader := &c.watch, answer.HasLeader
+	if !answer.HoldsAppends {
+		for _, f := range c.window.flows {
+			f.passedUpTo = max(f.passedUpTo, w.probedAt)
+		}
+	}
+	if w.probing {
+		c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
+	}
+	if !hasLeader {
+		c.delay.outageAt = c.now
+	}
+	if w.leaderless && hasLeader {
+		w.ledAt = c.now
+	}
+	w.probing, w.leaderless = false, !hasLeader
+	if w.overdue {
+		c.checkDoor()
+	}
+}
+
+// Carrying says that part of a frame has crossed the connection, either way. Probes and answers wait behind that
+// frame, so on a slow link their delay says nothing against the door.
+func (c *Core) Carrying() {
+	c.watch.progressAt = c.now
+	c.heard()
+}
+
+func (c *Core) heard() {
+	w := &c.watch
+	w.heardAt = c.now
+	if w.verdict != DoorWell {
+		c.watchBy(c.now)
+	}
+}
+
+// watchBy has the door checked no later than at.
+func (c *Core) watchBy(at clock.Instant) {
+	if t := &c.watch.timer; c.connected && (!t.isSet() || at < t.at) {
+		c.set(t, at)
+	}
+}
+
+// leaveDoor makes the client more patient with the next door, if this one had a leader and yet answered nothing.
+// The leader may be the one that is slow, and then a fleet would go from door to door.
+func (c *Core) leaveDoor() {
+	if c.watch.verdict == DoorCutOff && !c.watch.leaderless {
+		c.delay.atLeast(max(2*c.delay.is, stuckAfter/4), c.now)
+	}
+	c.resetWatch()
+}
+
+func (c *Core) resetWatch() {
+	w := &c.watch
+	w.verdict, w.overdue, w.probing, w.leaderless = DoorWell, false, false, false
+	c.stop(&w.timer)
+}
+
+// unwatchIfIdle spares a client whose appends are answered in time from any wake-up.
+func (c *Core) unwatchIfIdle() {
+	if c.window.inFlight == 0 && c.calls.overdue == 0 {
+		c.resetWatch()
+	}
+}
+
+func (c *Core) checkDoor() {
+	w := &c.watch
+	if c.now.Sub(w.sweptAt) >= sweepEvery {
+		w.sweptAt = c.now
+		c.sweepForgotten()
+	}
+	appendsDue := c.window.movedAt.Add(c.overdueAfter())
+	if c.calls.overdue == 0 && (c.window.inFlight == 0 || c.now < appendsDue) {
+		c.resetWatch()
+		if c.window.inFlight > 0 {
+			c.set(&w.timer, appendsDue)
+		}
+		return
+	}
+	if !w.overdue {
+		w.overdue, w.overdueSince = true, c.now
+		c.probe()
+	}
+	every, slack := probeEvery, 3*c.delay.is
+	if c.now.Sub(w.overdueSince) > 2*cutOffAfter {
+		every = probeEveryInOutage
+	}
+	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
+	every = min(every+slack, longestDelay)
+	if !w.probing && c.now.Sub(w.probedAt) >= every {
+		c.probe()
+	}
+
+	silentAt := max(w.probedAt, w.heardAt).Add(silentAfter + slack)
+	unreachableAt := max(w.overdueSince.Add(-c.overdueAfter()), w.heardAt).Add(unreachableAfter)
+	switch {
+	case w.probing && (c.now >= silentAt || c.now >= unreachableAt && c.host.Unreachable()):
+		w.verdict = DoorSilent
+	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2+slack,
+		c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuckAfter+slack:
+		w.verdict = DoorCutOff
+	default:
+		w.verdict = DoorWell
+	}
+	switch {
+	case !w.probing:
+		c.set(&w.timer, w.probedAt.Add(every))
+	case c.now < min(silentAt, unreachableAt):
+		c.set(&w.timer, min(silentAt, unreachableAt))
+	case c.now < silentAt:
+		c.set(&w.timer, min(silentAt, c.now.Add(unreachableAfter)))
+	default:
+		c.set(&w.timer, c.now.Add(sweepEvery))
+	}
+}
+
+func (c *Core) overdueAfter() time.Duration { return overdueAfter + c.delay.is }
+
+func (c *Core) probe() {
+	c.watch.probing, c.watch.probedAt = true, c.now
+	c.host.SendProbe()
+}

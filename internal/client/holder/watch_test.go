@@ -1,0 +1,197 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// passAnswering lets time pass while the door answers each probe at once.
+func (h *harness) passAnswering(d time.Duration, hasLeader bool) (worst Door) {
+	for end := h.boot.Add(d); h.boot < end; worst = max(worst, h.core.Door()) {
+		probes := h.probes
+		if h.pass(time.Millisecond); h.probes > probes {
+			h.core.Probed(hasLeader)
+		}
+	}
+	return worst
+}
+
+func TestADoorThatAnswersInTimeIsNotProbed(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	renewal, _ := h.core.Wake()
+	for range 20 {
+		copies := h.send(l, 1)
+		h.pass(100 * time.Millisecond)
+		h.ack(wire.Stored, copies...)
+	}
+	next, _ := h.core.Wake()
+	h.want("no probe, and no timer but the renewal's", h.probes == 0 && next == renewal)
+}
+
+func TestADoorThatIsStillReceivingIsNeitherSilentNorStuck(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	for range 2 * stuckAfter / wire.Beat {
+		h.pass(wire.Beat)
+		h.core.probed(wire.Probed{HasLeader: true, HoldsAppends: true, Receiving: true})
+		h.want("well, and probed only once", h.core.Door() == DoorWell && h.probes <= 1)
+	}
+	h.pass(time.Second)
+	h.want("silent once that stops", h.core.Door() == DoorSilent)
+}
+
+func TestASilentDoorIsNoticed(t *testing.T) {
+	h := newHarness(t)
+	copies := h.send(h.acquire("a"), 1)
+	h.pass(overdueAfter + silentAfter)
+	h.want("silent", h.core.Door() == DoorSilent && h.probes == 1)
+	h.ack(wire.Stored, copies...)
+	h.want("well again", h.core.Door() == DoorWell)
+}
+
+func TestASlowDoorIsGivenLonger(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.pass(overdueAfter + 180*time.Millisecond)
+	h.core.Probed(true)
+	h.pass(600 * time.Millisecond)
+	h.want("not silent", h.core.Door() == DoorWell && h.probes == 2)
+}
+
+func TestAnElectionIsSatOutAndALongerWaitIsNot(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.want("an election", h.passAnswering(500*time.Millisecond, false) == DoorWell)
+	h.want("a longer wait", h.passAnswering(200*time.Millisecond, false) == DoorCutOff)
+	h.passAnswering(15*time.Second, false)
+	h.want("few probes in an outage", h.probes < 25, h.probes)
+}
+
+func TestADoorThatClaimsALeaderAndAnswersNothingIsLeft(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.want("at first", h.passAnswering(stuckAfter, true) == DoorWell)
+	h.want("later", h.passAnswering(2*time.Second, true) == DoorCutOff)
+}
+
+func TestADoorHasTimeForItsBacklogWhenAnOutageEnds(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.want("in the outage", h.passAnswering(15*time.Second, false) == DoorCutOff)
+	h.passAnswering(probeEveryInOutage, true)
+	h.want("after it", h.passAnswering(stuckAfter-probeEveryInOutage, true) == DoorWell)
+	h.want("still no answer", h.passAnswering(2*time.Second, true) == DoorCutOff)
+}
+
+func TestSlowAnswersAndLateTimersAreNotTakenForSilence(t *testing.T) {
+	const delay = 120 * time.Millisecond
+	for name, strain := range map[string]func(*harness, *Lease){
+		"a slow answer": func(h *harness, l *Lease) {
+			copies := h.send(l, 1)
+			h.pass(delay)
+			h.ack(wire.Stored, copies...)
+		},
+		"a late timer": func(h *harness, _ *Lease) {
+			h.core.set(&timer{fire: func() {}}, h.core.now.Add(-delay))
+			h.pass(time.Millisecond)
+		},
+	} {
+		for _, later := range []time.Duration{0, 10 * time.Second} {
+			h := newHarness(t)
+			l := h.acquire("a")
+			h.pass(time.Millisecond)
+			strain(h, l)
+			h.passCalmly(l, later)
+			h.send(l, 1)
+			h.pass(2 * (overdueAfter + silentAfter))
+			h.want(name+": patient only while it is recent", (h.core.Door() == DoorWell) == (later == 0), later)
+			h.pass(time.Second)
+			h.want(name+": silent in the end", h.core.Door() == DoorSilent)
+		}
+	}
+}
+
+// passCalmly lets time pass while appends and renewals are answered at once.
+func (h *harness) passCalmly(l *Lease, d time.Duration) {
+	for end := h.boot.Add(d); h.boot < end; h.pass(20 * time.Millisecond) {
+		h.ack(wire.Stored, h.send(l, 1)...)
+		for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
+			h.reply(renewal, testHold)
+		}
+	}
+}
+
+func TestAWaitThroughAnElectionDoesNotDelayTheNextFailover(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	copies := h.send(l, 1)
+	h.passAnswering(2*time.Second, false)
+	h.ack(wire.Stored, copies...)
+	h.send(l, 1)
+	h.pass(overdueAfter + silentAfter)
+	h.want("silent", h.core.Door() == DoorSilent)
+}
+
+func TestAClientWhoseDoorsAllAnswerNothingLeavesEachLater(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	var last time.Duration
+	for door := range 3 {
+		came := h.boot
+		for h.passAnswering(100*time.Millisecond, true) != DoorCutOff {
+			h.want("it leaves in the end", h.boot.Sub(came) < 30*time.Second, door)
+		}
+		stayed := h.boot.Sub(came)
+		h.want("it stays longer", stayed > last+2*time.Second, door, stayed, last)
+		last = stayed
+		h.core.Connected()
+	}
+}
+
+func TestAPatientClientStillLeavesAMachineThatAcknowledgesNothing(t *testing.T) {
+	const delay = 700 * time.Millisecond
+	for _, unreachable := range []bool{false, true} {
+		h := newHarness(t)
+		l := h.acquire("a")
+		h.roundTrip(l, delay)
+		h.unreachable = unreachable
+		h.send(l, 1)
+		h.pass(overdueAfter + delay)
+		h.want("silent only if it is unreachable", (h.core.Door() == DoorSilent) == unreachable, unreachable)
+	}
+}
+
+func TestTheSlowerAnswersAreTheLessAClientAddsToTheLoad(t *testing.T) {
+	extras := func(delay time.Duration) int {
+		h := newHarness(t)
+		datagrams := 0
+		h.core.UseDatagrams(func(*pb.RenewRequest, int) { datagrams++ })
+		l := h.acquire("a")
+		h.roundTrip(l, delay)
+		h.probes, datagrams = 0, 0
+		h.send(l, 1)
+		h.pass(6 * time.Second)
+		return h.probes + datagrams + len(takeAll(h, (*pb.Request).GetRenew))
+	}
+	if calm, slow := extras(time.Millisecond), extras(1500*time.Millisecond); 2*slow > calm {
+		t.Fatalf("%d probes, renewals and datagrams after quick answers, and %d after slow ones", calm, slow)
+	}
+}
+
+func TestALoneAppendMovesOnlyTheWatch(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.ack(wire.Stored, h.send(l, 1)...)
+	idle, renewal := h.core.Wakes()
+	copies := h.send(l, 1)
+	watch, rest := h.core.Wakes()
+	first, _ := h.core.Wake()
+	h.want("the watch alone is set", !idle.Set && watch == Due{first, true} && renewal.Set && rest == renewal)
+	h.ack(wire.Stored, copies...)
+	watch, rest = h.core.Wakes()
+	h.want("and stopped", !watch.Set && rest == renewal)
+}

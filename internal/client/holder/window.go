@@ -1,0 +1,135 @@
+package holder
+
+import (
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const (
+	// An append of any size is taken while those pending for its set fill less memory than this, so a large one cannot
+	// starve. The largest then still leaves the total under the 8 MiB that a door allows.
+	windowBytes = 3584 << 10
+
+	// An item's tag and head are at most this long, apart from the cursor.
+	headRoom = 56
+)
+
+// slot is a batch's place in window.slots, and the tag that its acks echo.
+type slot uint32
+
+const none slot = 0
+
+type batch struct {
+	lease  *Lease // nil while the slot is free
+	chunk  *chunk
+	item   []byte // as it is sent, unchanged for good
+	seq    wire.Seq
+	tag    uint64
+	sentAt clock.Instant
+	count  uint32
+	next   slot // in its lease's list, or in the free list
+
+	// heldBy is the flow whose memory it takes, and sentBy that of its latest copy. They differ if its slot has moved.
+	heldBy, sentBy     uint8
+	everSent, inFlight bool
+	// rejected says that the service will never store this batch, whatever its numbers hold.
+	rejected bool
+}
+
+func (b *batch) end() wire.Seq { return b.seq + wire.Seq(b.count) }
+
+// isSave says that seq is wire.SaveSeq of the save's number.
+func (b *batch) isSave() bool { return b.count == 0 }
+
+// window holds the pending batches of all leases. It allocates nothing once it is warm.
+type window struct {
+	slots []batch
+	// Free slots are used again in the order in which they were freed, which is mostly that of memory.
+	firstFree, lastFree slot
+	scratch             []byte
+	fetched             int // keeps the compiler from dropping the reads of fetchLeases
+
+	flows    []*flow // by set
+	slotSets [256]byte
+	waiting  []*Lease // those that wait for a connection, a resumption or the end of a pause
+
+	inFlight int           // in all flows
+	movedAt  clock.Instant // when an append was last answered, or the first was sent
+}
+
+// InFlight returns the bytes of the appends that were sent and await an answer.
+func (c *Core) InFlight() int { return c.window.inFlight }
+
+// bind makes a batch of a head. The caller appends the coded events to its item, which has just the room for them.
+func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
+	w := &c.window
+	at := w.firstFree
+	if at == none {
+		at, w.slots = slot(len(w.slots)), append(w.slots, batch{})
+	}
+	w.firstFree = w.slots[at].next
+
+	a.Secret, a.Token, a.Shard = l.session.secret, l.Token, l.ID
+	set := c.setOf(l)
+	f := c.flowTo(set)
+	ch := f.arena.reserve(headRoom + len(a.Cursor) + int(a.Size))
+	start := len(ch.bytes)
+	head := wire.AppendTagged(ch.bytes, uint32(at), a)
+	ch.bytes = head[:len(head)+int(a.Size)]
+	w.slots[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count, heldBy: set}
+	f.pending += cap(w.slots[at].item)
+
+	l.session.pending++
+	if l.head == none {
+		l.head = at
+	} else {
+		w.slots[l.tail].next = at
+	}
+	l.tail = at
+	if l.unsent == none {
+		l.unsent = at
+	}
+	return &w.slots[at]
+}
+
+// answer ends the lease's first batch with its outcome.
+func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
+	w := &c.window
+	at := l.head
+	b := &w.slots[at]
+	c.land(b)
+	a := Answer{Lease: l, Tag: b.tag, Seq: b.seq, Count: b.count, Ticket: Ticket(at), Outcome: outcome, Err: cause}
+	if b.isSave() {
+		if a.Seq = l.stored; outcome == Stored {
+			l.rare.saved++
+		}
+	} else if outcome == Stored {
+		l.stored = b.end()
+	}
+
+	l.head = b.next
+	if l.unsent == at {
+		l.unsent = b.next
+	}
+	l.session.pending--
+	f := w.flows[b.heldBy]
+	f.pending -= cap(b.item)
+	f.arena.release(b.chunk)
+	*b = batch{}
+	if w.firstFree == none {
+		w.firstFree = at
+	} else {
+		w.slots[w.lastFree].next = at
+	}
+	w.lastFree = at
+	c.host.Answered(a)
+
+	if len(f.blocked) > 0 && f.fits(3) { // so that each wake-up finds room for many appends
+		f.wakeWriters()
+	}
+	if !l.Pending() {
+		l.stalled = false
+		l.releaseIfFlushed()
+		l.session.closeIfFlushed()
+	}
+}

@@ -1,0 +1,45 @@
+package web
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// stallLimit is how long a client may leave one write untaken. A stuck one holds a page of events for
+// each of its calls, or with a backup keeps disk space from being freed.
+const stallLimit = 2 * time.Minute
+
+// impatient fails a write that takes longer than stallLimit. The server's WriteTimeout cannot do
+// that: it runs from the request's start, and so would end long polls and streams.
+type impatient struct {
+	http.ResponseWriter
+	clock   clock.Clock
+	written int64
+}
+
+func (w *impatient) Write(p []byte) (n int, err error) {
+	w.limit(func() { n, err = w.ResponseWriter.Write(p) })
+	w.written += int64(n)
+	return n, err
+}
+
+// Flush implements http.Flusher, which Connect's streams need. The next write reports a failure.
+func (w *impatient) Flush() {
+	w.limit(func() { _ = http.NewResponseController(w.ResponseWriter).Flush() })
+}
+
+func (w *impatient) limit(write func()) {
+	expired := make(chan struct{})
+	timer := w.clock.AfterFunc(stallLimit, func() {
+		defer close(expired)
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Unix(1, 0))
+	})
+	if write(); !timer.Stop() {
+		<-expired // the response must not be touched once its handler has returned
+	}
+}
+
+// Unwrap is for http.ResponseController.
+func (w *impatient) Unwrap() http.ResponseWriter { return w.ResponseWriter }

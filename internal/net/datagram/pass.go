@@ -1,0 +1,222 @@
+// Package datagram carries renewals outside of any connection: one UDP packet to any door, and one
+// back. They thus wait behind no event, read or handshake, and need no room among a door's connections.
+//
+// A door gives a client a pass over its connection. The pass is a ticket, which names the client's API
+// key, and a key of its own, which every door can work out from the ticket and a server's secret. Both
+// directions are encrypted and authenticated with that key, so doors keep nothing for each client.
+package datagram
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// A request is: version u8, ticket, sealed(session's secret u64, renewal's number u64, pb.RenewRequest).
+// A reply is: version u8, sealed(the same secret and number, pb.Response).
+// A ticket is: the id of a server's secret u64, the API key's id u64, 16 random bytes.
+// Sealing is AES-GCM with a random nonce. It also covers the version and the direction.
+const (
+	version    = 1
+	ticketSize = 32
+	sealSize   = 12 + 16
+	headSize   = 16
+
+	// MaxSize bounds a datagram, so that no network has to split it.
+	MaxSize = 1200
+	// amplification bounds a reply's size by its request's, since a copy of a request can have a false sender.
+	amplification = 3
+	// KeptByAServer is how many of the servers' secrets each has on its disk. A door has room for those of seven.
+	KeptByAServer = 32
+	keptSecrets   = 8 * KeptByAServer
+)
+
+var (
+	le                  = binary.LittleEndian
+	toDoor, fromDoor    = []byte{version, 0}, []byte{version, 1}
+	errNotAuthenticated = errors.New("the datagram was not sealed with a known pass")
+)
+
+// Renewal names the renewal that a datagram is about.
+type Renewal struct {
+	Secret wire.Secret
+	Number uint64
+}
+
+func renewalOf(r *pb.RenewRequest) Renewal {
+	return Renewal{wire.Secret(r.GetSession().GetSecret()), r.GetNumber()}
+}
+
+func (r Renewal) head() []byte {
+	return le.AppendUint64(le.AppendUint64(make([]byte, 0, 128), uint64(r.Secret)), r.Number)
+}
+
+// Ticket is the public half of a pass.
+type Ticket [ticketSize]byte
+
+// Secret returns the id of the server's secret that the pass comes from.
+func (t Ticket) Secret() uint64 { return le.Uint64(t[:]) }
+
+// KeyID returns the id of the API key that the pass was issued for.
+func (t Ticket) KeyID() uint64 { return le.Uint64(t[8:]) }
+
+// pass seals and opens the datagrams of one client.
+type pass struct {
+	ticket Ticket
+	cipher cipher.AEAD
+}
+
+func newPass(ticket, key []byte) (*pass, error) {
+	if len(ticket) != ticketSize {
+		return nil, errors.New("the pass is of an unknown format")
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	return &pass{Ticket(ticket), aead}, err
+}
+
+func (p *pass) sealRequest(r *pb.RenewRequest) []byte {
+	return p.cipher.Seal(append([]byte{version}, p.ticket[:]...), nil, wire.AppendMessage(renewalOf(r).head(), r), toDoor)
+}
+
+func (p *pass) open(sealed, direction []byte, m proto.Message) (Renewal, error) {
+	plain, err := p.cipher.Open(nil, nil, sealed, direction)
+	if err != nil || len(plain) < headSize {
+		return Renewal{}, errNotAuthenticated
+	}
+	return Renewal{wire.Secret(le.Uint64(plain)), le.Uint64(plain[8:])}, wire.ParseMessage(plain[headSize:], m)
+}
+
+func (p *pass) openReply(packet []byte) (Renewal, *pb.Response, error) {
+	if p == nil || len(packet) == 0 || packet[0] != version {
+		return Renewal{}, nil, errNotAuthenticated
+	}
+	response := new(pb.Response)
+	about, err := p.open(packet[1:], fromDoor, response)
+	return about, response, err
+}
+
+// NewSecret returns a secret for a server to tell its doors.
+func NewSecret() []byte { return []byte(rand.Text()) }
+
+// Issuer is a door's end: it issues passes, and opens requests. The zero value knows no secret.
+// It is safe for concurrent use.
+type Issuer struct {
+	mu      sync.RWMutex
+	secrets []secret // the most recently learned last
+	current secret
+}
+
+type secret struct {
+	id    uint64 // never 0
+	bytes []byte
+}
+
+func (s secret) derive(from []byte) []byte {
+	mac := hmac.New(sha256.New, s.bytes)
+	mac.Write(from)
+	return mac.Sum(nil)
+}
+
+// Learn takes a server's secret. Passes are issued from the leader's, which every working door knows.
+func (i *Issuer) Learn(bytes []byte, leading bool) {
+	if len(bytes) == 0 {
+		return
+	}
+	s := secret{bytes: bytes}
+	s.id = le.Uint64(s.derive(nil)) | 1
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.secrets = append(slices.DeleteFunc(i.secrets, func(known secret) bool { return known.id == s.id }), s)
+	i.secrets = i.secrets[max(len(i.secrets)-keptSecrets, 0):]
+	if leading {
+		i.current = s
+	}
+}
+
+// Refresh adds a new pass to a coded pb.Response, unless the client has one from the current secret.
+// It takes and returns the id of the secret behind the client's pass, which is 0 for none.
+func (i *Issuer) Refresh(response []byte, keyID, has uint64) ([]byte, uint64) {
+	i.mu.RLock()
+	s := i.current
+	i.mu.RUnlock()
+	if s.id == has || s.id == 0 {
+		return response, has
+	}
+	var t Ticket
+	le.PutUint64(t[:], s.id)
+	le.PutUint64(t[8:], keyID)
+	_, _ = rand.Read(t[16:]) // it never fails
+	return wire.AppendMessage(slices.Clip(response), &pb.Response{Pass: &pb.Pass{Ticket: t[:], Key: s.derive(t[:])}}), s.id
+}
+
+// Request is a renewal that came from the holder of a pass.
+type Request struct {
+	Ticket Ticket
+	Renew  *pb.RenewRequest
+
+	issuer *Issuer
+	pass   *pass
+	room   int // for the coded response
+}
+
+// Open authenticates a request.
+func (i *Issuer) Open(packet []byte) (*Request, error) {
+	if len(packet) < 1+ticketSize || packet[0] != version {
+		return nil, errNotAuthenticated
+	}
+	r := &Request{Ticket: Ticket(packet[1:]), Renew: new(pb.RenewRequest), issuer: i,
+		room: min(amplification*len(packet), MaxSize) - 1 - sealSize - headSize}
+	s, known := i.find(r.Ticket.Secret())
+	if !known {
+		return nil, errNotAuthenticated
+	}
+	var err error
+	if r.pass, err = newPass(r.Ticket[:], s.derive(r.Ticket[:])); err != nil {
+		return nil, err
+	}
+	_, err = r.pass.open(packet[1+ticketSize:], toDoor, r.Renew)
+	return r, err
+}
+
+func (i *Issuer) find(id uint64) (secret, bool) {
+	i.mu.RLock()
+	defer i.mu.RUnlock()
+	for _, s := range slices.Backward(i.secrets) {
+		if s.id == id {
+			return s, true
+		}
+	}
+	return secret{}, false
+}
+
+// Reply seals a coded pb.Response, or returns nil if it cannot be made to fit. It leaves out changes that
+// there is no room for. The client sees that from the version, and fetches them over its connection.
+func (r *Request) Reply(response []byte) []byte {
+	response, _ = r.issuer.Refresh(response, r.Ticket.KeyID(), r.Ticket.Secret())
+	if len(response) > r.room {
+		var whole pb.Response
+		if wire.ParseMessage(response, &whole) != nil || whole.GetUpdate() == nil {
+			return nil
+		}
+		whole.GetUpdate().Changes = nil
+		if response = wire.AppendMessage(nil, &whole); len(response) > r.room {
+			return nil
+		}
+	}
+	return r.pass.cipher.Seal([]byte{version}, nil, append(renewalOf(r.Renew).head(), response...), fromDoor)
+}

@@ -1,0 +1,220 @@
+package datagram
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/wake"
+)
+
+const (
+	// A socket is closed once nothing has been sent on it for between this long and twice that.
+	linger = 5 * time.Second
+	// maxWaiting bounds the datagrams that wait for one socket. It is there for clients with many sessions.
+	maxWaiting = 1 << 16
+)
+
+// Config sets up a Sender.
+type Config struct {
+	// Dial opens a socket on which each write is one datagram to a door.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Doors returns the addresses to try, in a random order.
+	Doors func() (servers, others []string)
+	// Answered takes each authenticated reply, which may be a late or repeated one.
+	Answered func(Renewal, *pb.Response)
+	Clock    clock.Clock
+}
+
+// Sender is a client's end. It has sockets and goroutines only while renewals are late, and is safe for concurrent use.
+type Sender struct {
+	config Config
+
+	mu             sync.Mutex
+	pass, previous *pass
+	order          []string // the doors, from the one that answered last; nil while there are no routes
+	routes         map[string]*route
+	closed         bool
+}
+
+// route is the socket for one door.
+type route struct {
+	addr    string
+	stop    context.CancelFunc
+	bell    wake.Bell
+	waiting [][]byte
+	used    bool // since the last check for idleness
+	refused bool // the door's host has said that nothing listens there
+}
+
+// NewSender returns a Sender that has no pass yet.
+func NewSender(config Config) *Sender { return &Sender{config: config} }
+
+// SetPass takes a pass from a door, and reports whether it is usable.
+func (s *Sender) SetPass(given *pb.Pass) bool {
+	p, err := newPass(given.GetTicket(), given.GetKey())
+	if err != nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// Each reply to an outdated pass brings another. Taking them all would push out the one that further replies need.
+	if s.pass == nil || s.pass.ticket.Secret() != p.ticket.Secret() || s.pass.ticket.KeyID() != p.ticket.KeyID() {
+		s.pass, s.previous = p, s.pass
+	}
+	return true
+}
+
+// Send sends a renewal to one door, without blocking. try counts the session's datagrams since its last
+// confirmation, so that each goes to another door.
+func (s *Sender) Send(r *pb.RenewRequest, try int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pass == nil || s.closed {
+		return
+	}
+	if s.order == nil || try >= len(s.order) && try%len(s.order) == 0 {
+		s.learnDoors()
+	}
+	var addr string
+	for i := range s.order {
+		if addr = s.order[(try+i)%len(s.order)]; s.routes[addr] == nil || !s.routes[addr].refused {
+			break
+		}
+	}
+	if addr == "" {
+		return
+	}
+	to := s.routes[addr]
+	if to == nil {
+		to = s.open(addr)
+	}
+	if to.used = true; len(to.waiting) < maxWaiting {
+		to.waiting = append(to.waiting, s.pass.sealRequest(r))
+	}
+	to.bell.Ring()
+}
+
+// learnDoors takes servers and other doors in turn. While the service works most servers are up, however
+// many gateways are lost, and clients that crowd the remaining gateways do not crowd them.
+func (s *Sender) learnDoors() {
+	servers, others := s.config.Doors()
+	s.order = nil
+	for i := range max(len(servers), len(others)) {
+		for _, group := range [][]string{servers, others} {
+			if i < len(group) {
+				s.order = append(s.order, group[i])
+			}
+		}
+	}
+}
+
+func (s *Sender) open(addr string) *route {
+	ctx, stop := context.WithCancel(context.Background())
+	r := &route{addr: addr, stop: stop, bell: wake.NewBell()}
+	if s.routes == nil {
+		s.routes = map[string]*route{}
+	}
+	s.routes[addr] = r
+	s.config.Clock.AfterFunc(linger, func() { s.closeIfIdle(r) })
+	go s.write(ctx, r)
+	return r
+}
+
+func (s *Sender) closeIfIdle(r *route) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.used && !r.refused && !s.closed {
+		r.used = false
+		s.config.Clock.AfterFunc(linger, func() { s.closeIfIdle(r) })
+		return
+	}
+	r.stop()
+	if delete(s.routes, r.addr); len(s.routes) == 0 {
+		s.routes, s.order = nil, nil
+	}
+}
+
+func (s *Sender) write(ctx context.Context, r *route) {
+	conn, err := s.config.Dial(ctx, r.addr)
+	if err != nil {
+		s.setRefused(r)
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	go s.read(r, conn)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.bell:
+		}
+		s.mu.Lock()
+		packets := r.waiting
+		r.waiting = nil
+		s.mu.Unlock()
+		for _, packet := range packets {
+			if _, err := conn.Write(packet); err != nil {
+				s.setRefused(r)
+			}
+		}
+	}
+}
+
+// setRefused has a door passed over until its socket is next checked, unless all the others are refused too.
+func (s *Sender) setRefused(r *route) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.refused = true
+}
+
+func (s *Sender) read(r *route, conn net.Conn) {
+	for packet := make([]byte, MaxSize); ; {
+		n, err := conn.Read(packet)
+		if err == nil {
+			s.receive(r, packet[:n])
+		} else if s.setRefused(r); !isAboutOneDatagram(err) {
+			return
+		}
+	}
+}
+
+// isAboutOneDatagram reports whether an error is the network's word that a datagram did not arrive. The socket still works.
+func isAboutOneDatagram(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+}
+
+func (s *Sender) receive(r *route, packet []byte) {
+	s.mu.Lock()
+	about, response, err := s.pass.openReply(packet)
+	if err != nil {
+		about, response, err = s.previous.openReply(packet)
+	}
+	if i := slices.Index(s.order, r.addr); err == nil && i >= 0 {
+		s.order[0], s.order[i], r.refused = s.order[i], s.order[0], false
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return
+	}
+	if response.GetPass() != nil {
+		s.SetPass(response.GetPass())
+	}
+	s.config.Answered(about, response)
+}
+
+// Close closes the sockets.
+func (s *Sender) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	for _, r := range s.routes {
+		r.stop()
+	}
+}

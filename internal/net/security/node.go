@@ -1,0 +1,199 @@
+// Package security makes and checks the certificates with which nodes prove who they are.
+package security
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Files names a node's PEM files. CA may hold several certificates, so that two CAs can overlap.
+type Files struct{ Cert, Key, CA string }
+
+// Node holds a node's certificate and the CAs that it trusts. A nil *Node means no TLS.
+type Node struct {
+	files Files
+	self  Identity
+	clock clock.Clock
+	// The wall and boot clocks when the node started; see checkTimes.
+	startWall time.Time
+	startBoot clock.Instant
+
+	current atomic.Pointer[credentials]
+}
+
+type credentials struct {
+	pem     [3][]byte // as read, to tell whether a file has changed
+	cert    tls.Certificate
+	roots   *x509.CertPool
+	tickets *tls.Config // see ticketSealer
+}
+
+const (
+	reloadEvery = 2 * time.Second
+	warnEvery   = time.Hour
+	warnWithin  = 30 * 24 * time.Hour
+)
+
+// Load reads a node's files, and checks that they belong together and name self.
+func Load(files Files, self Identity, c clock.Clock) (*Node, error) {
+	n := &Node{files: files, self: self, clock: c, startWall: c.Wall(), startBoot: c.Boot()}
+	if _, err := n.Reload(); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// Reload reads the files again, for the connections made from now on. After an error, such as a
+// new certificate whose key has yet to arrive, the old ones stay in use.
+func (n *Node) Reload() (changed bool, err error) {
+	next := &credentials{roots: x509.NewCertPool()}
+	for i, path := range []string{n.files.Cert, n.files.Key, n.files.CA} {
+		if next.pem[i], err = os.ReadFile(path); err != nil {
+			return false, fmt.Errorf("reading a TLS file: %w", err)
+		}
+	}
+	if old := n.current.Load(); old != nil && slices.EqualFunc(old.pem[:], next.pem[:], bytes.Equal) {
+		return false, nil
+	}
+	if next.cert, err = tls.X509KeyPair(next.pem[0], next.pem[1]); err != nil {
+		return false, fmt.Errorf("%s and %s are not a certificate and its key: %w", n.files.Cert, n.files.Key, err)
+	}
+	if !next.roots.AppendCertsFromPEM(next.pem[2]) {
+		return false, fmt.Errorf("%s holds no PEM certificate", n.files.CA)
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(next.cert.Certificate...))
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", n.files.Cert, err)
+	}
+	id, err := verifyChain(chain, next.roots, chain[0].NotBefore)
+	if err != nil {
+		return false, fmt.Errorf("checking %s against %s: %w", n.files.Cert, n.files.CA, err)
+	}
+	if id != n.self {
+		return false, fmt.Errorf("%s is the certificate of %v, but this node is %v", n.files.Cert, id, n.self)
+	}
+	if next.tickets, err = ticketSealer(next.pem[0], next.pem[1]); err != nil {
+		return false, err
+	}
+	n.current.Store(next)
+	return true, nil
+}
+
+// Watch reloads the files when they change, and warns of expiry, until the context ends.
+func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
+	n.warnOfExpiry(log)
+	go clock.Every(ctx, n.clock, warnEvery, func() { n.warnOfExpiry(log) })
+	var logged string
+	clock.Every(ctx, n.clock, reloadEvery, func() {
+		changed, err := n.Reload()
+		switch {
+		case err == nil:
+			logged = ""
+		case err.Error() != logged:
+			logged = err.Error()
+			log.Warn("keeping the old certificates", "err", err)
+		}
+		if changed {
+			log.Info("reloaded the certificates", "expires", n.Expires())
+		}
+	})
+}
+
+// Expires returns the end of the node's certificate.
+func (n *Node) Expires() time.Time { return n.current.Load().cert.Leaf.NotAfter }
+
+func (n *Node) warnOfExpiry(log *slog.Logger) {
+	if now := n.clock.Wall(); n.Expires().Sub(now) < warnWithin {
+		log.Warn("by this machine's clock, the node's certificate has expired or soon will; renew it with `driftproof cert renew`",
+			"file", n.files.Cert, "expires", n.Expires(), "now", now)
+	}
+}
+
+// DoorTLS is the configuration of a door. Its clients prove themselves by key, not by certificate.
+func (n *Node) DoorTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		Time:           n.clock.Wall,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.current.Load().cert, nil },
+		WrapSession: func(conn tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+			return n.current.Load().tickets.EncryptTicket(conn, session)
+		},
+		UnwrapSession: func(ticket []byte, conn tls.ConnectionState) (*tls.SessionState, error) {
+			return n.current.Load().tickets.DecryptTicket(ticket, conn)
+		},
+	}
+}
+
+// PeerTLS is the configuration of both ends of a connection between nodes. Once the handshake has
+// passed, IdentityOf the other end's first certificate is who it is.
+func (n *Node) PeerTLS() *tls.Config {
+	c := n.DoorTLS()
+	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.current.Load().cert, nil }
+	c.SessionTicketsDisabled = true
+	c.DynamicRecordSizingDisabled = true
+	// Nodes are known by identity and not by host name, so verifyPeer replaces the standard check.
+	c.ClientAuth, c.InsecureSkipVerify, c.VerifyConnection = tls.RequireAnyClientCert, true, n.verifyPeer
+	return c
+}
+
+func (n *Node) verifyPeer(state tls.ConnectionState) (err error) {
+	if len(state.PeerCertificates) == 0 {
+		return errors.New("the other node sent no certificate")
+	}
+	creds := n.current.Load()
+	for _, at := range n.checkTimes(creds.cert.Leaf, state.PeerCertificates[0]) {
+		var id Identity
+		if id, err = verifyChain(state.PeerCertificates, creds.roots, at); err != nil {
+			continue
+		}
+		if id.Cluster != n.self.Cluster {
+			return fmt.Errorf("the certificate is that of %v, but this node is %v", id, n.self)
+		}
+		return nil
+	}
+	return err
+}
+
+// checkTimes returns the times at one of which a peer's certificate must be valid.
+//
+// The standard check trusts the wall clock, so one step of it would cut a server off at its next
+// reconnection. We try the wall clock, and also the time that it would show had it not been stepped
+// since the node started. For a node that started with a wrong clock, each is then moved into the
+// span of the node's own certificate, and up to the start of the peer's, which a CA has signed.
+// So a node whose clock is right refuses every expired certificate for as long as its own is
+// valid, and no clock makes it accept one that expired before its own was issued.
+func (n *Node) checkTimes(own, peer *x509.Certificate) []time.Time {
+	times := []time.Time{n.clock.Wall(), n.startWall.Add(n.clock.Boot().Sub(n.startBoot))}
+	for i, t := range times {
+		if t.After(own.NotAfter) {
+			t = own.NotAfter
+		}
+		times[i] = slices.MaxFunc([]time.Time{t, own.NotBefore, peer.NotBefore}, time.Time.Compare)
+	}
+	return times
+}
+
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, at time.Time) (Identity, error) {
+	options := x509.VerifyOptions{
+		Roots: roots, Intermediates: x509.NewCertPool(), CurrentTime: at,
+		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	for _, c := range chain[1:] {
+		options.Intermediates.AddCert(c)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return Identity{}, err
+	}
+	return IdentityOf(chain[0])
+}

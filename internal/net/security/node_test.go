@@ -1,0 +1,141 @@
+package security
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const year = 365 * 24 * time.Hour
+
+var epoch = new(clock.Manual).Wall()
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+type testNode struct {
+	*Node
+	dir   string
+	clock *clock.Manual
+}
+
+// start issues a year's certificate at epoch+issued, and loads it with the wall clock at epoch+wall.
+func start(t *testing.T, ca *Authority, id Identity, issued, wall time.Duration) testNode {
+	n := testNode{dir: t.TempDir(), clock: new(clock.Manual)}
+	n.clock.StepWall(wall)
+	check(t, ca.Issue(n.dir, id, []string{"localhost"}, epoch.Add(issued), year))
+	n.Node = must(Load(FilesIn(n.dir), id, n.clock))
+	return n
+}
+
+// accepts reports why the server refuses the client's certificate. The client checks nothing.
+func accepts(server, client testNode) error {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer l.Close()
+	far, near := must(net.Dial("tcp", l.Addr().String())), must(l.Accept())
+	defer far.Close()
+	defer near.Close()
+	config := client.PeerTLS()
+	config.VerifyConnection = nil
+	go func() { _ = tls.Client(far, config).Handshake() }()
+	return tls.Server(near, server.PeerTLS()).Handshake()
+}
+
+var one, two = Identity{"c", 1}, Identity{"c", 2}
+
+func TestPeersMustShareCAAndCluster(t *testing.T) {
+	ca, other := must(NewAuthority(t.TempDir(), "c", epoch)), must(NewAuthority(t.TempDir(), "c", epoch))
+	server := start(t, ca, one, 0, 0)
+	check(t, accepts(server, start(t, ca, two, 0, 0)), accepts(server, start(t, ca, Identity{"c", 0}, 0, 0)))
+	if accepts(server, start(t, other, two, 0, 0)) == nil {
+		t.Error("accepted another CA's certificate")
+	}
+	if accepts(server, start(t, ca, Identity{"d", 2}, 0, 0)) == nil {
+		t.Error("accepted another cluster's certificate")
+	}
+}
+
+func TestWrongWallClock(t *testing.T) {
+	const month = year / 12
+	for _, c := range []struct {
+		name string
+		// When the two certificates were issued, the wall clock at the start, and a later step.
+		own, peer, wall, step time.Duration
+		accepted              bool
+	}{
+		{"stepped far ahead", 0, 0, 0, 50 * year, true},
+		{"stepped far back", 0, 0, 0, -50 * year, true},
+		{"started far ahead", 0, 0, 50 * year, 0, true},
+		{"started far back", 0, month, -50 * year, 0, true},
+		{"stepped ahead, past the peer's earlier end", 6 * month, 0, 7 * month, year, true},
+		{"started ahead, past the peer's earlier end", 6 * month, 0, 50 * year, 0, false},
+		{"true clock, the peer has expired", 6 * month, 0, 13 * month, 0, false},
+		{"stepped back, the peer expired before ours began", 2 * year, 0, 2 * year, -18 * month, false},
+		{"started back, the peer expired before ours began", 2 * year, 0, month, 0, false},
+	} {
+		ca := must(NewAuthority(t.TempDir(), "c", epoch))
+		server := start(t, ca, one, c.own, c.wall)
+		server.clock.StepWall(c.step)
+		if err := accepts(server, start(t, ca, two, c.peer, 0)); (err == nil) != c.accepted {
+			t.Errorf("%s: got %v, want accepted = %v", c.name, err, c.accepted)
+		}
+	}
+}
+
+func TestReplacingTheCA(t *testing.T) {
+	old := must(NewAuthority(t.TempDir(), "c", epoch))
+	a, b, leftBehind := start(t, old, one, 0, 0), start(t, old, two, 0, 0), start(t, old, two, 0, 0)
+	ca := must(old.Replace(epoch))
+	for _, step := range []func(dir string) error{
+		ca.Trust,
+		func(dir string) error { return ca.Renew(dir, epoch, year) },
+		func(dir string) error { return errors.Join(ca.Signed(dir), ca.DropOlder(), ca.Trust(dir)) },
+	} {
+		for _, n := range []testNode{a, b} { // one at a time, as files reach machines
+			check(t, step(n.dir))
+			if !must(n.Reload()) {
+				t.Fatal("the reload saw no change")
+			}
+			check(t, accepts(a, b), accepts(b, a))
+		}
+	}
+	if accepts(a, leftBehind) == nil || ca.Signed(leftBehind.dir) == nil {
+		t.Error("the old CA is still trusted")
+	}
+}
+
+func TestBadFilesKeepTheOldCertificate(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	peer := start(t, ca, two, 0, 0)
+	for want, spoil := range map[string]func(dir string) error{
+		"not a certificate and its key": func(dir string) error { return WriteFile(FilesIn(dir).Key, must(os.ReadFile(peer.files.Key))) },
+		"no PEM certificate":            func(dir string) error { return WriteFile(FilesIn(dir).CA, nil) },
+		"no such file":                  func(dir string) error { return os.Remove(FilesIn(dir).Cert) },
+		"but this node is server 1":     func(dir string) error { return ca.Issue(dir, two, nil, epoch, year) },
+		"unknown authority":             must(NewAuthority(t.TempDir(), "c", epoch)).Trust,
+	} {
+		n := start(t, ca, one, 0, 0)
+		check(t, spoil(n.dir))
+		if _, err := n.Reload(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+		check(t, accepts(n, peer), accepts(peer, n))
+	}
+}

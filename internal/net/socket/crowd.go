@@ -1,0 +1,37 @@
+package socket
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A crowd is many connections that each send now and then. Reading them in rounds saves a wake-up for
+// each packet. It would only slow down callers who send again as soon as they are answered, so those do not count.
+const (
+	quietFor    = 10 * time.Millisecond
+	crowdWindow = 8 * time.Millisecond
+	// crowdFrom packets of connections that were quiet, in one window, make a crowd.
+	crowdFrom = 16
+)
+
+type crowd struct {
+	windowEnd, until clock.Instant
+	packets          int
+}
+
+// note counts a packet, and updates when its connection was last heard.
+func (c *crowd) note(heardAt *clock.Instant, now clock.Instant) {
+	quiet := now.Sub(*heardAt) >= quietFor
+	if *heardAt = now; !quiet {
+		return
+	}
+	if now >= c.windowEnd {
+		c.windowEnd, c.packets = now.Add(crowdWindow), 0
+	}
+	if c.packets++; c.packets >= crowdFrom {
+		c.until = c.windowEnd.Add(crowdWindow)
+	}
+}
+
+func (c *crowd) present(now clock.Instant) bool { return now < c.until }

@@ -1,0 +1,204 @@
+// Package turns shares a fixed number of processors among readers, so that any number of them
+// leaves the rest of the machine to appends, and none can crowd out another.
+package turns
+
+import (
+	"container/heap"
+	"container/list"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// MaxAside bounds the work that waits for something slow in the middle of a turn, since each may hold a page.
+const MaxAside = 64
+
+// ErrTooManyAside is the refusal past MaxAside.
+var ErrTooManyAside = fmt.Errorf("%d reads are already waiting for it", MaxAside)
+
+// Scheduler gives out turns by start-time fair queueing: the next goes to the waiting flow that has
+// used the least time. A flow earns nothing while it is idle. Its own turns go in order.
+type Scheduler[K comparable] struct {
+	clock clock.Clock
+
+	mu      sync.Mutex
+	free    int
+	aside   int
+	now     time.Duration // the use of the flow that was served last
+	flows   map[K]*flow
+	waiting flowHeap
+}
+
+type flow struct {
+	used    time.Duration
+	turns   int       // waiting, running or aside
+	waiters list.List // of chan struct{}
+	at      int       // in the heap, while it has waiters
+}
+
+// New returns a Scheduler that runs so many turns at a time.
+func New[K comparable](c clock.Clock, slots int) *Scheduler[K] {
+	return &Scheduler[K]{clock: c, free: slots, flows: map[K]*flow{}}
+}
+
+// Do runs work in a turn of the flow, unless ctx ends first. The work should be short, and must
+// use Aside, with the context that it is given, to wait for another machine.
+func (s *Scheduler[K]) Do(ctx context.Context, key K, work func(context.Context) error) error {
+	s.mu.Lock()
+	f := s.flows[key]
+	if f == nil {
+		f = &flow{}
+		s.flows[key] = f
+	}
+	f.turns++
+	s.mu.Unlock()
+	t := &turn[K]{Scheduler: s, flow: f, nested: ctx.Value(turnInContext{}) != nil}
+	defer func() {
+		t.pause()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if f.turns--; f.turns == 0 {
+			delete(s.flows, key)
+		}
+	}()
+	if err := t.resume(ctx); err != nil {
+		return err
+	}
+	return work(context.WithValue(ctx, turnInContext{}, t))
+}
+
+type turnInContext struct{}
+
+// Aside runs wait without holding a turn, if ctx has one. Only the turn's own goroutine may call it.
+func Aside(ctx context.Context, wait func() error) error { return step(ctx, false, wait) }
+
+// Away is Aside for a wait that the work expected. If the turn lies inside one of another Scheduler, that
+// one bounds such waits, and MaxAside does not.
+func Away(ctx context.Context, wait func() error) error { return step(ctx, true, wait) }
+
+func step(ctx context.Context, expected bool, wait func() error) error {
+	if t, ok := ctx.Value(turnInContext{}).(interface {
+		stepAside(context.Context, bool, func() error) error
+	}); ok {
+		return t.stepAside(ctx, expected, wait)
+	}
+	return wait()
+}
+
+type turn[K comparable] struct {
+	*Scheduler[K]
+	flow    *flow
+	nested  bool
+	running bool
+	began   clock.Instant
+}
+
+func (t *turn[K]) stepAside(ctx context.Context, expected bool, wait func() error) error {
+	if !expected || !t.nested {
+		defer t.countAside(-1)
+		if t.countAside(1) > MaxAside {
+			return ErrTooManyAside
+		}
+	}
+	t.pause()
+	err := wait()
+	if stopped := t.resume(ctx); err == nil {
+		err = stopped
+	}
+	return err
+}
+
+func (s *Scheduler[K]) countAside(more int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.aside += more
+	return s.aside
+}
+
+func (t *turn[K]) resume(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	f, granted := t.flow, make(chan struct{})
+	t.mu.Lock()
+	place := f.waiters.PushBack(granted)
+	if f.waiters.Len() == 1 {
+		f.used = max(f.used, t.now)
+		heap.Push(&t.waiting, f)
+	}
+	t.grant()
+	t.mu.Unlock()
+	select {
+	case <-granted:
+	case <-ctx.Done():
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		select {
+		case <-granted:
+			t.free++
+			t.grant()
+		default:
+			t.remove(f, place)
+		}
+		return ctx.Err()
+	}
+	t.running, t.began = true, t.clock.Now()
+	return nil
+}
+
+func (t *turn[K]) pause() {
+	if !t.running {
+		return
+	}
+	t.running = false
+	// A clock that stands still or jumps must not let one flow keep its place, or lose it for long.
+	took := min(max(t.clock.Now().Sub(t.began), time.Microsecond), time.Second)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.flow.used += took; t.flow.waiters.Len() > 0 {
+		heap.Fix(&t.waiting, t.flow.at)
+	}
+	t.free++
+	t.grant()
+}
+
+func (s *Scheduler[K]) grant() {
+	for ; s.free > 0 && len(s.waiting) > 0; s.free-- {
+		f := s.waiting[0]
+		s.now = max(s.now, f.used)
+		close(s.remove(f, f.waiters.Front()))
+	}
+}
+
+func (s *Scheduler[K]) remove(f *flow, place *list.Element) chan struct{} {
+	granted := f.waiters.Remove(place).(chan struct{})
+	if f.waiters.Len() == 0 {
+		heap.Remove(&s.waiting, f.at)
+	}
+	return granted
+}
+
+type flowHeap []*flow
+
+func (h flowHeap) Len() int           { return len(h) }
+func (h flowHeap) Less(i, j int) bool { return h[i].used < h[j].used }
+
+func (h flowHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].at, h[j].at = i, j
+}
+
+func (h *flowHeap) Push(f any) {
+	f.(*flow).at = len(*h)
+	*h = append(*h, f.(*flow))
+}
+
+func (h *flowHeap) Pop() any {
+	last := len(*h) - 1
+	f := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return f
+}

@@ -1,0 +1,80 @@
+package turns
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+func awaitTurns(s *Scheduler[string], flow string, n int) {
+	for ; ; time.Sleep(time.Millisecond) {
+		s.mu.Lock()
+		reached := s.flows[flow] != nil && s.flows[flow].waiters.Len() == n
+		s.mu.Unlock()
+		if reached {
+			return
+		}
+	}
+}
+
+func TestALightFlowPassesAHeavyOnesQueueAndACancelledTurnNeverRuns(t *testing.T) {
+	clk := new(clock.Manual)
+	s := New[string](clk, 1)
+	var all sync.WaitGroup
+	var order []string
+	ask := func(ctx context.Context, flow string, n int) {
+		for range n {
+			all.Go(func() {
+				_ = s.Do(ctx, flow, func(context.Context) error {
+					order = append(order, flow)
+					clk.Advance(time.Millisecond)
+					return nil
+				})
+			})
+		}
+		awaitTurns(s, flow, n)
+	}
+	_ = s.Do(t.Context(), "heavy", func(context.Context) error {
+		gone, leave := context.WithCancel(t.Context())
+		ask(gone, "gone", 5)
+		leave()
+		all.Wait()
+		ask(t.Context(), "heavy", 100)
+		ask(t.Context(), "light", 1)
+		clk.Advance(time.Millisecond)
+		return nil
+	})
+	all.Wait()
+	if len(order) != 101 || order[0] != "light" || slices.Contains(order, "gone") || len(s.flows) != 0 || s.free != 1 {
+		t.Errorf("the order was %v, and %d flows and %d slots are left", order, len(s.flows), s.free)
+	}
+}
+
+func TestWorkThatWaitsAsideHoldsNoTurnAndIsBounded(t *testing.T) {
+	s := New[string](new(clock.Manual), 1)
+	waiting, over := make(chan struct{}), make(chan struct{})
+	slow := func(ctx context.Context) error {
+		return Aside(ctx, func() error {
+			waiting <- struct{}{}
+			<-over
+			return nil
+		})
+	}
+	var all sync.WaitGroup
+	for range MaxAside {
+		all.Go(func() { _ = s.Do(t.Context(), "slow", slow) })
+		<-waiting
+	}
+	if err := s.Do(t.Context(), "slow", slow); !errors.Is(err, ErrTooManyAside) {
+		t.Errorf("one more got %v", err)
+	}
+	close(over)
+	if all.Wait(); s.free != 1 || s.aside != 0 {
+		t.Errorf("%d slots are free, and %d aside", s.free, s.aside)
+	}
+}
