@@ -170,3 +170,28 @@ func TestRemovalMustLeaveAMajorityThatCanWrite(t *testing.T) {
 	}
 	w.must(w.remove(full.id))
 }
+
+// A census waits for a voter, and then hears that this voter has been removed.
+func TestACensusEndsWhenItsLastVoterIsRemoved(t *testing.T) {
+	for steps := range 8 {
+		w := newWorld(t, 2, 1)
+		leaver, rest := w.leader(), w.followers()[0]
+		w.route = func(_ *server, m *Message) *server {
+			if m.Kind == KindCensus {
+				return nil
+			}
+			return w.servers[m.To]
+		}
+		w.load = 0
+		w.run(100 * ms)
+		_, err := leaver.core.RemoveMember(leaver.id)
+		w.must(err)
+		w.run(time.Duration(steps) * ms)
+		rest.losePower()
+		w.run(time.Second)
+		rest.start()
+		if w.run(2 * time.Second); len(rest.core.members.Members) == 1 && w.leader() != rest {
+			t.Errorf("after a power cut at %d ms, the only voter says: %s", steps, rest.core.problem())
+		}
+	}
+}

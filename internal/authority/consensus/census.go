@@ -54,7 +54,7 @@ func (s *census) tick(c *Core) {
 			s.beginRound(c)
 		}
 	case c.time.since(s.askedAt) < censusEvery:
-	case s.reports == nil:
+	case s.reports == nil, len(s.unheard(c)) == 0: // the last voter that it waited for may have been removed since
 		s.beginRound(c)
 	default:
 		s.ask(c)
