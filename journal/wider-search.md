@@ -58,6 +58,7 @@ With two quiet streams, and a rule on every prefix for most of the run, both fel
 | A share's page size was rounded down, so a consumer that needed more than a sixth of the lease for any page stayed at one event | A group that had been moved to the start never caught up | 2eeea9e, see [page-sizes](page-sizes.md) |
 | Only the leading node put a lost object back, and it might already have dropped its copy | The others could never archive again | dcd6bb9 |
 | A call that was hung up on was repeated for as long as there was an idle connection, and the leader's polls kept bringing those. A node whose disk hangs hangs up after 2 s | A backup that had turned to that node never left it, in 3 of 42 runs of that seed, and in none of 60 after the fix | The second try dials, and there is no third |
+| A census was decided only when a report came. If the last voter that it waited for was removed meanwhile, none ever did. 3835a9c has this too | The only voter stayed unsure after a power cut. This too may be the release's "the cluster stayed down" | A round that waits for nobody is begun again |
 | Tiny runs were merged or copied one group at a time | Under a flood, a node stayed "behind with merging" | 4812056 takes four at once |
 
 ## Checks that were wrong
@@ -71,12 +72,21 @@ Each of these demanded something in a case that the manual excludes, or while a 
 | A worker that stops hands its shards on | The operator had turned its door off 0.7 s before, after the faults had ended. A worker that reaches nobody for a lease gives up, as documented. This may be the release's three such failures | Every worker must first append after the last command (84f58ff) |
 | After every log goes back, the cluster serves what the old logs have | The copies could hold a deposed leader's entries, which the true history had replaced, and whose bundles had rightly been dropped. That is a loss, and the nodes said so. This may be the release's four such failures | A copy counts only if its term went on to commit another entry, and is otherwise taken again. That seed had failed 13 runs of 58, and then passed 24 |
 | The cluster is healthy under load | Windows of 4 KiB are cut up to 60 times a second, which disks with syncs of 20 ms cannot merge, and merging [slows no appends](braking-for-a-set.md). 6 of 3,000 seeds said so | With those windows or a flood, that one reason is allowed while the load lasts. Every run must now be wholly healthy after the load |
+| No run leaves a sound disk | After a cancelled removal, an erasure rightly takes away the servers' copies of the sets that the cancelled set holds, as well as of that set | Those folders are excepted too |
 | A client outlives a wrong address | Two such faults in a row led the only server's address to a stranger for over 5 s, after which a client gives up, as documented | Only nodes are led to the stranger from a lone server's address |
 | The cluster is healthy | A status that had been asked for earlier could answer | It must have been asked for since, which is stricter |
 | A run ends within 5 minutes of real time | A busy machine | Virtual time must move within 2 minutes, and the run end within 30 |
 
 Reads that take time were too much in three places: under the flood of 64 MiB, in reading a whole history back, and for a verification that had only 3 s.
 Each was still moving when it failed. The first two now have disks that read at once, and the third has 75 s once the faults have ended.
+
+## What still fails
+
+About one run in 2,000 still fails with "with no fault, the status says that a node is copying". No event is at risk, and the check was left as it is.
+In the two stories with stacks, the status seems to be true. In seed 22100075 a server was waiting for a copy of a run, probably on a connection that a power cut had left silent,
+which takes up to 2 s to find out. In seed 21900659 a server was copying runs under a flood, with syncs of 20 ms. Both causes are inferred, and no earlier seed of this kind failed again in 92 repeats.
+
+Of the planted bugs of [the first search](whole-node-simulation.md#planted-bugs), 14 were tried again, and 13 were found by seed 30. `half-replayed` was not found in 100 seeds, and its unit test remains.
 
 ## The simulation of the pure cores is gone
 

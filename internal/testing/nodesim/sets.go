@@ -19,6 +19,8 @@ const firstStorageID = 101
 type set struct {
 	id, size int
 	drained  bool
+	// guests has the runs folders of the sets that were removed into it, which go wherever it goes.
+	guests []string
 }
 
 func (d dice) setSize() int { return pick(d, 3, 3, 3, 5) }
@@ -151,7 +153,7 @@ func (o operator) removeSet(s *set) {
 		}
 		hadRuns, harms = hadRuns && len(c.harmed) == 0, c.harms
 	})
-	host := pick(o.dice, c.sets...)
+	host, moving := pick(o.dice, c.sets...), append([]string{folder + catalog.Dir}, s.guests...)
 	into := host.id
 	if host == s {
 		into, host = 0, nil
@@ -164,7 +166,7 @@ func (o operator) removeSet(s *set) {
 		return err
 	}, driftproof.ErrRefused)
 	if o.chance(0.2) {
-		o.w.locked(func() { o.w.cancelled = append(o.w.cancelled, folder+catalog.Dir) })
+		o.w.locked(func() { o.w.cancelled = append(o.w.cancelled, moving...) })
 		if o.cancelChange(s).State != driftproof.SetRemoved {
 			return
 		}
@@ -179,6 +181,9 @@ func (o operator) removeSet(s *set) {
 	})
 	for _, n := range nodes {
 		n.retire()
+	}
+	if host != nil {
+		host.guests = append(host.guests, moving...)
 	}
 	c.sets = slices.DeleteFunc(c.sets, func(other *set) bool { return other == s })
 	o.aftershock()
