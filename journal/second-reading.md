@@ -39,6 +39,7 @@ Six tests alter the machine outside the log, so the released machine cannot repl
 | nodesim: logs go back only to committed entries | Narrower, and rightly so. A replaced entry may hold an append that was reported as not stored, so no check could pass |
 | nodesim: "behind with merging" is allowed under a load of tiny windows | As strict as 3835a9c, which had no such reason, and health is now also required after the load. It does excuse a real miss: merging slows no appends |
 | nodesim: waiting for held packets, a lone server's stranger, the group's catching up, backups, restores, feeds, rules and losses | As strict or stricter |
+| nodesim: no run leaves a sound disk | New. A cancelled removal excused every node for that set's folder, and the set's own nodes for good. Those are now checked again. Seed 22000091 was a gap in the excuse, and no loss: the server erased its copy of a guest set that had followed a cancelled removal |
 | nodesim: wild clocks through `clock.Forward` | As strict for the promises, and a step is no longer undone. Code behind `Now` meets no backward step, as in a real process |
 | `TestAReplayingLeaderTrimsNothing` | As strict: with the check for replay removed, it failed three runs of three |
 | The audit's `group` check, and `TestARestoreStartsAGroupAgain` | The promise changed. The new check bounds the position from both sides, and three doctored records test it |

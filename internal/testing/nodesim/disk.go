@@ -128,7 +128,8 @@ func (m mount) checkKept(name string, failure error) error {
 		return nil
 	}
 	m.p.w.locked(func() {
-		if m.drive.sound && !m.p.host.leaving && !slices.Contains(m.p.w.cancelled, path.Dir(name)) {
+		stray := slices.Contains(m.p.w.cancelled, path.Dir(name)) && path.Dir(name) != m.p.host.keeps
+		if m.drive.sound && !m.p.host.leaving && !stray {
 			m.p.w.failf("%v took away %s, though its disk is sound and has no other copy", m.p.host, name)
 		}
 	})

@@ -26,6 +26,8 @@ type host struct {
 	window int
 	// leaving says that the operator has asked to take it out of its set, after which an erasure may empty its disk.
 	leaving bool
+	// keeps is the runs folder of its own set, once that set's removal has been cancelled.
+	keeps string
 }
 
 func (h *host) String() string { return h.name }

@@ -168,6 +168,11 @@ func (o operator) removeSet(s *set) {
 	if o.chance(0.2) {
 		o.w.locked(func() { o.w.cancelled = append(o.w.cancelled, moving...) })
 		if o.cancelChange(s).State != driftproof.SetRemoved {
+			o.w.locked(func() {
+				for _, n := range nodes {
+					n.leaving, n.keeps = false, folder+catalog.Dir
+				}
+			})
 			return
 		}
 	}
