@@ -40,6 +40,7 @@ Six tests alter the machine outside the log, so the released machine cannot repl
 | nodesim: "behind with merging" is allowed under a load of tiny windows | As strict as 3835a9c, which had no such reason, and health is now also required after the load. It does excuse a real miss: merging slows no appends |
 | nodesim: waiting for held packets, a lone server's stranger, the group's catching up, backups, restores, feeds, rules and losses | As strict or stricter |
 | nodesim: no run leaves a sound disk | New. A cancelled removal excused every node for that set's folder, and the set's own nodes for good. Those are now checked again. Seed 22000091 was a gap in the excuse, and no loss: the server erased its copy of a guest set that had followed a cancelled removal |
+| `TestCreditFallsWithABacklogAndThenDoubles` | It follows the new ceiling on a connection's credit, and still asserts each step |
 | nodesim: wild clocks through `clock.Forward` | As strict for the promises, and a step is no longer undone. Code behind `Now` meets no backward step, as in a real process |
 | `TestAReplayingLeaderTrimsNothing` | As strict: with the check for replay removed, it failed three runs of three |
 | The audit's `group` check, and `TestARestoreStartsAGroupAgain` | The promise changed. The new check bounds the position from both sides, and three doctored records test it |
@@ -47,3 +48,8 @@ Six tests alter the machine outside the log, so the released machine cannot repl
 | `TestSlotsMoveWithTheSets`, `TestNoPeerCopiesErasedEventsFromAnOldDisk`, `TestEventsThatOnlyLostEntriesTrimmedCanBeGivenUp`, `TestLoadRefusesDamage`, the bundle log's crash and purge tests, `relink_test.go`, `sourcetest.Run`, the conformance proxy | As strict or stricter |
 | The `flakyS3` mock | As strict for every earlier request. The new notes of uploads never fail in it |
 | `pace_test.go`, and the tests of parking and fleeing in `holder` and `dial` | The mechanisms were replaced, and each property has a counterpart. A fleeing client now waits less between moves, and the test bounds its handshakes in a minute instead |
+
+## Still open
+
+Seed 22000217 of nodesim failed once with the known "is copying" with no fault (see [wider-search](wider-search.md)). It named two nodes of a set of five, 2.2 s after one of them
+had been listed as a replacement. We did not find the cause, and left the check as it is.
