@@ -82,9 +82,14 @@ Each was still moving when it failed. The first two now have disks that read at 
 
 ## What still fails
 
-About one run in 2,000 still fails with "with no fault, the status says that a node is copying". No event is at risk, and the check was left as it is.
-In the two stories with stacks, the status seems to be true. In seed 22100075 a server was waiting for a copy of a run, probably on a connection that a power cut had left silent,
-which takes up to 2 s to find out. In seed 21900659 a server was copying runs under a flood, with syncs of 20 ms. Both causes are inferred, and no earlier seed of this kind failed again in 92 repeats.
+An hour of seeds has **not** passed. Of 5,726 runs between ed453f5 and 73ac856, 7 failed: one for the census, three for the cancelled removal, and three that are still open.
+None lost an event or gave a wrong answer. At 685da56, 429 runs that change the servers passed, and a general search met the first case below once more. These checks were left as they are.
+
+| Still fails | Seeds | Likely cause, inferred from the stacks |
+| --- | --- | --- |
+| With no fault, the status says that a server is copying | 21900659, 22300246 | Copies of tiny runs queue for the catalog, which syncs its folder for one at a time. So the status is true |
+| The same | 22100075 | A copy waited on a connection that a power cut had left silent, which takes up to 2 s to find out |
+| `accept-loss` does not end in 75 s | 22200552 | It was still reading hundreds of tiny archived runs, on one node after another, from slow disks |
 
 Of the planted bugs of [the first search](whole-node-simulation.md#planted-bugs), 14 were tried again, and 13 were found by seed 30. `half-replayed` was not found in 100 seeds, and its unit test remains.
 
