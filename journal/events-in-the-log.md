@@ -64,3 +64,21 @@ We left idle priority out, since a starved thread holds up the collector's pause
 - **A late bundle could put an erased event back in the log.** The search found one run (seed 20900289) in which a door was cut off until just before an erasure. We infer that it then sent its unanswered bundles again.
   Small bundles always had that gap, and now all of set 0's did. A door marks each with the latest erasure that it knew of, and from an erasure's second cut on the leader turns back older ones without logging them.
 - A test of lost trims removed the bundle logs to lose some events, and on set 0 those now come back from the Raft log. The test runs on storage nodes instead, and a second one covers set 0.
+
+## Against the release
+
+3835a9c and 73ac856 ran in turn on one 32-vCPU VM, with TLS, for 20 s each. The host took 0.05 to 1 core on average, and more from the new build in every pair. Other changes between the two commits are included.
+
+| Measure | Release | Now | Median of the pairs | Worst pair | Target |
+| --- | --- | --- | --- | --- | --- |
+| `harborline-shared`, p50, ms | 7.58, 6.03, 6.80 | 3.66, 3.66, 3.49 | 1.9 times better | 1.6 | 2: missed |
+| Its p99 | 15.3, 12.5, 13.0 | 8.7, 9.0, 13.2 | 1.4 | 1.0 | 2: missed |
+| Its CPU, µs an event | 21.2, 24.6, 20.8 | 22.9, 25.7, 23.7 | 1.08 times as much | 1.14 | 1.2: met |
+| `triple`, p99 | 129, 72, 106 | 27.8, 14.5, 16.0 | 5.0 | 4.6 | 3: met |
+| `harborline`, p99, at 0b2806b | 1,815, 764, 907 | 705, 750, 928 | 1.0 | 1.0 | 2: missed |
+
+The worst `harborline-shared` run had one gap of 75 ms, whose cause we did not find. In `harborline` the machine is full, and the lab's own generator is 220 ms late at p99.
+
+In a trace, the median append spent 0.7 ms in the generator, 0.4 on its way to the door, 0.4 in its bundle, 1.7 in Raft and the sync, and 0.7 in apply and the way back. A sync took 0.45 ms.
+Appends that met no background work had a p99 of 5.7 ms, so that is about what removing all of it could reach. The collector and a sort's unpacking had most of the rest.
+Answering followers only every 2 or 4 ms gave a p99 of 10.3 and 8.7 against 10.2, with no less CPU. That is within the noise, so we left it out.

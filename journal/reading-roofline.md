@@ -27,6 +27,8 @@ of any size should therefore ask for a bounded number of pages a second.
 The release sent about 250 bytes on each hop, in pages that were half full, and did every step in series. Each share went through every append of every bundle twice.
 Worse, a page ended after 4 MiB of *bundles*, whoever had unpacked them and whoever's events they held. So with 64 shares a page had about 280 events.
 
+These changes have been profiled on one busy machine. The rates that they aim at have not been measured between machines.
+
 ## Decisions
 
 | Change | What it gains by itself | Other options |

@@ -27,5 +27,6 @@ A first version went through the path that installs a snapshot for a lagging ser
 | --- | --- | --- | --- | --- |
 | Its own | 5.0 | 25.6 | 31.2 | 0.06 |
 | A follower's | 9.1 | 144 | 19.3 | 1.8 |
+| A follower's, on a later commit and another VM | 6.5 | 17.8 | 18.0 | 0.11 |
 
-The second run was spoiled by its host, and none of its slowest appends fell in a snapshot.
+The second run was spoiled by its host, and none of its slowest appends fell in a snapshot. In the third, snapshots covered 10% of the time and 12% of the slowest appends.
