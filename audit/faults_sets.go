@@ -162,6 +162,7 @@ func (t *track) replaceStore(victims []*process) {
 // two the set does not list afterward is destroyed: the new one, unless the change had already ended.
 func (t *track) cancelReplace(victims []*process) {
 	old, fresh := victims[0], t.enrollStores(1)[0]
+	heal := t.net.slow(names(fresh), 150*time.Millisecond) // or it would have copied a small set before it is paused
 	t.asOperator("sets", func(ctx context.Context, client *driftproof.Client) error {
 		return retry(func() error {
 			_, err := client.Admin().ReplaceStorageNode(ctx, uint64(old.id), driftproof.StorageNode{ID: uint64(fresh.id), PeerAddr: fresh.host + ":27450"})
@@ -169,6 +170,7 @@ func (t *track) cancelReplace(victims []*process) {
 		})
 	})
 	resume := freeze([]*process{fresh})
+	heal()
 	t.meanwhile(t.set.nodes, func() { t.changeSets("cancel", fmt.Sprint(t.set.number)) })
 	resume()
 	t.saysHealthy()
