@@ -124,3 +124,8 @@ The 120 fixed seeds and the stories cover these shares of the statements. The se
 | door | replica | consensus | storage | plan | window | run | bundlelog | catalog | archive | sets | transport | wal | state | holder | client | backup | server | web |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 86 | 93 | 91 | 91 | 99 | 90 | 89 | 93 | 87 | 42 | 96 | 92 | 87 | 87 | 94 | 80 | 52 | 73 | 39 |
+
+## The last rounds
+
+At 551acfa, 2 of 3,941 runs failed, and one more in a round that was cut short. Seed 22800018 was the false "is copying", and 22500575 an `accept-loss` that did not end.
+**Seed 22400837 is new, and is not fixed:** after an erasure had ended, `spare/1` on a server that had just joined still held a trimmed event. We have not found how that file outlived the purge of spares.
