@@ -52,7 +52,10 @@ A connection now gets its share of 64 MiB among all of the door's connections, o
 | 400,000 | 258, 110, 184 | 244, 194, 251 | 0, 1,905, 743 | 0, 0, 0 |
 | 1,000,000 | 120, and two runs that did not end in 110 s | 281, 132, and one that did not end | 12,368 | 1,983, 0 |
 
-We kept it for the leases, though it may cost some 5% at the lowest offer. What it costs a burst in the calm was not measured.
+We kept it for the leases, though it may cost some 5% at the lowest offer.
+
+It also costs the hot shard in the calm. In `harborline` at 200,000 events/s, in three pairs of 6 s, all appends had a p99 of 25, 51 and 27 ms before, and 26, 66 and 26 after.
+The hot shard's went from 24, 64 and 29 to 27, 184 and 48. A later run of `thousand-nodes` on separate machines had waits of seconds before any fault. We have not ruled this change out as their cause.
 
 ## Left
 
