@@ -38,7 +38,9 @@ It also restores a raise that was lost with the end of the log.
 
 - `TestRollingUpgrade` runs three servers, three storage nodes and two gateways over TLS, with eight workers. Its version 4 has another layout of ticks, other entries from doors, and another snapshot.
   It upgrades each node by the manual's commands, kills that node and the leader, takes nodes of each kind back, refills a server from the other release, and raises the version. No lease was lost.
-- In the whole-node simulation, 3 runs in 10 move nodes between two releases during the faults, and ask for the raise at any time. The first 141 such runs passed.
+  In six runs on an idle machine of 32 cores, each of about 1.2 million events, the longest wait of an append in any step was 33 ms, when a gateway restarted. The limit is 1 s.
+  As the load began, before any step, it was up to 178 ms. All nodes were on one machine with a small state, and each worker had one batch in flight, so this says little of a full fleet.
+- In the whole-node simulation, 3 runs in 10 move nodes between two releases during the faults, and ask for the raise at any time. The first 359 such runs passed.
   Of 22 whose stories we read, 13 raised the version, and in 4 an outdated node stopped.
 - The changelog's steps were followed on a secure cluster of 3835a9c with a storage set, a gateway and a group. It was killed under load with 530,174 events confirmed.
   Its six writers and its consumer, all on the released client, kept their leases. Reads, the group, and a feed from its old position each gave all 898,500 events once and in order.
