@@ -147,6 +147,7 @@ type hostCommand struct {
 	Storage  []string      `placeholder:"HOST" help:"The host of each storage node, set by set."`
 	Gateways []string      `placeholder:"HOST" help:"The host of each gateway."`
 	Fleet    []string      `required:"" placeholder:"HOST" help:"The hosts that the machines are dealt to."`
+	Readers  []string      `placeholder:"HOST" help:"The hosts of the readers, if not the last of the fleet's."`
 	Start    string        `required:"" placeholder:"TIME" help:"When the warm-up starts, in Unix seconds or RFC 3339. Leave time for every shard to be granted."`
 	Dir      string        `required:"" placeholder:"DIR" help:"The folder for data and logs."`
 	Record   string        `required:"" placeholder:"DIR" help:"The folder to leave the record in."`
@@ -166,7 +167,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--start: %w", err)
 	}
 	return lab.RunPart(ctx, s, lab.Part{
-		Self: c.Self, Servers: c.Servers, Storage: c.Storage, Gateways: c.Gateways, Fleet: c.Fleet, Port: c.Port, Bind: c.Bind,
+		Self: c.Self, Servers: c.Servers, Storage: c.Storage, Gateways: c.Gateways, Fleet: c.Fleet, Readers: c.Readers, Port: c.Port, Bind: c.Bind,
 		Start: start, Drain: c.Drain, Linger: c.Linger, Record: c.Record, TLS: lab.Credentials(c.TLS),
 	}, c.options(c.Dir))
 }

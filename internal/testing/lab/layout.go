@@ -98,8 +98,8 @@ func (h *host) add(r role, index int, hostName string) *process {
 	return p
 }
 
-// addFleet deals the machines to hosts in turn. The readers go to the last.
-func (h *host) addFleet(hosts []string) error {
+// addFleet deals the machines to hosts in turn. The readers go to the last, unless they have hosts of their own.
+func (h *host) addFleet(hosts []string, readers ...string) error {
 	machines := h.scenario.Fleet.Machines
 	if each := h.scenario.Connections() / machines; each > maxConnections {
 		return fmt.Errorf("each machine would open %d connections, and at most %d fit: raise fleet.machines", each, maxConnections)
@@ -110,7 +110,12 @@ func (h *host) addFleet(hosts []string) error {
 	for i := range machines {
 		h.add(machineRole, i, hosts[i%len(hosts)])
 	}
-	h.add(readersRole, 0, hosts[len(hosts)-1])
+	if len(readers) == 0 {
+		readers = hosts[len(hosts)-1:]
+	}
+	for i, host := range readers {
+		h.add(readersRole, i, host)
+	}
 	return nil
 }
 
@@ -118,14 +123,16 @@ func (h *host) addFleet(hosts []string) error {
 func (h *host) prepare(p *process) (err error) {
 	machines := len(h.own(machineRole))
 	p.child = child{
-		Role: p.role, Index: p.index, HostMachines: machines,
+		Role: p.role, Index: p.index, HostMachines: machines, ReaderProcesses: len(h.with(readersRole)),
 		Scenario: h.scenarioFile(), Records: h.fleetRecords(), Doors: h.doors(), Access: h.access,
 	}
 	if h.Profiles != "" {
 		p.child.Profile = filepath.Join(h.Profiles, p.name)
 	}
 	if p.role == readersRole {
-		p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), readerThreads)))
+		if len(h.own(allRoles...)) > 1 {
+			p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), readerThreads)))
+		}
 		return nil
 	}
 	if p.role == machineRole {

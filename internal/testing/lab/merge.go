@@ -99,6 +99,9 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access, 
 	r.FillPhases(phases)
 	run.fillFaults(r)
 	r.FillLasting()
+	if i := slices.IndexFunc(s.Readers, func(r scenario.Reader) bool { return r.At.Duration > 0 && r.Kind != scenario.Prefix }); i >= 0 {
+		r.FillCatchUp(int(s.Readers[i].At.Seconds()))
+	}
 	for _, field := range slices.Sorted(maps.Keys(s.Expect)) {
 		r.Expect(field, s.Expect[field].Min, s.Expect[field].Max)
 	}

@@ -26,6 +26,8 @@ type Part struct {
 	// Servers, Storage and Gateways have a host's name or address for each process, and Fleet those that the
 	// machines are dealt to. Storage goes set by set. Nodes beyond the scenario's number are there to be added.
 	Servers, Storage, Gateways, Fleet []string
+	// Readers, if set, has a host for each process of readers. They divide the consumers of groups, and the first runs all other readers.
+	Readers []string
 	// Port is the first of 100.
 	Port int
 	// Bind is the address to listen on, if not Self.
@@ -116,8 +118,10 @@ func (p *Part) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("across machines, history.trim_after works with at most %d shards", check.MostSharedShards)
 	case len(p.Fleet) == 0:
 		return errors.New("list the hosts for the workers with --fleet")
-	case !slices.Contains(slices.Concat(p.Servers, p.Storage, p.Gateways, p.Fleet), p.Self):
-		return fmt.Errorf("--self %q is in none of --servers, --storage, --gateways and --fleet", p.Self)
+	case len(p.Readers) > 1 && len(s.Faults) > 0:
+		return errors.New("a scenario with faults takes one host in --readers, since a share that moves to another process cannot be checked")
+	case !slices.Contains(slices.Concat(p.Servers, p.Storage, p.Gateways, p.Fleet, p.Readers), p.Self):
+		return fmt.Errorf("--self %q is in none of --servers, --storage, --gateways, --fleet and --readers", p.Self)
 	case p.Port < 1 || p.Port > 65436:
 		return fmt.Errorf("--port is %d: it must be from 1 to 65436", p.Port)
 	case time.Until(p.Start) > time.Hour:
@@ -190,7 +194,7 @@ func (h *host) layOutAcross(part *Part) error {
 		}
 		p.args = append(p.args, flags...)
 	}
-	return h.addFleet(part.Fleet)
+	return h.addFleet(part.Fleet, part.Readers...)
 }
 
 // foundOnce founds under another name, so that a power cut leaves a whole folder or none. A server

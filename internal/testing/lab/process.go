@@ -47,10 +47,10 @@ func (r role) id(index int) uint64 {
 
 // name counts nodes by their ids, and machines from 0, as their workers' labels do.
 func (r role) name(index int) string {
-	switch r {
-	case readersRole:
+	switch {
+	case r == readersRole && index == 0:
 		return string(r)
-	case machineRole:
+	case r == readersRole || r == machineRole:
 		return fmt.Sprintf("%s-%d", r, index)
 	}
 	return fmt.Sprintf("%s-%d", r, r.id(index))

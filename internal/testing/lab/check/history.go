@@ -33,6 +33,7 @@ type history struct {
 	reads       map[uint32][]read
 	probes      map[string][]probe // by shard
 	durations   [record.Metrics]record.Histogram
+	lags        map[time.Duration]*record.Histogram // of feeds and groups, by the second of the timed part
 	suspensions suspensions
 }
 
@@ -199,9 +200,22 @@ func (h *history) note(at record.Time, n record.Note) {
 		h.probes[n.Probe.Shard] = append(h.probes[n.Probe.Shard], probe{*n.Probe, at})
 	case n.Durations != nil:
 		h.durations[n.Durations.Metric].AddAll(n.Durations)
+		if m := n.Durations.Metric; (m == record.FeedLag || m == record.GroupLag) && at >= h.timed {
+			h.lagsIn(at.Sub(h.timed).Truncate(time.Second)).AddAll(n.Durations)
+		}
 	default:
 		h.violations.add("%s", n.Violation)
 	}
+}
+
+func (h *history) lagsIn(second time.Duration) *record.Histogram {
+	if h.lags == nil {
+		h.lags = map[time.Duration]*record.Histogram{}
+	}
+	if h.lags[second] == nil {
+		h.lags[second] = new(record.Histogram)
+	}
+	return h.lags[second]
 }
 
 // indexLeases sorts the leases by shard, by counting.

@@ -91,16 +91,23 @@ func (h *history) checkFinished(t *tally) {
 	if t.unconfirmed > 0 {
 		return
 	}
+	var unread int64 // only the sum has a meaning, since the first process of readers counts a group's streams for all
+	for _, p := range h.processes {
+		if p.Machine == record.Readers {
+			unread += p.Busy
+		}
+	}
 	for _, p := range h.processes {
 		at := record.At(p.At)
 		calm := at.Add(-settlePatience)
 		if p.Busy == 0 || calm < max(t.lastConfirmed, h.epoch.Add(h.source.End())) || h.hit(h.hits[p.Machine], calm, forever) {
 			continue
 		}
-		if p.Machine == record.Readers {
-			h.violations.add("promise 2: at %s, %d readers that follow a stream had still not got its last event, or the erasure had not ended", h.clock(at), p.Busy)
-		} else {
+		if p.Machine != record.Readers {
 			h.violations.add("promise 6: at %s, machine %d still had no answer for %d appends", h.clock(at), p.Machine, p.Busy)
+		} else if unread != 0 {
+			h.violations.add("promise 2: at %s, %d readers that follow a stream had still not got its last event, or the erasure had not ended", h.clock(at), unread)
+			unread = 0
 		}
 	}
 }

@@ -256,6 +256,7 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	r.GeneratorLag, r.HistoryRead = waits(&t.durations[record.GeneratorLag]), waits(&t.durations[record.HistoryRead])
 	r.TailLag, r.FeedLag = waits(&t.durations[record.TailLag]), waits(&t.durations[record.FeedLag])
 	r.GroupLag, r.ErasureS = waits(&t.durations[record.GroupLag]), t.durations[record.Erasure].Max.Round(time.Millisecond).Seconds()
+	r.PrefixFeed = waits(&t.durations[record.PrefixFeed])
 	r.Growth.WaitP99Times = t.waitGrowth()
 	r.LongestGapMs = millis(t.longestGap())
 	r.HealthyLeasesLost, r.StaleWritesRefused, r.TokensChanged = t.healthyLost, t.staleWrites, t.grantsAfter
@@ -283,7 +284,9 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	for i, s := range t.seconds {
 		held += s.heldChange
 		during += s.waits.Count()
+		lags := t.lagsIn(time.Duration(i) * time.Second)
 		r.Timeline[i] = report.Second{
+			Read: lags.Count(), ReadLagMs: millis(lags.Max),
 			Second: i, Confirmed: s.waits.Count(), P99Ms: millis(s.waits.Quantile(0.99)), Held: held, Grants: s.grants, Faults: []string{},
 		}
 	}

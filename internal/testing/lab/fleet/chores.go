@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
+	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 )
 
 // trimmedStream lies outside the pool, so that its trims cannot overtake a reader.
@@ -70,4 +71,49 @@ func (r *readers) erase(ctx context.Context, c *driftproof.Client) {
 	}
 	r.measure(record.Erasure, due, record.Now())
 	r.tails.Add(-1)
+}
+
+// feedPrefix gives a new prefix one event, and times the feed of that prefix from the oldest event of all.
+func (r *readers) feedPrefix(ctx context.Context, c *driftproof.Client, prefix string, block scenario.Reader) {
+	if due := r.startOf(block); due >= r.source.End() || !r.sleepUntil(ctx, due) {
+		return
+	}
+	r.tails.Add(1)
+	for err := r.feedPrefixOnce(ctx, c, prefix); err != nil; err = r.feedPrefixOnce(ctx, c, prefix) {
+		if !retry(ctx, "feed a small prefix", err) {
+			return
+		}
+	}
+	r.tails.Add(-1)
+}
+
+func (r *readers) feedPrefixOnce(ctx context.Context, c *driftproof.Client, prefix string) error {
+	name := prefix + "1"
+	lease, err := c.Acquire(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer lease.StartRelease()
+	if lease.Next() == 1 {
+		if _, err := lease.Append(nil, []byte(name)); err != nil {
+			return err
+		}
+	}
+	var got []string
+	began := record.Now()
+	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: prefix}) {
+		if err != nil {
+			return err
+		}
+		for _, e := range page.Events {
+			got = append(got, fmt.Sprintf("%s %d %s", e.Shard, e.Seq, e.Data))
+		}
+	}
+	var took record.Histogram
+	took.Add(record.Now().Sub(began))
+	r.merge(record.PrefixFeed, &took)
+	if len(got) != 1 || got[0] != name+" 1 "+name {
+		r.record.Violation("promise 2: the feed of %s, which has one event, delivered %q", prefix, got)
+	}
+	return nil
 }

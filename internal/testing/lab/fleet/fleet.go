@@ -25,11 +25,13 @@ import (
 // Config is one process's part in a scenario.
 type Config struct {
 	Scenario *scenario.Scenario
-	Index    int      // of the machine
+	Index    int      // of the machine, or of the process of readers
 	Addrs    []string // doors
 	Dir      string   // for the record; record.SetEpoch there starts the traffic
 	// HostMachines is how many machines share this host's cores. The default is all of them.
 	HostMachines int
+	// ReaderProcesses is how many processes run readers. The default is one.
+	ReaderProcesses int
 
 	// These go to the client, and may be left out.
 	Dial, DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
+	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	"github.com/driftproof/driftproof/internal/testing/lab/source"
 )
 
@@ -14,6 +16,7 @@ import (
 type group struct {
 	*readers
 	driftproof.Group
+	start   time.Duration
 	streams []reading
 	shares  []groupShare
 }
@@ -25,11 +28,12 @@ type groupShare struct {
 	broken    bool
 }
 
-func (r *readers) newGroup(name string, shares int) *group {
-	g := &group{readers: r, Group: driftproof.Group{Name: name, Prefix: source.Pool + "/", Shares: shares},
-		streams: make([]reading, r.source.Shards()), shares: make([]groupShare, shares)}
+func (r *readers) newGroup(name string, block scenario.Reader) *group {
+	g := &group{readers: r, Group: driftproof.Group{Name: name, Prefix: source.Pool + "/", Shares: block.Count},
+		start:   r.startOf(block),
+		streams: make([]reading, r.source.Shards()), shares: make([]groupShare, block.Count)}
 	for shard := range r.source.Shards() {
-		if g.streams[shard].Stream = r.source.Stream(shard); g.streams[shard].Due != source.Never {
+		if g.streams[shard].Stream = r.source.Stream(shard); g.streams[shard].Due != source.Never && r.Index == 0 {
 			r.tails.Add(1)
 		}
 	}
@@ -51,6 +55,10 @@ func (g *group) consume(ctx context.Context, c *driftproof.Client) {
 }
 
 func (g *group) hold(s *driftproof.Share) error {
+	// By then the shares are dealt evenly, so that none moves to another process, which would not know how far it was read.
+	if !g.sleepUntil(s.Draining(), g.start) {
+		return nil
+	}
 	share := &g.shares[s.Index()]
 	share.Lock()
 	share.unsettled++
@@ -96,7 +104,5 @@ func (g *group) take(share *groupShare, events []driftproof.Event) {
 			g.tails.Add(-1)
 		}
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.durations[record.GroupLag].Merge(&lags)
+	g.merge(record.GroupLag, &lags)
 }

@@ -36,19 +36,12 @@ func RunReaders(ctx context.Context, cfg Config) error {
 	return runProcess(ctx, cfg, record.Readers, func(ctx context.Context, p *process) {
 		r := &readers{process: p}
 		for i, block := range p.Scenario.Readers {
-			r.start(ctx, i, block)
+			if block.Kind == scenario.Group || p.Index == 0 {
+				r.start(ctx, i, block)
+			}
 		}
-		if p.Scenario.History.TrimEvery.Duration > 0 {
-			r.spawn(ctx, driftproof.Config{Worker: "trimmer"}, r.trimSteadily)
-		}
-		if p.Scenario.History.EraseAt.Duration > 0 {
-			r.spawn(ctx, driftproof.Config{}, r.erase)
-		}
-		for _, addr := range p.Addrs[:min(len(p.Addrs), freshDoors)] {
-			r.spawn(ctx, driftproof.Config{Addrs: []string{addr}, NoDiscovery: true}, r.fresh)
-		}
-		for range probes {
-			r.spawn(ctx, driftproof.Config{Lease: probeLease, Worker: "probe"}, r.probe)
+		if p.Index == 0 {
+			r.startChores(ctx)
 		}
 		for sleep(ctx, 100*time.Millisecond) {
 			r.flush()
@@ -56,6 +49,21 @@ func RunReaders(ctx context.Context, cfg Config) error {
 		r.running.Wait()
 		r.flush()
 	})
+}
+
+func (r *readers) startChores(ctx context.Context) {
+	if r.Scenario.History.TrimEvery.Duration > 0 {
+		r.spawn(ctx, driftproof.Config{Worker: "trimmer"}, r.trimSteadily)
+	}
+	if r.Scenario.History.EraseAt.Duration > 0 {
+		r.spawn(ctx, driftproof.Config{}, r.erase)
+	}
+	for _, addr := range r.Addrs[:min(len(r.Addrs), freshDoors)] {
+		r.spawn(ctx, driftproof.Config{Addrs: []string{addr}, NoDiscovery: true}, r.fresh)
+	}
+	for range probes {
+		r.spawn(ctx, driftproof.Config{Lease: probeLease, Worker: "probe"}, r.probe)
+	}
 }
 
 type readers struct {
@@ -87,8 +95,8 @@ func (r *readers) spawn(ctx context.Context, cfg driftproof.Config, all ...reade
 
 func (r *readers) start(ctx context.Context, number int, block scenario.Reader) {
 	if block.Kind == scenario.Group {
-		g := r.newGroup(fmt.Sprintf("group-%d", number), block.Count)
-		for range min(block.Count, mostConsumers) {
+		g := r.newGroup(fmt.Sprintf("group-%d", number), block)
+		for i := r.Index; i < min(block.Count, mostConsumers); i += max(r.ReaderProcesses, 1) {
 			r.spawn(ctx, driftproof.Config{Lease: r.Scenario.Fleet.Lease.Duration, Worker: "consumer"}, g.consume)
 		}
 		return
@@ -109,7 +117,11 @@ func (r *readers) start(ctx context.Context, number int, block scenario.Reader) 
 		case scenario.History:
 			all[i] = func(ctx context.Context, c *driftproof.Client) { r.history(ctx, c, schedule) }
 		case scenario.Feed:
-			all[i] = func(ctx context.Context, c *driftproof.Client) { r.feed(ctx, c, i, block.Count, streams) }
+			all[i] = func(ctx context.Context, c *driftproof.Client) { r.feed(ctx, c, i, block, streams) }
+		case scenario.Prefix:
+			all[i] = func(ctx context.Context, c *driftproof.Client) {
+				r.feedPrefix(ctx, c, fmt.Sprintf("late-%d-%d/", number, i), block)
+			}
 		}
 	}
 	for some := range slices.Chunk(all, perConnection) {
@@ -124,6 +136,20 @@ func (r *readers) measure(m record.Metric, due time.Duration, now record.Time) {
 		r.durations[m].Add(r.elapsed(now) - due)
 		r.mu.Unlock()
 	}
+}
+
+func (r *readers) merge(m record.Metric, h *record.Histogram) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.durations[m].Merge(h)
+}
+
+// startOf returns the time of the source's at which a block of readers starts.
+func (r *readers) startOf(block scenario.Reader) time.Duration {
+	if block.At.Duration == 0 {
+		return 0
+	}
+	return r.Scenario.Warmup.Duration + block.At.Duration
 }
 
 func (r *readers) flush() {
@@ -270,10 +296,10 @@ func (r *readers) sleepUntil(ctx context.Context, t time.Duration) bool {
 
 // feed follows one share of all streams. A page that has caught up counts as a read of the last
 // stream in it, so the checker holds it to what had been confirmed before it was asked for.
-func (r *readers) feed(ctx context.Context, c *driftproof.Client, share, shares int, streams []reading) {
-	options := driftproof.FeedOptions{Prefix: source.Pool + "/", Share: share, Shares: shares, Follow: true}
+func (r *readers) feed(ctx context.Context, c *driftproof.Client, share int, block scenario.Reader, streams []reading) {
+	options := driftproof.FeedOptions{Prefix: source.Pool + "/", Share: share, Shares: block.Count, Follow: true}
 	var scratch []byte
-	for ctx.Err() == nil {
+	for r.sleepUntil(ctx, r.startOf(block)) {
 		began := record.Now()
 		for page, err := range c.Feed(ctx, options) {
 			if err != nil {
@@ -281,7 +307,8 @@ func (r *readers) feed(ctx context.Context, c *driftproof.Client, share, shares 
 				break
 			}
 			var at *reading
-			now := record.Now()
+			var lags record.Histogram
+			now := r.elapsed(record.Now())
 			for _, e := range page.Events {
 				shard, ok := r.shardOf(e)
 				if !ok {
@@ -294,8 +321,11 @@ func (r *readers) feed(ctx context.Context, c *driftproof.Client, share, shares 
 				if !ok {
 					return
 				}
-				r.measure(record.FeedLag, due, now)
+				if r.source.Timed(due) {
+					lags.Add(now - due)
+				}
 			}
+			r.merge(record.FeedLag, &lags)
 			if page.CaughtUp && at != nil {
 				r.note(at, began)
 			}

@@ -96,6 +96,7 @@ const (
 	HistoryRead
 	GroupLag
 	Erasure
+	PrefixFeed
 	Metrics // how many there are
 )
 

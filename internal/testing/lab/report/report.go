@@ -37,6 +37,7 @@ type Report struct {
 	FeedLag     Waits   `json:"feed_lag_ms"`
 	HistoryRead Waits   `json:"history_read_ms"`
 	GroupLag    Waits   `json:"group_lag_ms"`
+	PrefixFeed  Waits   `json:"prefix_feed_ms"`
 	ErasureS    float64 `json:"erasure_s"`
 
 	Setup  Setup  `json:"setup"`
@@ -48,6 +49,7 @@ type Report struct {
 	Phases   []Phase  `json:"phases"`
 	Overload Overload `json:"overload"`
 	Lasting  Lasting  `json:"lasting"`
+	CatchUp  CatchUp  `json:"catch_up"`
 
 	EventsChecked     int64 `json:"events_checked"`
 	EventsCompared    int64 `json:"events_compared"`
@@ -160,9 +162,11 @@ type Second struct {
 	Second    int      `json:"second"`
 	Confirmed int64    `json:"confirmed"`
 	P99Ms     float64  `json:"p99_ms"`
-	Held      int64    `json:"held"`   // shards with a holder at its end
-	Grants    int64    `json:"grants"` // made in it
-	Leader    uint64   `json:"leader"` // at its end; 0: none known
+	Read      int64    `json:"read"`        // events that feeds and groups got in it
+	ReadLagMs float64  `json:"read_lag_ms"` // the longest lag among those
+	Held      int64    `json:"held"`        // shards with a holder at its end
+	Grants    int64    `json:"grants"`      // made in it
+	Leader    uint64   `json:"leader"`      // at its end; 0: none known
 	RSSMiB    float64  `json:"rss_mib"`
 	Faults    []string `json:"faults"` // in force at some moment of it
 }

@@ -61,6 +61,11 @@ func (r *Report) summary() (rows [][2]string) {
 	waits("feed lag", r.FeedLag)
 	waits("group lag", r.GroupLag)
 	waits("history read", r.HistoryRead)
+	waits("prefix feed", r.PrefixFeed)
+	if c := r.CatchUp; c.Events > 0 {
+		add("catch-up", "%s events in %s s, %s a second, ending %s ms behind; the appends' p99 was %s times the calm one",
+			float64(c.Events), float64(c.Seconds), c.EventsPerS, c.EndLagMs, c.TimesCalm)
+	}
 	if r.ErasureS > 0 {
 		add("erasure", "%s s", r.ErasureS)
 	}

@@ -121,6 +121,8 @@ type Reader struct {
 	Count int        `toml:"count"`
 	Pick  Pick       `toml:"pick"`
 	Rate  float64    `toml:"rate"` // History only: reads a second by the whole block
+	// At, if set, is when a Feed, Group or Prefix starts to read, from the oldest event.
+	At Duration `toml:"at,omitempty"`
 }
 
 // ReaderKind says what a reader does.
@@ -132,6 +134,7 @@ const (
 	History ReaderKind = "history"
 	Feed    ReaderKind = "feed"
 	Group   ReaderKind = "group"
+	Prefix  ReaderKind = "prefix"
 )
 
 // Pick says how a reader chooses its stream.

@@ -104,7 +104,7 @@ func (s *Scenario) validateHistory() error {
 }
 
 func (s *Scenario) validateReader(r Reader) error {
-	kinds, picks := []ReaderKind{Tail, History, Feed, Group}, []Pick{PickTraffic, PickEven, PickHot}
+	kinds, picks := []ReaderKind{Tail, History, Feed, Group, Prefix}, []Pick{PickTraffic, PickEven, PickHot}
 	switch {
 	case !slices.Contains(kinds, r.Kind):
 		return unknown("kind", r.Kind, kinds)
@@ -112,6 +112,10 @@ func (s *Scenario) validateReader(r Reader) error {
 		return unknown("pick", r.Pick, picks)
 	case r.Pick == PickHot && len(s.Traffic.Hot) == 0:
 		return errors.New(`pick = "hot" needs an entry in traffic.hot`)
+	case r.At.Duration != 0 && (r.Kind == Tail || r.Kind == History):
+		return fmt.Errorf("the key at does not go with kind = %q", r.Kind)
+	case r.At.Duration < 0:
+		return fmt.Errorf("at is %v: it must not be negative", r.At)
 	case r.Kind == History:
 		return errors.Join(within("rate", r.Rate, 0.001, maxRate), within("count", r.Count, 1, 1_000_000))
 	case r.Rate != 0:
