@@ -18,7 +18,7 @@ linters:
     presets: [std-error-handling]
     rules:
       # The clock package wraps real time. Tests, examples, benchmarks and the lab stand outside the product and measure it.
-      - path: '(^internal/sys/clock/|^internal/testing/lab/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
+      - path: '(^internal/sys/clock/|^internal/testing/(lab|doortest)/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
         linters: [forbidigo]
       - path: '^internal/storage/(gate\.go$|catalog/|bundlelog/|archive/)'
         linters: [forbidigo]

@@ -3,7 +3,9 @@ package door
 import (
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/testing/doortest"
 )
 
 func (c *client) probe(body []byte) wire.Probed {
@@ -18,7 +20,7 @@ func TestAProbeSaysWhetherTheDoorHoldsAppends(t *testing.T) {
 	if !c.probe(asking).HoldsAppends || c.probe(nil).HoldsAppends {
 		t.Error("it must say so to a client that asks, and to no other")
 	}
-	r.servers[0].store(<-r.servers[0].bundles)
+	r.servers[0].Store(<-r.servers[0].Bundles)
 	if c.expect(wire.TypeAcks); c.probe(asking).HoldsAppends {
 		t.Error("it holds an append that was answered")
 	}
@@ -34,7 +36,7 @@ func TestNothingIsTakenBehindARefusedAppend(t *testing.T) {
 	taken := frames - c.sync()[wire.Busy]
 	store := func(count int) {
 		for range count {
-			leader.store(<-leader.bundles)
+			leader.Store(<-leader.Bundles)
 		}
 		r.until("they are confirmed", func() bool {
 			count -= c.sync()[wire.Stored]
@@ -56,12 +58,12 @@ func TestBundlesThatArePackedSideBySideLeaveInOrder(t *testing.T) {
 	const appends = 60
 	go func() {
 		for seq := range wire.Seq(appends) {
-			c.append(1+seq, largeBundle<<(seq%3))
+			c.append(1+seq, bundler.LargeBundle<<(seq%3))
 		}
 	}()
 	for next := wire.Seq(1); next <= appends; {
 		var b wire.Bundle
-		e := <-leader.bundles
+		e := <-leader.Bundles
 		if err := b.Parse(e.Body); err != nil {
 			t.Fatal(err)
 		}
@@ -71,16 +73,16 @@ func TestBundlesThatArePackedSideBySideLeaveInOrder(t *testing.T) {
 			}
 			next++
 		}
-		leader.store(e)
+		leader.Store(e)
 	}
 }
 
 func TestTheLastAppendOfALoadWaitsForNoAnswer(t *testing.T) {
 	r := newRig(t)
 	c := r.greet()
-	for seq := range wire.Seq(2 * fewFlying) {
+	for seq := range wire.Seq(2 * bundler.FewInFlight) {
 		c.append(seq+1, 100)
-		if n := appendsIn(<-r.servers[0].bundles); n != 1 {
+		if n := doortest.AppendsIn(<-r.servers[0].Bundles); n != 1 {
 			t.Fatalf("the bundle has %d appends", n)
 		}
 	}

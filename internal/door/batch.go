@@ -3,6 +3,7 @@ package door
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -21,7 +22,7 @@ func (b *Batch) check() (err error) {
 }
 
 // code makes t the batch as the log takes it. It appends the coded events to buf, which it returns.
-func (b *Batch) code(t *tagged, buf []byte, binding wire.Binding) []byte {
+func (b *Batch) code(t *bundler.Tagged, buf []byte, binding wire.Binding) []byte {
 	start := len(buf)
 	for _, e := range b.Events {
 		buf = wire.AppendEvent(buf, e)
@@ -29,11 +30,11 @@ func (b *Batch) code(t *tagged, buf []byte, binding wire.Binding) []byte {
 	for _, item := range b.Items {
 		buf = wire.AppendEvent(buf, item.Data)
 	}
-	t.Append, t.events = b.Append, buf[start:]
+	t.Append, t.Coded = b.Append, buf[start:]
 	t.Secret, t.Count = b.Secret.Bound(binding), uint32(len(b.Events))
 	if b.Save != 0 {
 		// The sum covers the events and the rest of the head.
-		s := wire.Save{Number: b.Save, Next: b.Seq, Cursor: b.Cursor, Sum: xxhash.Sum64(t.events)}
+		s := wire.Save{Number: b.Save, Next: b.Seq, Cursor: b.Cursor, Sum: xxhash.Sum64(t.Coded)}
 		head := s.Head(nil, b.Items)
 		s.Sum = xxhash.Sum64(head.Cursor)
 		head = s.Head(head.Cursor[:0], b.Items)
@@ -44,8 +45,3 @@ func (b *Batch) code(t *tagged, buf []byte, binding wire.Binding) []byte {
 
 // needsComparing is false for a save, which apply compares by its sum.
 func (b *Batch) needsComparing() bool { return b.Status == wire.Repeated && b.Save == 0 }
-
-// cost is what a coded batch counts toward the door's bounds.
-func (t *tagged) cost() int {
-	return wire.AckSize + len(t.Cursor) + len(t.events) + t.Events()*eventCost
-}

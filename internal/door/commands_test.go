@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -21,7 +22,7 @@ func TestAFloodOfCommandsDelaysOnlyItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			leader, flood, other := r.servers[0], r.greet(), r.greet()
-			const sent, neighbours = maxWaitingBytes >> 12, 1 << 40 // enough to fill the lane
+			const sent, neighbours = upstream.MaxWaitingBytes >> 12, 1 << 40 // enough to fill the queue
 			for n := range uint64(sent) {
 				flood.ask(numbered(1 + n))
 			}
@@ -32,7 +33,7 @@ func TestAFloodOfCommandsDelaysOnlyItself(t *testing.T) {
 			for _, c := range r.conns() {
 				taken += int(c.unanswered.Load())
 			}
-			if taken > sharedWaitingBytes>>12 {
+			if taken > upstream.SharedWaitingBytes>>12 {
 				t.Fatalf("the door took %d commands", taken)
 			}
 
@@ -40,7 +41,7 @@ func TestAFloodOfCommandsDelaysOnlyItself(t *testing.T) {
 			var last uint64
 			neighbourIn := 0
 			for entry := 1; taken > 0; entry++ {
-				e, commands, responses := <-leader.bundles, new(pb.Commands), new(pb.Responses)
+				e, commands, responses := <-leader.Bundles, new(pb.Commands), new(pb.Responses)
 				for _, req := range must(commands, wire.ParseMessage(e.Body, commands)).GetRequests() {
 					if n := req.GetOpenSession().GetSecret() | req.GetAcquire().GetCounter(); n == neighbours {
 						neighbourIn = entry
@@ -50,7 +51,7 @@ func TestAFloodOfCommandsDelaysOnlyItself(t *testing.T) {
 					responses.Responses = append(responses.Responses, &pb.Response{})
 					taken--
 				}
-				leader.out.SendCall(wire.TypeResults, e.Number, responses)
+				leader.Out.SendCall(wire.TypeResults, e.Number, responses)
 			}
 			if neighbourIn != 2 {
 				t.Errorf("the neighbour's command was in entry %d", neighbourIn)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -23,8 +24,6 @@ const (
 	pageBacklog   = 16 << 20
 	smallPage     = 1 << 10
 	maxUnanswered = 32768
-	// An event costs the servers as much as this many bytes of payload, however small it is.
-	eventCost = 32
 	// A client must say hello, and later finish each frame that it begins and take what is written
 	// to it, within these times.
 	helloBeats = 10 * beatsPerSecond
@@ -41,7 +40,7 @@ type conn struct {
 	stream  net.Conn
 	frames  *wire.Reader
 	out     *wire.Outbox
-	senders senders
+	appends bundler.Conn
 	key     *pb.Key // set by the handshake
 	full    error   // the refusal, if it came while the door was full
 
@@ -56,20 +55,9 @@ type conn struct {
 
 	// These are the reader's.
 	phase  phase
-	tellAt int64    // the beat from which the client is told that the frame being read is still arriving
-	next   *frame   // one that was too slow to handle in a round
-	parsed []tagged // scratch space
-}
-
-// tagged is an append as its client sent it.
-type tagged struct {
-	wire.Append
-	tag    uint32
-	events []byte
-}
-
-func (t *tagged) ack() wire.Ack {
-	return wire.Ack{Tag: t.tag, Shard: t.Shard, Token: t.Token, Seq: t.Seq}
+	tellAt int64            // the beat from which the client is told that the frame being read is still arriving
+	next   *frame           // one that was too slow to handle in a round
+	parsed []bundler.Tagged // scratch space
 }
 
 func newConn(d *Door, raw net.Conn) *conn {
@@ -79,6 +67,7 @@ func newConn(d *Door, raw net.Conn) *conn {
 		c.stream = socket.Secure(c.paced, tls.Server, d.cfg.TLS)
 	}
 	c.frames, c.out = wire.NewReader(c), wire.NewOutbox(c.stream, maxUnread)
+	c.appends = d.bundler.NewConn(c.out)
 	c.dropAt.Store(d.beats.Load() + helloBeats)
 	return c
 }
@@ -169,7 +158,7 @@ func (c *conn) handleFrame(t wire.Type, body []byte) error {
 	case wire.TypeRequest:
 		return c.onRequest(body)
 	case wire.TypeProbe:
-		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.senders.held(c.door.sets.layout.Load())}
+		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.appends.Held()}
 		c.out.Send(wire.TypeProbed, answer.AppendTo)
 		return nil
 	}
@@ -183,19 +172,19 @@ func (c *conn) onAppends(body []byte) error {
 	size, binding := len(body), wire.BindingOf(c.key)
 	c.parsed = c.parsed[:0]
 	for len(body) > 0 {
-		c.parsed = append(c.parsed, tagged{})
+		c.parsed = append(c.parsed, bundler.Tagged{})
 		t := &c.parsed[len(c.parsed)-1]
 		var err error
-		if t.tag, t.events, body, err = wire.ParseTagged(body, &t.Append); err != nil {
+		if t.Tag, t.Coded, body, err = wire.ParseTagged(body, &t.Append); err != nil {
 			return err
 		}
-		if err := t.CheckEvents(t.events); err != nil {
+		if err := t.CheckEvents(t.Coded); err != nil {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 		}
 		t.Secret = t.Secret.Bound(binding)
-		size += t.Events() * eventCost
+		size += t.Events() * bundler.EventCost
 	}
-	c.senders.add(c.door.sets.layout.Load(), c.out, c.parsed, size)
+	c.appends.Add(c.parsed, size)
 	return nil
 }
 
@@ -206,7 +195,7 @@ func (c *conn) onRequest(body []byte) error {
 	}
 	from := caller{conn: c.raw, call: id}
 	if wire.IsWithdrawal(body) {
-		c.door.queries.withdraw(from)
+		c.door.upstream.Queries.Withdraw(from.conn, from.call)
 		return nil
 	}
 	req := new(pb.Request)
@@ -226,7 +215,7 @@ func (c *conn) onRequest(body []byte) error {
 	}
 	switch {
 	case counted && c.unanswered.Add(1) > maxUnanswered && req.GetRenew() == nil:
-		reply(failure(pb.Code_CODE_UNAVAILABLE, "a connection can have %d requests unanswered", maxUnanswered))
+		reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "a connection can have %d requests unanswered", maxUnanswered))
 	case paged && c.isBehind():
 		reply(behind)
 	default:
@@ -235,6 +224,6 @@ func (c *conn) onRequest(body []byte) error {
 	return nil
 }
 
-var behind = failure(pb.Code_CODE_UNAVAILABLE, "this connection has %d MiB of replies unread: read them, then ask again", pageBacklog>>20)
+var behind = wire.Failure(pb.Code_CODE_UNAVAILABLE, "this connection has %d MiB of replies unread: read them, then ask again", pageBacklog>>20)
 
 func (c *conn) isBehind() bool { return c.out.Queued() >= pageBacklog }

@@ -3,6 +3,7 @@ package door
 import (
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
@@ -25,11 +26,11 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 	send := func() wire.Entry {
 		seq++
 		c.append(seq, 100)
-		return <-leader.bundles
+		return <-leader.Bundles
 	}
 	want := func(when string, e wire.Entry, credit int) {
 		t.Helper()
-		leader.store(e)
+		leader.Store(e)
 		if got := c.awaitAck(); got != credit {
 			t.Fatalf("%s the credit is %d, want %d", when, got, credit)
 		}
@@ -45,12 +46,12 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 			t.Fatal("an append was refused")
 		}
 	}
-	share := creditBytes / (others + 1)
+	share := bundler.CreditBytes / (others + 1)
 	want("with a backlog", held, share)
 	for range others {
-		leader.store(<-leader.bundles)
+		leader.Store(<-leader.Bundles)
 	}
-	for credit := 2 * share; credit <= sharedBytes/(others+1); credit *= 2 {
+	for credit := 2 * share; credit <= bundler.SharedBytes/(others+1); credit *= 2 {
 		want("after it", send(), credit)
 	}
 	want("in the end", send(), -1)
@@ -63,7 +64,7 @@ func TestCreditIsCutBeforeAnyAnswerComes(t *testing.T) {
 		c.append(1+seq, 1<<20)
 	}
 	c.sync()
-	for range creditBytes >> 20 {
+	for range bundler.CreditBytes >> 20 {
 		other := r.greet()
 		other.append(1, 1<<20)
 		other.sync()
@@ -78,14 +79,14 @@ func TestInACrowdCreditFollowsUse(t *testing.T) {
 	r := newRig(t)
 	leader, c := r.servers[0], r.greet()
 	const crowd = 8 << 10
-	r.door.connections.Store(crowd)
+	r.door.bundler.SetConnections(crowd)
 	answer := func(seq wire.Seq, size int) int {
 		c.append(seq, size)
-		leader.store(<-leader.bundles)
+		leader.Store(<-leader.Bundles)
 		return c.awaitAck()
 	}
 	credit := answer(1, 100)
-	if credit != sharedBytes/crowd {
+	if credit != bundler.SharedBytes/crowd {
 		t.Fatalf("a quiet connection has %d bytes of credit", credit)
 	}
 	for seq := range wire.Seq(5) {

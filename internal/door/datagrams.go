@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/fault"
@@ -54,8 +55,8 @@ func (d *Door) onDatagram(r *datagram.Request, from socket.Peer) {
 	if d.refuseUnknown(req) != nil {
 		return // its copy on the connection gets the refusal
 	}
-	d.renewals.addDatagram(r.Ticket, req, func(response []byte) {
-		if codeOf(response) == pb.Code_CODE_UNAVAILABLE {
+	d.upstream.Renewals.AddDatagram(r.Ticket, req, func(response []byte) {
+		if wire.CodeOf(response) == pb.Code_CODE_UNAVAILABLE {
 			return // the client tries another door in any case
 		}
 		if packet := r.Reply(response); packet != nil {

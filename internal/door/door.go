@@ -1,6 +1,6 @@
-// Package door is where clients' connections end. A door packs what has arrived into bundles, has
-// a set store each and the leader order it, passes queries to a server, and sends both again after a failover, so that clients
-// stay connected. It holds nothing that must survive. Every server has one, and a gateway is one alone.
+// Package door is where clients' connections end. A door admits them, checks their keys and reads their
+// frames. It gives appends to package bundler, and every other request to package upstream.
+// It holds nothing that must survive. Every server has one, and a gateway is one alone.
 package door
 
 import (
@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/door/bundler"
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -73,17 +75,14 @@ type Door struct {
 	handshakes *handshakes
 	poller     *socket.Poller
 
-	upstream                  *upstream
-	sets                      *storageSets
-	renewals                  *renewalLane
-	opens, commands           *commandLane // the first opens and closes sessions
-	queries                   *queries
+	upstream                  *upstream.Upstream
+	bundler                   *bundler.Bundler
 	keys                      *keys
 	sessions                  sessions
 	passes                    datagram.Issuer
 	datagrams, strayDatagrams atomic.Uint64
 
-	connections atomic.Int64 // len(conns)
+	lastCall atomic.Uint64 // numbers the calls that come without an id
 
 	mu        sync.Mutex
 	conns     map[*conn]struct{}
@@ -100,15 +99,12 @@ func Start(cfg Config) *Door {
 	if cfg.TLS != nil {
 		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg)
 	}
-	d.upstream = newUpstream(d)
-	d.renewals, d.opens = newRenewalLane(d), newCommandLane(d.upstream, wire.KindRenewals)
-	d.sets = newStorageSets(d)
-	d.poller = socket.NewPoller(socket.PollerConfig{Period: roundPeriod, AfterRound: d.sets.sendDue})
-	d.commands = newCommandLane(d.upstream, wire.KindCommands)
-	d.queries = &queries{door: d, pending: map[uint64]*query{}}
+	d.upstream = upstream.New(d.ctx, upstream.Config{Server: cfg.Server, Addr: cfg.Addr, Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger})
+	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock})
+	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
 	d.keys = &keys{door: d}
 	d.announce(&pb.Topology{Members: cfg.Seeds})
-	d.upstream.start()
+	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onTopology, Members: d.announce, RolledBack: d.bundler.RollBack, Notices: d.sessions.notify})
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
 	return d
 }
@@ -150,28 +146,34 @@ func (d *Door) accept(raw net.Conn) {
 // Close drops every client and link, and waits for the door's goroutines.
 func (d *Door) Close() {
 	d.stop()
-	d.sets.close()
+	d.bundler.Close()
 	d.mu.Lock()
 	for c := range d.conns {
 		_ = c.raw.Close()
 	}
 	d.mu.Unlock()
 	d.tasks.Wait()
+	d.upstream.Wait()
 	d.poller.Close()
+}
+
+func (d *Door) onTopology(t *pb.Topology) {
+	d.learnPassSecrets(t)
+	d.bundler.OnTopology(t)
 }
 
 func (d *Door) onBeat() {
 	now := d.beats.Add(1)
-	d.upstream.onBeat()
-	d.sets.onBeat()
-	d.queries.onBeat(now)
-	if now%beatsPerSecond != 0 {
-		return
+	d.upstream.OnBeat(now)
+	d.bundler.OnBeat()
+	if now%beatsPerSecond == 0 {
+		d.onSecond(now)
 	}
+}
+
+func (d *Door) onSecond(now int64) {
 	d.keys.expire(now)
-	for _, l := range d.sets.lanes() {
-		l.trim()
-	}
+	d.bundler.Trim()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for c := range d.conns {

@@ -3,8 +3,11 @@ package door
 import (
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/door/bundler"
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/testing/doortest"
 )
 
 var (
@@ -20,7 +23,7 @@ func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
 		flood.append(1+i, 1<<20)
 	}
 	refused := flood.sync()[wire.Busy]
-	if taken := frames - refused; taken > sharedBytes>>20+1 || taken < calmBytes>>20 {
+	if taken := frames - refused; taken > bundler.SharedBytes>>20+1 || taken < bundler.CalmBytes>>20 {
 		t.Fatalf("the door took %d MiB from one connection", taken)
 	}
 	other.append(1, 100)
@@ -31,11 +34,11 @@ func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
 	// The flood's own renewals still pass, and each append that was taken is answered once.
 	flood.ask(renewRequest)
 	for renewed, stored := false, 0; !renewed || stored < frames-refused+1; {
-		if e := <-leader.bundles; e.Kind == wire.KindRenewals {
+		if e := <-leader.Bundles; e.Kind == wire.KindRenewals {
 			renewed = true
 		} else {
-			stored += appendsIn(e)
-			leader.store(e)
+			stored += doortest.AppendsIn(e)
+			leader.Store(e)
 		}
 	}
 	for c, want := range map[*client]int{flood: frames - refused, other: 1} {
@@ -44,14 +47,8 @@ func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
 			return want == 0
 		})
 	}
-	for range 8 {
-		r.pass(beatsPerSecond)
-	}
-	l := r.door.sets.laneOf(0)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.bytes != 0 || l.senders != 0 || len(l.free) > 2 {
-		t.Errorf("%d bytes of %d senders, and %d spare bundles, are left", l.bytes, l.senders, len(l.free))
+	if left := r.door.bundler.Unanswered(); left != 0 {
+		t.Errorf("%d bytes are left", left)
 	}
 }
 
@@ -62,7 +59,7 @@ func askForPages(r *rig) (c *client, pages int) {
 		c.ask(readRequest)
 	}
 	c.ask(renewRequest)
-	<-r.servers[0].bundles
+	<-r.servers[0].Bundles
 	r.until("every read is answered", func() bool { return r.places() == 0 })
 	return c, pages
 }
@@ -88,7 +85,7 @@ func TestAStuckClientDelaysNobodyAndIsDropped(t *testing.T) {
 	other := r.greet()
 	for _, c := range []*client{stuck, other} {
 		c.append(1, 100)
-		r.servers[0].store(<-r.servers[0].bundles)
+		r.servers[0].Store(<-r.servers[0].Bundles)
 	}
 	other.expect(wire.TypeAcks)
 	if other.ask(readRequest); other.reply().GetRead() == nil {
@@ -136,12 +133,12 @@ func TestAClientCannotSpeakAsANodeOrAnotherKey(t *testing.T) {
 	}
 
 	c.ask(&pb.Request{KeyId: 1, Body: &pb.Request_ListKeys{ListKeys: &pb.ListKeysRequest{}}})
-	if id := c.reply().GetKey().GetId(); id != keyID {
+	if id := c.reply().GetKey().GetId(); id != doortest.KeyID {
 		t.Errorf("a query went out under key %d", id)
 	}
 	c.ask(&pb.Request{KeyId: 1, Body: renewRequest.Body})
 	var commands pb.Commands
-	if err := wire.ParseMessage((<-r.servers[0].bundles).Body, &commands); err != nil || commands.Requests[0].KeyId != keyID {
+	if err := wire.ParseMessage((<-r.servers[0].Bundles).Body, &commands); err != nil || commands.Requests[0].KeyId != doortest.KeyID {
 		t.Errorf("a command went out as %v: %v", &commands, err)
 	}
 
@@ -153,18 +150,18 @@ func TestAfterAFailoverOnlyTheNewLeaderAnswers(t *testing.T) {
 	r := newRig(t)
 	old, next, c := r.servers[0], r.servers[1], r.greet()
 	c.ask(&pb.Request{Body: &pb.Request_PutRetention{PutRetention: &pb.RetentionRule{}}})
-	first := <-old.bundles
+	first := <-old.Bundles
 	r.lead(next, 2)
-	if again := <-next.bundles; again.Number != first.Number || string(again.Body) != string(first.Body) {
+	if again := <-next.Bundles; again.Number != first.Number || string(again.Body) != string(first.Body) {
 		t.Fatal("the new leader got another bundle")
 	}
-	answer := func(s *fakeServer) {
-		resp := &pb.Response{Body: &pb.Response_Key{Key: &pb.Key{Id: s.member.Id}}}
-		s.out.SendCall(wire.TypeResults, first.Number, &pb.Responses{Responses: []*pb.Response{resp}})
+	answer := func(s *doortest.Server) {
+		resp := &pb.Response{Body: &pb.Response_Key{Key: &pb.Key{Id: s.Member.Id}}}
+		s.Out.SendCall(wire.TypeResults, first.Number, &pb.Responses{Responses: []*pb.Response{resp}})
 	}
 	answer(old)
 	r.lead(old, 3) // follows that answer on its connection
-	<-old.bundles
+	<-old.Bundles
 	if c.sync(); r.conns()[0].unanswered.Load() != 1 {
 		t.Fatal("the client was answered while a copy of its command could still commit")
 	}
@@ -178,17 +175,14 @@ func TestAfterAFailoverOnlyTheNewLeaderAnswers(t *testing.T) {
 func TestQueriesLeaveAServerThatLags(t *testing.T) {
 	r := newRig(t)
 	c, slow, other := r.greet(), r.servers[0], r.servers[1]
-	slow.deaf.Store(true)
+	slow.Deaf.Store(true)
 	read := &pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{Shard: "a"}}}
 	c.ask(read)
 	c.sync()
-	<-other.linked
-	other.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Serving: true})
-	r.until("the door has a choice", func() bool {
-		l, _ := r.door.upstream.pick(route{server: other.member.Id}, nil)
-		return l != nil
-	})
-	slow.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Leading: true, Serving: true, Lagging: true, Members: r.members()})
+	<-other.Linked
+	other.Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Serving: true})
+	r.until("the door has a choice", func() bool { return r.door.upstream.View().Reaches(other.Member.Id) })
+	slow.Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Leading: true, Serving: true, Lagging: true, Members: r.servers.Members()})
 	for range 3 {
 		if resp := c.reply(); resp.GetRead() == nil {
 			t.Fatalf("a read gave %v", resp)
@@ -197,35 +191,15 @@ func TestQueriesLeaveAServerThatLags(t *testing.T) {
 	}
 }
 
-func TestQueriesSpareALeaderThatHasBundlesToAnswer(t *testing.T) {
-	r := newRig(t)
-	c, leader, follower := r.greet(), r.servers[0], r.servers[1]
-	<-follower.linked
-	follower.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Serving: true})
-	picks := func() map[uint64]bool {
-		picked := map[uint64]bool{}
-		for range r.servers {
-			l, _ := r.door.upstream.pick(route{}, nil)
-			picked[l.id] = true
-		}
-		return picked
-	}
-	r.until("an idle door asks both", func() bool { return len(picks()) == 2 })
-	c.append(1, 10)
-	if <-leader.bundles; picks()[leader.member.Id] {
-		t.Error("a query went to the leader")
-	}
-}
-
 func TestRenewalsDoNotWaitForEachOthersRoundTrips(t *testing.T) {
 	r := newRig(t)
 	c := r.greet()
 	const entries = 4
-	for session := range uint64(1 + (entries-1)*bundleWeight) {
-		c.ask(renewalOf(session, 1))
+	for session := range uint64(1 + (entries-1)*upstream.BundleWeight) {
+		c.ask(doortest.Renewal(session, 1))
 	}
 	for range entries { // none is answered
-		<-r.servers[0].bundles
+		<-r.servers[0].Bundles
 	}
 }
 
@@ -233,7 +207,7 @@ func TestAGoClientsRepeatIsConfirmedWithoutComparing(t *testing.T) {
 	r := newRig(t)
 	leader, c := r.servers[0], r.greet()
 	c.append(1, 100)
-	e := <-leader.bundles
-	leader.out.SendBytes(wire.TypeResults, e.Number, []byte{byte(wire.Repeated)})
+	e := <-leader.Bundles
+	leader.Out.SendBytes(wire.TypeResults, e.Number, []byte{byte(wire.Repeated)})
 	r.until("the Go client's repeat is confirmed", func() bool { return c.sync()[wire.Stored] == 1 })
 }

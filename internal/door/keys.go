@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -74,7 +75,7 @@ func (d *Door) AuthenticateAfresh(ctx context.Context, secret string) (*pb.Key, 
 func (k *keys) ask(ctx context.Context, hash [sha256.Size]byte) (*pb.Key, error) {
 	d := k.door
 	req := &pb.Request{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{Hash: hash[:]}}}
-	resp, err := d.await(ctx, func(reply replyFunc) { d.queries.add(req, route{}, reply) })
+	resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.Add(req, reply) })
 	if pb.CodeOf(err) == pb.Code_CODE_UNAUTHENTICATED {
 		k.forget(hash)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -36,7 +37,7 @@ type Batch struct {
 type AppendStream struct {
 	door    *Door
 	key     *pb.Key
-	senders map[*appendLane]*sender // only Start uses it
+	senders map[wire.SetID]*bundler.Sender // only Start uses it
 
 	mu         sync.Mutex
 	unanswered map[uint32]*Appends
@@ -56,16 +57,16 @@ type Appends struct {
 
 // NewAppendStream begins a stream as if a client with this key had. It needs no closing.
 func (d *Door) NewAppendStream(key *pb.Key) (*AppendStream, error) {
-	return &AppendStream{door: d, key: key, senders: map[*appendLane]*sender{}, unanswered: map[uint32]*Appends{}}, mayAppend(key)
+	return &AppendStream{door: d, key: key, senders: map[wire.SetID]*bundler.Sender{}, unanswered: map[uint32]*Appends{}}, mayAppend(key)
 }
 
-// codedRequest is scratch space for a request's batches, by lane.
+// codedRequest is scratch space for a request's batches, by set.
 type codedRequest struct {
 	events []byte
-	parts  map[*appendLane][]tagged
+	parts  map[wire.SetID][]bundler.Tagged
 }
 
-var codedRequests = sync.Pool{New: func() any { return &codedRequest{parts: map[*appendLane][]tagged{}} }}
+var codedRequests = sync.Pool{New: func() any { return &codedRequest{parts: map[wire.SetID][]bundler.Tagged{}} }}
 
 // Start sends at most MaxBatches to the log, in order and behind those of earlier calls. Calls must not overlap.
 func (s *AppendStream) Start(batches []Batch) *Appends {
@@ -91,19 +92,19 @@ func (s *AppendStream) Start(batches []Batch) *Appends {
 		if b.Err != nil {
 			continue
 		}
-		t := tagged{tag: number | uint32(i)}
+		t := bundler.Tagged{Tag: number | uint32(i)}
 		coded.events = b.code(&t, coded.events, binding)
-		lane := s.door.sets.laneOf(b.Shard)
-		coded.parts[lane] = append(coded.parts[lane], t)
+		set := s.door.bundler.SetOf(b.Shard)
+		coded.parts[set] = append(coded.parts[set], t)
 	}
-	for lane, part := range coded.parts {
+	for set, part := range coded.parts {
 		if len(part) == 0 {
-			delete(coded.parts, lane)
+			delete(coded.parts, set)
 			continue
 		}
-		s.add(lane, part)
+		s.add(set, part)
 		clear(part)
-		coded.parts[lane] = part[:0]
+		coded.parts[set] = part[:0]
 	}
 	return a
 }
@@ -119,17 +120,17 @@ func (s *AppendStream) enlist(a *Appends) uint32 {
 	return s.last
 }
 
-func (s *AppendStream) add(lane *appendLane, part []tagged) {
-	if s.senders[lane] == nil {
-		s.senders[lane] = &sender{stream: s}
+func (s *AppendStream) add(set wire.SetID, part []bundler.Tagged) {
+	if s.senders[set] == nil {
+		s.senders[set] = bundler.NewSender(s.acknowledge)
 	}
-	size := commandOverhead
-	for i := range part {
-		size += part[i].cost()
+	if refused := s.door.bundler.Offer(set, s.senders[set], part); refused != 0 {
+		s.answer(len(part), func(i int) (uint32, wire.Status) { return part[i].Tag, refused })
 	}
-	if refused := lane.offer(s.senders[lane], part, size); refused != 0 {
-		s.answer(len(part), func(i int) (uint32, wire.Status) { return part[i].tag, refused })
-	}
+}
+
+func (s *AppendStream) acknowledge(acks []wire.Ack, statuses []byte) {
+	s.answer(len(acks), func(i int) (uint32, wire.Status) { return acks[i].Tag, wire.Status(statuses[i]) })
 }
 
 // answer takes the statuses of some batches.

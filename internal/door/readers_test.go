@@ -4,20 +4,17 @@ import (
 	"context"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-func (r *rig) places() int {
-	r.door.queries.mu.Lock()
-	defer r.door.queries.mu.Unlock()
-	return r.door.queries.places
-}
+func (r *rig) places() int { return r.door.upstream.Queries.Places() }
 
 // deafen has the servers hold every query.
 func (r *rig) deafen() {
 	for _, s := range r.servers {
-		s.deaf.Store(true)
+		s.Deaf.Store(true)
 	}
 }
 
@@ -27,7 +24,7 @@ func (r *rig) awaitHeld(want int) {
 	r.until("the servers hold only what is wanted", func() bool {
 		held := 0
 		for _, s := range r.servers {
-			for _, wanted := range s.dropped.Range {
+			for _, wanted := range s.Dropped.Range {
 				if wanted.(bool) {
 					held++
 				}
@@ -63,17 +60,17 @@ func TestAFloodOfReadsCrowdsOutNeitherItsOwnRenewalsNorOtherReaders(t *testing.T
 	flood, other := r.greet(), r.greet()
 	r.deafen()
 	var requests []byte
-	for id := range uint64(calmPlaces + 1) {
+	for id := range uint64(upstream.CalmPlaces + 1) {
 		requests = wire.AppendFrame(requests, wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, 1<<32+id), readRequest))
 	}
 	must(flood.Write(requests))
-	if e := flood.reply().GetError(); e.GetCode() != pb.Code_CODE_UNAVAILABLE || r.places() != calmPlaces {
+	if e := flood.reply().GetError(); e.GetCode() != pb.Code_CODE_UNAVAILABLE || r.places() != upstream.CalmPlaces {
 		t.Fatalf("the door took %d, and then said %v", r.places(), e)
 	}
 	flood.ask(renewRequest)
-	<-r.servers[0].bundles
+	<-r.servers[0].Bundles
 	other.ask(readRequest)
-	if other.sync(); r.places() != calmPlaces+1 {
+	if other.sync(); r.places() != upstream.CalmPlaces+1 {
 		t.Error("its neighbour's read was refused")
 	}
 }

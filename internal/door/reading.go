@@ -3,10 +3,10 @@ package door
 import (
 	"errors"
 	"io"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -14,10 +14,6 @@ import (
 
 // A connection has a goroutine for its handshake, and for as long as it speaks HTTP. Otherwise the door's
 // poller reads it, and lends it one only for frames that may take a while. One that is no plain socket keeps its goroutine.
-
-// roundPeriod is how often a door reads while thousands of connections send a packet now and then.
-// It is close to the spacing of bundles, so it adds little to an append's wait.
-const roundPeriod = 750 * time.Microsecond
 
 // phase is how far reading a connection has come.
 type phase uint8
@@ -46,10 +42,10 @@ func (c *conn) serve() {
 		c.refuse(err)
 	} else {
 		c.dropAt.Store(0)
-		if c.senders.inRounds = true; c.door.poller.Take(c.raw, c.read) {
+		if c.appends.InRounds = true; c.door.poller.Take(c.raw, c.read) {
 			return
 		}
-		c.senders.inRounds = false
+		c.appends.InRounds = false
 	}
 	c.read(false)
 }
@@ -72,7 +68,7 @@ func (f frame) isQuick() bool {
 	if f.kind == wire.TypeRequest {
 		_, request, _ := wire.SplitID(f.body)
 		field, _, size := protowire.ConsumeField(request)
-		return field == renewField && size == len(request) && size <= maxRenewalBytes
+		return field == renewField && size == len(request) && size <= upstream.MaxRenewalBytes
 	}
 	return f.kind == wire.TypeProbe || f.kind == wire.TypeAppends && len(f.body) <= quickBytes
 }
@@ -114,7 +110,7 @@ func (c *conn) read(inRound bool) (leave bool) {
 
 // refuse tells the client why the door stops serving it, unless the connection just broke.
 func (c *conn) refuse(cause error) {
-	c.door.queries.withdrawAll(c.raw)
+	c.door.upstream.Queries.WithdrawAll(c.raw)
 	refusal := refusalFor(cause)
 	if refusal == nil {
 		_ = c.raw.Close()

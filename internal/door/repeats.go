@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -19,9 +20,9 @@ func (d *Door) compare(ctx context.Context, key *pb.Key, a *wire.Append, events 
 	req := &pb.Request{KeyId: key.GetId(), Body: &pb.Request_Compare{Compare: question}}
 	// It counts as one of its connection's reads, so it takes none of the room that is kept for sessions.
 	from := d.callerOf(ctx)
-	resp, err := d.await(ctx, func(reply replyFunc) { d.queries.read(from, req, reply) })
+	resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.Read(from.conn, from.call, req, reply) })
 	if err != nil {
-		d.queries.withdraw(from)
+		d.upstream.Queries.Withdraw(from.conn, from.call)
 	}
 	if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE && ctx.Err() == nil {
 		return wire.Busy, nil

@@ -6,19 +6,15 @@ import (
 	"net"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
+	"github.com/driftproof/driftproof/internal/door/bundler"
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// replyFunc takes a coded pb.Response, valid during the call. It is called once and must not block.
-// Responses stay coded on their way through a door.
-type replyFunc func(response []byte)
-
 // handle takes a client's request.
-func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply replyFunc) {
+func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply upstream.Reply) {
 	if refusal := d.refuseUnknown(req); refusal != nil {
 		reply(refusal)
 		return
@@ -28,34 +24,34 @@ func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply replyFunc
 		return
 	}
 	if isReading(req) {
-		d.queries.read(from, req, reply)
+		d.upstream.Queries.Read(from.conn, from.call, req, reply)
 		return
 	}
 	d.route(from.conn, req, reply)
 }
 
-func (d *Door) route(from net.Conn, req *pb.Request, reply replyFunc) {
+func (d *Door) route(from net.Conn, req *pb.Request, reply upstream.Reply) {
 	switch wire.Lane(req) {
 	case wire.KindRenewals:
 		if req.GetRenew() != nil {
-			d.renewals.add(from, req, reply)
+			d.upstream.Renewals.Add(from, req, reply)
 		} else {
-			d.opens.add(from, req, reply)
+			d.upstream.Opens.Add(from, req, reply)
 		}
 		return
 	case wire.KindCommands:
-		d.commands.add(from, req, reply)
+		d.upstream.Commands.Add(from, req, reply)
 		return
 	}
 	switch req.GetBody().(type) {
 	case nil:
-		reply(failure(pb.Code_CODE_UNSUPPORTED_VERSION, "this node does not know the request: it may be older than the client"))
+		reply(wire.Failure(pb.Code_CODE_UNSUPPORTED_VERSION, "this node does not know the request: it may be older than the client"))
 	case *pb.Request_TrimMany, *pb.Request_Archive, *pb.Request_SetSteps, *pb.Request_SetVersion, *pb.Request_ChangeSet, *pb.Request_Compare, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_CheckAdmin:
-		reply(failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
+		reply(wire.Failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
 	case *pb.Request_Status:
 		go func() { reply(wire.AppendMessage(nil, d.status(req.GetKeyId(), req.GetStatus()))) }()
 	default:
-		d.queries.add(req, d.routeFor(req), reply)
+		d.upstream.Queries.Add(req, reply)
 	}
 }
 
@@ -69,15 +65,15 @@ func WithConn(ctx context.Context, conn net.Conn) context.Context {
 // callerOf numbers a new call of the connection that ctx names.
 func (d *Door) callerOf(ctx context.Context) caller {
 	conn, _ := ctx.Value(connInContext{}).(net.Conn)
-	return caller{conn: conn, call: d.queries.lastCall.Add(1), done: ctx.Done()}
+	return caller{conn: conn, call: d.lastCall.Add(1), done: ctx.Done()}
 }
 
 // Call handles a request as if a client with this key had sent it. An error in the response is returned as a *pb.Error.
 func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Response, error) {
 	from := d.callerOf(ctx)
-	resp, err := d.await(ctx, func(reply replyFunc) { d.handle(from, key, req, reply) })
+	resp, err := d.await(ctx, func(reply upstream.Reply) { d.handle(from, key, req, reply) })
 	if err != nil && isReading(req) {
-		d.queries.withdraw(from)
+		d.upstream.Queries.Withdraw(from.conn, from.call)
 	}
 	return resp, err
 }
@@ -91,14 +87,15 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, 
 	if err := b.check(); err != nil {
 		return 0, err
 	}
-	var t tagged
-	b.code(&t, nil, wire.BindingOf(key))
-	from := &sender{status: make(chan wire.Status, 1)}
+	coded := make([]bundler.Tagged, 1)
+	b.code(&coded[0], nil, wire.BindingOf(key))
+	answer := make(chan wire.Status, 1)
+	from := bundler.NewSender(func(_ []wire.Ack, statuses []byte) { answer <- wire.Status(statuses[0]) })
 	for pause := firstRepeatPause; ; pause *= 2 {
-		if refused := d.sets.laneOf(b.Shard).offer(from, []tagged{t}, t.cost()+commandOverhead); refused != 0 {
+		if refused := d.bundler.Offer(d.bundler.SetOf(b.Shard), from, coded); refused != 0 {
 			return refused, nil
 		}
-		status, err := receive(ctx, d, from.status)
+		status, err := receive(ctx, d, answer)
 		if b.Status = status; b.needsComparing() {
 			status, err = d.compare(ctx, key, &b.Append, b.Events)
 		}
@@ -120,7 +117,7 @@ func mayAppend(key *pb.Key) error {
 	return nil
 }
 
-func (d *Door) await(ctx context.Context, start func(replyFunc)) (*pb.Response, error) {
+func (d *Door) await(ctx context.Context, start func(upstream.Reply)) (*pb.Response, error) {
 	replied := make(chan []byte, 1)
 	start(func(response []byte) { replied <- bytes.Clone(response) })
 	coded, err := receive(ctx, d, replied)
@@ -148,17 +145,12 @@ func receive[T any](ctx context.Context, d *Door, answer <-chan T) (none T, _ er
 	}
 }
 
-func failure(code pb.Code, format string, args ...any) []byte {
-	return wire.AppendMessage(nil, pb.Failure(pb.Errorf(code, format, args...)))
-}
-
-var errorField = (&pb.Response{}).ProtoReflect().Descriptor().Fields().ByName("error").Number()
-
-// codeOf returns the code of a coded response's error, without decoding any other kind of response.
-func codeOf(response []byte) pb.Code {
-	var resp pb.Response
-	if field, _, _ := protowire.ConsumeTag(response); field != errorField || wire.ParseMessage(response, &resp) != nil {
-		return pb.Code_CODE_UNSPECIFIED
+// isReading reports whether a request only reads, so that it may be dropped, and no lease depends on it.
+func isReading(req *pb.Request) bool {
+	switch req.GetBody().(type) {
+	case *pb.Request_Read, *pb.Request_Feed, *pb.Request_Describe, *pb.Request_Settle,
+		*pb.Request_ListShards, *pb.Request_ListPools, *pb.Request_ListRetention, *pb.Request_ListKeys:
+		return true
 	}
-	return resp.GetError().GetCode()
+	return req.GetChanges().GetWaitMs() > 0
 }

@@ -27,7 +27,7 @@ func connectionLimit() int {
 // is full too the oldest there gives way, and idle connections cannot keep a probe out.
 func (d *Door) admit(c *conn) {
 	d.conns[c] = struct{}{}
-	d.connections.Store(int64(len(d.conns)))
+	d.bundler.SetConnections(len(d.conns))
 	if len(d.conns)-len(d.overflow) <= d.maxConns {
 		return
 	}
@@ -42,7 +42,7 @@ func (d *Door) admit(c *conn) {
 // forget undoes admit, with d.mu held.
 func (d *Door) forget(c *conn) {
 	delete(d.conns, c)
-	d.connections.Store(int64(len(d.conns)))
+	d.bundler.SetConnections(len(d.conns))
 	if c.full != nil {
 		d.overflow = slices.DeleteFunc(d.overflow, func(other *conn) bool { return other == c })
 	}

@@ -3,6 +3,7 @@ package door
 import (
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -18,13 +19,13 @@ type sessions struct {
 
 // watch returns a reply that also binds the request's session to c, if the service knows the session.
 // It then also brings the client a pass for datagrams.
-func (s *sessions) watch(c *conn, req *pb.Request, reply replyFunc) replyFunc {
+func (s *sessions) watch(c *conn, req *pb.Request, reply upstream.Reply) upstream.Reply {
 	secret := wire.Secret(req.GetOpenSession().GetSecret() | req.GetRenew().GetSession().GetSecret())
 	if secret == 0 {
 		return reply
 	}
 	return func(response []byte) {
-		if codeOf(response) == pb.Code_CODE_UNSPECIFIED {
+		if wire.CodeOf(response) == pb.Code_CODE_UNSPECIFIED {
 			response = s.bind(secret, c, response)
 		}
 		reply(response)

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -19,9 +20,9 @@ const maxAdminBytes = 2 << 10
 // whatever its caller has done since. But a caller who is still waiting once the stamp is taken has
 // done nothing since. So the door looks then, and drops the command of one who has left. A proxy can hide
 // that, so the command is also marked, and the state machine refuses it if a late copy could delete events.
-func (d *Door) stampFor(from caller, req *pb.Request, reply replyFunc) {
+func (d *Door) stampFor(from caller, req *pb.Request, reply upstream.Reply) {
 	if size := proto.Size(req); size > maxAdminBytes {
-		reply(failure(pb.Code_CODE_INVALID, "an administrative command is at most %d bytes, and this one has %d", maxAdminBytes, size))
+		reply(wire.Failure(pb.Code_CODE_INVALID, "an administrative command is at most %d bytes, and this one has %d", maxAdminBytes, size))
 		return
 	}
 	ask := wire.StampRequestFor(req)
@@ -33,13 +34,13 @@ func (d *Door) stampFor(from caller, req *pb.Request, reply replyFunc) {
 			return
 		}
 		if from.hasLeft() {
-			reply(failure(pb.Code_CODE_UNAVAILABLE, "the caller had stopped waiting, so the command was dropped"))
+			reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "the caller had stopped waiting, so the command was dropped"))
 			return
 		}
 		req.Stamp, req.StampedByDoor = resp.GetStamp().GetStamp(), true
 		d.route(from.conn, req, func(response []byte) {
-			if codeOf(response) == pb.Code_CODE_SUPERSEDED {
-				response = failure(pb.Code_CODE_UNAVAILABLE, "another command overtook this one: send it again")
+			if wire.CodeOf(response) == pb.Code_CODE_SUPERSEDED {
+				response = wire.Failure(pb.Code_CODE_UNAVAILABLE, "another command overtook this one: send it again")
 			}
 			reply(response)
 		})

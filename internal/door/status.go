@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -20,28 +21,24 @@ const (
 // status asks every server how it sees itself, so it works with no leader too. Any key may ask,
 // unless a server knows that it was revoked.
 func (d *Door) status(key uint64, asked *pb.StatusRequest) *pb.Response {
-	u := d.upstream
-	u.mu.Lock()
-	members, leader := u.members, u.leader
-	u.mu.Unlock()
-
+	known := d.upstream.View()
+	members := known.Members
 	req := &pb.Request{KeyId: key, Body: &pb.Request_MemberStatus{MemberStatus: asked}}
 	views := make([]*pb.ClusterStatus, len(members))
 	errs := make([]error, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
-		r := route{server: m.GetId()}
-		if l, _ := u.pick(r, nil); l == nil {
+		if !known.Reaches(m.GetId()) {
 			continue
 		}
 		patience := statusTimeout
-		if !asked.GetDoorsOnly() && (leader == nil || leader.id == m.GetId()) {
+		if !asked.GetDoorsOnly() && (known.Leader == 0 || known.Leader == m.GetId()) {
 			patience += 2 * sets.ReportTimeout // the leader asks the storage nodes first, and may be at that already
 		}
 		asking.Go(func() {
 			ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, patience)
 			defer cancel()
-			resp, err := d.await(ctx, func(reply replyFunc) { d.queries.add(req, r, reply) })
+			resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.AddFor(m.GetId(), req, reply) })
 			views[i], errs[i] = resp.GetStatus(), err
 		})
 	}
@@ -51,7 +48,7 @@ func (d *Door) status(key uint64, asked *pb.StatusRequest) *pb.Response {
 			return pb.Failure(err)
 		}
 	}
-	status := judge(members, views, u.diskFull.Load())
+	status := judge(members, views, d.upstream.DiskFull())
 	if status.Cluster = d.cfg.Cluster; asked.GetDoorsOnly() {
 		status.Health, status.Reasons, status.Programs = "", nil, nil
 	}

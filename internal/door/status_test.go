@@ -35,18 +35,16 @@ func TestDoorLearnsTheMembersFromALaggingFollower(t *testing.T) {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	third := &pb.Member{Id: 3, PeerAddr: l.Addr().String()}
-	u := r.door.upstream
 	state := func() (links, members int, led bool) {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		return len(u.links), len(u.members), u.leader != nil
+		v := r.door.upstream.View()
+		return len(v.Links), len(v.Members), v.Leader != 0
 	}
-	r.servers[0].out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Members: r.members()})
+	r.servers[0].Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Members: r.servers.Members()})
 	r.until("the door has no leader", func() bool { _, _, led := state(); return !led })
 
 	follower := r.servers[1]
-	<-follower.linked
-	follower.out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 2, MembersIndex: 5, Members: []*pb.Member{follower.member, third}})
+	<-follower.Linked
+	follower.Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 2, MembersIndex: 5, Members: []*pb.Member{follower.Member, third}})
 	r.until("the door dials the third server, and keeps its seeds", func() bool {
 		links, members, _ := state()
 		return links == 3 && members == 2

@@ -15,7 +15,7 @@ func (d *Door) refuseUnknown(req *pb.Request) []byte {
 	}
 	v := d.cfg.Net.Versions().Current()
 	if what := wire.Unknown(req, v); what != "" {
-		return failure(pb.Code_CODE_INVALID, "the cluster is at version %d, which has no %s: correct the request, or upgrade the cluster", v, what)
+		return wire.Failure(pb.Code_CODE_INVALID, "the cluster is at version %d, which has no %s: correct the request, or upgrade the cluster", v, what)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func TestUnknownFieldsAndForgedVersionsNeverReachTheLog(t *testing.T) {
 			t.Errorf("%v was answered with %v", req, refusal)
 		}
 	}
-	if len(r.servers[0].bundles) > 0 {
+	if len(r.servers[0].Bundles) > 0 {
 		t.Error("the leader was sent an entry")
 	}
 }

@@ -26,7 +26,7 @@ func (d *Door) announce(t *pb.Topology) {
 	if len(w.Doors) == 0 {
 		w.Doors = w.GetServers()
 	}
-	for _, set := range d.sets.layout.Load().Owners {
+	for _, set := range d.bundler.Owners() {
 		w.SlotSets = append(w.SlotSets, byte(set))
 	}
 	slow := slices.Contains(t.GetSlowDoors(), w.Self)
@@ -56,7 +56,7 @@ func (d *Door) currentWelcome() *pb.Welcome {
 }
 
 func (d *Door) greet(c *conn) {
-	spared := d.upstream.doorToSpare()
+	spared := d.upstream.DoorToSpare()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c.welcomed = true

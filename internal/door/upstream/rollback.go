@@ -1,4 +1,4 @@
-package door
+package upstream
 
 import "slices"
 
@@ -6,8 +6,7 @@ import "slices"
 // disks go on from an old term, and a gateway that has run all the while would never follow them.
 
 // followRollback has the door start again from the term of a leader whose cluster has gone back.
-func (d *Door) followRollback() {
-	u := d.upstream
+func (u *Upstream) followRollback() {
 	u.mu.Lock()
 	leader := u.rolledBack()
 	var term uint64
@@ -18,14 +17,12 @@ func (d *Door) followRollback() {
 	if leader == nil {
 		return
 	}
-	d.sets.mu.Lock()
-	d.sets.term = term
-	d.sets.mu.Unlock()
+	u.events.RolledBack(term)
 
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.rolledBack() == leader {
-		d.cfg.Logger.Warn("the servers have gone back to an earlier term, as can happen after a vouch", "from", u.term, "to", term)
+		u.cfg.Logger.Warn("the servers have gone back to an earlier term, as can happen after a vouch", "from", u.term, "to", term)
 		u.term, u.leader = term, nil
 		leader.hangUp() // it greets the next link with its topology
 	}
@@ -33,7 +30,7 @@ func (d *Door) followRollback() {
 
 // rolledBack returns a leader of an earlier term if a majority of its voters is sure of its disks, and has said so
 // in an earlier term since the door heard of the present one. A majority voted in that, so only a vouch can explain it.
-func (u *upstream) rolledBack() *link {
+func (u *Upstream) rolledBack() *link {
 	wentBack := func(l *link) bool {
 		return l.dialledIn == u.term && l.topology.GetServing() && l.topology.GetTerm() < u.term
 	}

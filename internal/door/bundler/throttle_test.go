@@ -1,4 +1,4 @@
-package door
+package bundler
 
 import (
 	"math/rand/v2"
@@ -9,26 +9,26 @@ import (
 )
 
 // Doors are offered twice what a model of a set can seal. They hear of its backlog 10 ms after each cut and seal.
-func TestBrakedDoorsSendWhatASetSealsAndNeverFillIt(t *testing.T) {
+func TestThrottledDoorsSendWhatASetSealsAndNeverFillIt(t *testing.T) {
 	const window, room, span = 256 << 20, 24 * 256 << 20, 5000
 	for _, c := range []struct {
 		doors int
 		seals float64 // bytes a second
 	}{{1, 100e6}, {3, 500e6}, {10, 500e6}, {3, 1200e6}, {100, 500e6}} {
 		random := rand.New(rand.NewPCG(1, 2))
-		brakes, owed := make([]brake, c.doors), make([]float64, c.doors)
+		throttles, owed := make([]throttle, c.doors), make([]float64, c.doors)
 		var unsealed, open, told float64
 		var sentBy []float64 // each millisecond
 		total, sealAt, tellAt := 0.0, -1, -1
 		for ms := range 200_000 {
 			now := clock.Instant(time.Duration(ms) * time.Millisecond)
-			for i := range brakes {
+			for i := range throttles {
 				if ms == tellAt {
-					brakes[i].setBacklog(told, now)
+					throttles[i].setBacklog(told, now)
 				}
-				for owed[i] = min(owed[i]+2*c.seals/1000/float64(c.doors), creditBytes); owed[i] >= largeBundle && brakes[i].wait(now) == 0; owed[i] -= largeBundle {
-					brakes[i].send(largeBundle)
-					unsealed, open, total = unsealed+largeBundle, open+largeBundle, total+largeBundle
+				for owed[i] = min(owed[i]+2*c.seals/1000/float64(c.doors), CreditBytes); owed[i] >= LargeBundle && throttles[i].wait(now) == 0; owed[i] -= LargeBundle {
+					throttles[i].send(LargeBundle)
+					unsealed, open, total = unsealed+LargeBundle, open+LargeBundle, total+LargeBundle
 				}
 			}
 			if open >= window {
@@ -52,12 +52,12 @@ func TestBrakedDoorsSendWhatASetSealsAndNeverFillIt(t *testing.T) {
 }
 
 func TestALongWaitEndsWhenTheSetHasCaughtUp(t *testing.T) {
-	var b brake
+	var b throttle
 	b.setBacklog(1, 0)
 	if b.send(4 << 20); b.wait(clock.Instant(time.Second)) == 0 {
 		t.Error("a full set is sent 4 MiB a second")
 	}
-	if b.setBacklog(0.4, clock.Instant(time.Second)); b.wait(clock.Instant(time.Second+brakeRecheck)) > 0 {
-		t.Error("the lane still waits")
+	if b.setBacklog(0.4, clock.Instant(time.Second)); b.wait(clock.Instant(time.Second+throttleRecheck)) > 0 {
+		t.Error("the queue still waits")
 	}
 }

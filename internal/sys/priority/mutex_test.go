@@ -1,4 +1,4 @@
-package door
+package priority
 
 import (
 	"bytes"
@@ -20,13 +20,13 @@ func awaitParked(function string, n int) {
 }
 
 type crowdTest struct {
-	crowdLock
+	Mutex
 	passed, before int // before is how many went ahead of the sender, or 0 until it has had its turn
 	first          chan struct{}
 }
 
 func (c *crowdTest) client() {
-	defer c.leave(c.enter())
+	defer c.UnlockLow(c.LockLow())
 	if c.passed++; c.passed == 1 {
 		close(c.first)
 	}

@@ -1,4 +1,4 @@
-package door
+package upstream
 
 import (
 	"context"
@@ -21,45 +21,47 @@ const (
 	// After this much silence a link gets no queries, and the door says that it is out of touch.
 	quietBeats = 4
 	// After this much it is dialled again, since TCP backs off for longer than a partition lasts.
-	deadBeats   = 3 * beatsPerSecond
-	dialTimeout = 2 * time.Second
+	deadBeats = 3 * beatsPerSecond
+	// DialTimeout bounds each attempt to connect.
+	DialTimeout = 2 * time.Second
 	redialPause = 50 * time.Millisecond
-	maxLinkSend = 2 * mostBytes
+	// MaxLinkSend bytes may wait to be written to one connection.
+	MaxLinkSend = 256 << 20
 )
 
 // link is a door's three connections to one server: for bundles, queries and renewals. So a large
 // read never delays a result, and neither reads nor events delay a renewal.
 type link struct {
-	door   *Door
-	id     uint64
-	addr   string
-	stop   context.CancelFunc
-	silent atomic.Int64 // beats since the last frame
+	upstream *Upstream
+	id       uint64
+	addr     string
+	stop     context.CancelFunc
+	silent   atomic.Int64 // beats since the last frame
 	// renewalsSilent is the same for the connection for renewals, which may be the only one that breaks.
 	renewalsSilent atomic.Int64
 	// lastTrip is that of the latest probe among the bundles. By these the leader tells a slow door from the others.
 	lastTrip atomic.Int64
 
-	// Guarded by upstream.mu, and nil while the link is down.
+	// Guarded by Upstream.mu, and nil while the link is down.
 	bundles, queries, renewals *wire.Outbox
 	hangUp                     context.CancelFunc
 	topology                   *pb.Topology
-	dialledIn                  uint64 // upstream.term before the connections were made
+	dialledIn                  uint64 // Upstream.term before the connections were made
 }
 
-func startLink(d *Door, m *pb.Member) *link {
-	ctx, stop := context.WithCancel(d.ctx)
-	l := &link{door: d, id: m.GetId(), addr: m.GetPeerAddr(), stop: stop}
-	d.tasks.Go(func() {
+func startLink(u *Upstream, m *pb.Member) *link {
+	ctx, stop := context.WithCancel(u.ctx)
+	l := &link{upstream: u, id: m.GetId(), addr: m.GetPeerAddr(), stop: stop}
+	u.tasks.Go(func() {
 		var last string
-		transport.Redial(ctx, d.cfg.Clock, redialPause, redialPause, func() time.Duration {
+		transport.Redial(ctx, u.cfg.Clock, redialPause, redialPause, func() time.Duration {
 			if err := l.connect(ctx); ctx.Err() == nil && err.Error() != last {
 				last = err.Error()
 				level := slog.LevelDebug
 				if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code != pb.Code_CODE_UNAVAILABLE {
 					level = slog.LevelWarn // such as another server at the address, which waiting does not mend
 				}
-				d.cfg.Logger.Log(ctx, level, "the door has no link to a server", "server", l.id, "error", err)
+				u.cfg.Logger.Log(ctx, level, "the door has no link to a server", "server", l.id, "error", err)
 			}
 			return 0 // the pause never grows
 		})
@@ -90,13 +92,13 @@ func (l *link) onBeat() {
 	if renewalsSilent%quietBeats == 0 {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
-	l.bundles.Send(wire.TypeProbe, wire.LinkProbe{SentAt: int64(l.door.cfg.Clock.Now()), LastTrip: time.Duration(l.lastTrip.Load())}.AppendTo)
+	l.bundles.Send(wire.TypeProbe, wire.LinkProbe{SentAt: int64(l.upstream.cfg.Clock.Now()), LastTrip: time.Duration(l.lastTrip.Load())}.AppendTo)
 }
 
 func (l *link) dial(ctx context.Context, service transport.Service) (net.Conn, error) {
-	dialing, cancel := clock.WithTimeout(ctx, l.door.cfg.Clock, dialTimeout)
+	dialing, cancel := clock.WithTimeout(ctx, l.upstream.cfg.Clock, DialTimeout)
 	defer cancel()
-	conn, err := l.door.cfg.Net.Dial(dialing, &pb.Member{Id: l.id, PeerAddr: l.addr}, service)
+	conn, err := l.upstream.cfg.Net.Dial(dialing, &pb.Member{Id: l.id, PeerAddr: l.addr}, service)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 	}
@@ -108,7 +110,7 @@ func (l *link) connect(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	readers, ctx := errgroup.WithContext(ctx)
-	d, u := l.door, l.door.upstream
+	u := l.upstream
 	u.mu.Lock()
 	l.dialledIn = u.term
 	u.mu.Unlock()
@@ -125,16 +127,16 @@ func (l *link) connect(ctx context.Context) error {
 		return err
 	}
 	var hello pb.LinkHello
-	if d.cfg.Server == 0 {
-		p := d.cfg.Net.Versions().Program
-		hello.GatewayAddr, hello.Program = d.cfg.Addr, &pb.NodeProgram{Release: p.Release, NewestVersion: uint32(p.Newest)}
+	if u.cfg.Server == 0 {
+		p := u.cfg.Net.Versions().Program
+		hello.GatewayAddr, hello.Program = u.cfg.Addr, &pb.NodeProgram{Release: p.Release, NewestVersion: uint32(p.Newest)}
 	}
-	bundles := wire.NewOutbox(bundleConn, maxLinkSend)
+	bundles := wire.NewOutbox(bundleConn, MaxLinkSend)
 	bundles.SendMessage(wire.TypeLinkHello, &hello)
 
 	u.mu.Lock()
-	l.bundles, l.queries, l.hangUp = bundles, wire.NewOutbox(queryConn, maxLinkSend), hangUp
-	l.renewals = wire.NewOutbox(renewalConn, maxLinkSend)
+	l.bundles, l.queries, l.hangUp = bundles, wire.NewOutbox(queryConn, MaxLinkSend), hangUp
+	l.renewals = wire.NewOutbox(renewalConn, MaxLinkSend)
 	l.silent.Store(0)
 	l.renewalsSilent.Store(0)
 	u.mu.Unlock()
@@ -151,12 +153,12 @@ func (l *link) connect(ctx context.Context) error {
 	}
 	u.checkDisks()
 	u.mu.Unlock()
-	d.queries.reroute(l)
+	u.Queries.reroute(l)
 	return err
 }
 
 func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
-	d := l.door
+	u := l.upstream
 	frames := wire.NewReader(conn)
 	frames.Limit = wire.MaxLinkFrame
 	for {
@@ -167,29 +169,28 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 		silent.Store(0)
 		switch t {
 		case wire.TypeResults:
-			err = d.upstream.onResults(l, body)
+			err = u.onResults(l, body)
 		case wire.TypeReply:
-			err = d.queries.onReply(l, body)
+			err = u.Queries.onReply(l, body)
 		case wire.TypeNotices:
-			err = d.sessions.notify(body)
+			err = u.events.Notices(body)
 		case wire.TypeTopology:
 			topology := new(pb.Topology)
 			if err = wire.ParseMessage(body, topology); err == nil {
-				err = d.cfg.Net.Versions().Learn(wire.ClusterVersion(topology.GetVersion().GetVersion()), topology.GetVersion().GetRelease())
+				err = u.cfg.Net.Versions().Learn(wire.ClusterVersion(topology.GetVersion().GetVersion()), topology.GetVersion().GetRelease())
 			}
 			if err == nil {
-				d.learnPassSecrets(topology)
-				d.sets.onTopology(topology)
-				d.upstream.onTopology(l, topology)
-				d.followRollback()
-				d.queries.reroute(nil)
+				u.events.Topology(topology)
+				u.onTopology(l, topology)
+				u.followRollback()
+				u.Queries.reroute(nil)
 				if topology.GetLagging() {
-					d.queries.relieve(l)
+					u.Queries.relieve(l)
 				}
 			}
 		case wire.TypeProbed:
 			if probe, timed := wire.ParseLinkProbe(body); timed {
-				l.lastTrip.Store(int64(d.cfg.Clock.Now()) - probe.SentAt)
+				l.lastTrip.Store(int64(u.cfg.Clock.Now()) - probe.SentAt)
 			}
 		default:
 			err = fmt.Errorf("%w: a server sent a frame of type %d", wire.ErrGarbled, t)

@@ -1,4 +1,4 @@
-package door
+package bundler
 
 import (
 	"sync"
@@ -9,24 +9,24 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 )
 
-// storing takes a lane's bundles to the leader. Those of set 0 go whole, since the Raft log stores them on the servers in
+// storing takes a queue's bundles to the leader. Those of set 0 go whole, since the Raft log stores them on the servers in
 // one sync. Those of any other set first go through a pipeline to its nodes, and then the leader gets their heads.
 type storing struct {
-	sets     *storageSets
+	bundler  *Bundler
 	set      wire.SetID
 	diskFull atomic.Bool
 
 	pipelineMu sync.Mutex
-	pipeline   *sets.Pipeline[*appendBundle]
+	pipeline   *sets.Pipeline[*bundle]
 }
 
 // pack compresses a bundle and empties its builder.
-func (s *storing) pack(b *appendBundle) {
-	b.number = s.sets.door.upstream.nextNumber()
+func (s *storing) pack(b *bundle) {
+	b.number = s.bundler.cfg.Upstream.NextNumber()
 	if s.set == 0 {
 		b.entry = b.builder.Finish(b.entry[:0], b.number)
 		b.size = len(b.entry)
-		wire.MarkErasure(b.entry, s.sets.layout.Load().erasureAt(b.opened))
+		wire.MarkErasure(b.entry, s.bundler.layout.Load().erasureAt(b.opened))
 		return
 	}
 	b.stored = b.builder.AppendStored(b.stored[:0])
@@ -35,9 +35,9 @@ func (s *storing) pack(b *appendBundle) {
 	b.builder.Reset()
 }
 
-func (s *storing) send(b *appendBundle) {
+func (s *storing) send(b *bundle) {
 	if s.set == 0 {
-		s.sets.door.upstream.submit(b.number, b.entry, b)
+		s.bundler.cfg.Upstream.Submit(b.number, b.entry, b)
 		return
 	}
 	s.pipelineMu.Lock()
@@ -65,15 +65,21 @@ func (s *storing) setView(set *pb.Layout_Set, diskFull bool) {
 }
 
 // Store implements sets.Outlet.
-func (s *storing) Store(node uint64, name wire.BundleName, b *appendBundle) {
-	if n := s.sets.layout.Load().nodes[node]; n != nil && !n.Send(s.set, name, b.stored) {
+func (s *storing) Store(node uint64, name wire.BundleName, b *bundle) {
+	if n := s.bundler.layout.Load().nodes[node]; n != nil && !n.Send(s.set, name, b.stored) {
 		n.missed.Store(true)
 	}
 }
 
 // Submit implements sets.Outlet.
-func (s *storing) Submit(name wire.BundleName, receipts []wire.Receipt, b *appendBundle) {
+func (s *storing) Submit(name wire.BundleName, receipts []wire.Receipt, b *bundle) {
 	b.heads.Name, b.heads.Receipts = name, receipts
 	b.entry = b.heads.AppendEntry(b.entry[:0], b.number)
-	s.sets.door.upstream.submit(b.number, b.entry, b)
+	s.bundler.cfg.Upstream.Submit(b.number, b.entry, b)
+}
+
+func (s *storing) setClosed(closed bool) {
+	s.pipelineMu.Lock()
+	defer s.pipelineMu.Unlock()
+	s.pipeline.SetClosed(closed)
 }

@@ -1,28 +1,27 @@
-package door
+package upstream
 
 import (
 	"bytes"
 	"net"
 	"slices"
-	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
 const (
-	// patienceBeats is how long a query may fail on every server before its client is told.
-	patienceBeats = beatsPerSecond
+	// retryBeats is how long a query may fail on every server before its client is told.
+	retryBeats    = beatsPerSecond
 	maxQueries    = 1 << 18
 	maxQueryBytes = 128 << 10
 )
 
-// queries passes each query to a server, and on to the next if that one cannot answer.
-type queries struct {
-	door     *Door
-	lastCall atomic.Uint64 // numbers the calls that come without an id
+// Queries passes each query to a server, and on to the next if that one cannot answer.
+type Queries struct {
+	upstream *Upstream
 
-	mu      crowdLock
+	mu      priority.Mutex
 	last    uint64
 	pending map[uint64]*query
 	readers map[net.Conn]*reader
@@ -33,7 +32,7 @@ type query struct {
 	id      uint64
 	request []byte
 	route   route
-	reply   replyFunc
+	reply   Reply
 
 	reader  *reader // nil unless it may be withdrawn
 	call    uint64  // the reader's id for it
@@ -53,39 +52,47 @@ type sentCopy struct {
 }
 
 // newQuery refuses a request that is too large.
-func newQuery(req *pb.Request, r route, reply replyFunc) (*query, bool) {
+func newQuery(req *pb.Request, r route, reply Reply) (*query, bool) {
 	q := &query{request: wire.AppendMessage(nil, req), route: r, reply: reply}
 	if len(q.request) > maxQueryBytes && req.GetCompare() == nil { // which has 8 bytes for each event of one append
-		reply(failure(pb.Code_CODE_INVALID, "a query is at most %d bytes, and this one has %d", maxQueryBytes, len(q.request)))
+		reply(wire.Failure(pb.Code_CODE_INVALID, "a query is at most %d bytes, and this one has %d", maxQueryBytes, len(q.request)))
 		return nil, false
 	}
 	return q, true
 }
 
-func (qs *queries) add(req *pb.Request, r route, reply replyFunc) {
+// Add passes a query to a server that may answer it.
+func (qs *Queries) Add(req *pb.Request, reply Reply) { qs.add(req, qs.upstream.routeFor(req), reply) }
+
+// AddFor passes a query to one server.
+func (qs *Queries) AddFor(server uint64, req *pb.Request, reply Reply) {
+	qs.add(req, route{server: server}, reply)
+}
+
+func (qs *Queries) add(req *pb.Request, r route, reply Reply) {
 	q, ok := newQuery(req, r, reply)
 	if !ok {
 		return
 	}
-	defer qs.mu.leave(qs.mu.enter())
+	defer qs.mu.UnlockLow(qs.mu.LockLow())
 	if len(qs.pending) >= maxQueries {
-		reply(failure(pb.Code_CODE_UNAVAILABLE, "the door has %d queries unanswered: add a gateway", maxQueries))
+		reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "the door has %d queries unanswered: add a gateway", maxQueries))
 		return
 	}
 	qs.start(q)
 }
 
-func (qs *queries) start(q *query) {
+func (qs *Queries) start(q *query) {
 	qs.last++
 	q.id, qs.pending[qs.last] = qs.last, q
 	qs.send(q)
 }
 
 // send asks a server. One that has a copy already drops that for the new one.
-func (qs *queries) send(q *query) {
+func (qs *Queries) send(q *query) {
 	var out *wire.Outbox
-	if q.at, out = qs.door.upstream.pick(q.route, q.tried); q.at != nil {
-		q.sentAt = qs.door.beats.Load()
+	if q.at, out = qs.upstream.pick(q.route, q.tried); q.at != nil {
+		q.sentAt = qs.upstream.beats.Load()
 		q.forgetCopy(q.at)
 		q.copies = append(q.copies, sentCopy{q.at, out})
 		out.SendBytes(wire.TypeRequest, q.id, q.request)
@@ -97,7 +104,7 @@ func (q *query) forgetCopy(at *link) {
 }
 
 // finish forgets a query, and stops the work of every server but the one that has answered, if any has.
-func (qs *queries) finish(q *query, answered *link) {
+func (qs *Queries) finish(q *query, answered *link) {
 	delete(qs.pending, q.id)
 	if q.reader != nil {
 		qs.forgetReader(q)
@@ -116,14 +123,14 @@ func (q *query) answer(response []byte) {
 	}
 }
 
-func (qs *queries) onReply(from *link, body []byte) error {
+func (qs *Queries) onReply(from *link, body []byte) error {
 	id, response, err := wire.SplitID(body)
 	if err != nil {
 		return err
 	}
 	qs.mu.Lock()
 	q := qs.pending[id]
-	if q == nil || codeOf(response) == pb.Code_CODE_UNAVAILABLE {
+	if q == nil || wire.CodeOf(response) == pb.Code_CODE_UNAVAILABLE {
 		if q != nil && q.at == from {
 			q.tried, q.failure = append(q.tried, from), bytes.Clone(response)
 			q.forgetCopy(from)
@@ -139,7 +146,7 @@ func (qs *queries) onReply(from *link, body []byte) error {
 }
 
 // reroute sends on the queries that were on a link that broke, or with nil those that wait for a server.
-func (qs *queries) reroute(from *link) {
+func (qs *Queries) reroute(from *link) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for _, q := range qs.pending {
@@ -151,8 +158,8 @@ func (qs *queries) reroute(from *link) {
 }
 
 // relieve also asks another server what waits at one that lags, if there is a better one. The first answer counts.
-func (qs *queries) relieve(lagging *link) {
-	if !qs.door.upstream.hasPromptServer() {
+func (qs *Queries) relieve(lagging *link) {
+	if !qs.upstream.hasReadyServer() {
 		return
 	}
 	qs.mu.Lock()
@@ -164,7 +171,7 @@ func (qs *queries) relieve(lagging *link) {
 	}
 }
 
-func (qs *queries) onBeat(now int64) {
+func (qs *Queries) onBeat(now int64) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for _, q := range qs.pending {
@@ -173,17 +180,17 @@ func (qs *queries) onBeat(now int64) {
 		}
 		// Time on a server that then refused it or fell silent counts too, but at least two rounds are tried.
 		if q.sentAt > 0 {
-			q.failing += min(now-q.sentAt, patienceBeats/2)
+			q.failing += min(now-q.sentAt, retryBeats/2)
 			q.sentAt = 0
 		}
-		if q.failing++; q.failing <= patienceBeats {
+		if q.failing++; q.failing <= retryBeats {
 			q.tried = nil
 			qs.send(q)
 			continue
 		}
 		qs.finish(q, nil)
 		if q.failure == nil {
-			q.failure = failure(pb.Code_CODE_UNAVAILABLE, "the door %s cannot reach a server that could answer: see `driftproof status`", qs.door.cfg.Addr)
+			q.failure = wire.Failure(pb.Code_CODE_UNAVAILABLE, "the door %s cannot reach a server that could answer: see `driftproof status`", qs.upstream.cfg.Addr)
 		}
 		q.answer(q.failure)
 	}

@@ -1,0 +1,25 @@
+package bundler
+
+import "github.com/driftproof/driftproof/internal/metrics"
+
+// Waits returns how many appends were answered within each of metrics.DurationBounds, and then beyond the last.
+func (s *Bundler) Waits() []uint64 { return s.waits.Counts() }
+
+// Unanswered returns the bytes of appends that wait for the leader's answer.
+func (s *Bundler) Unanswered() (bytes int) {
+	for _, q := range s.queues() {
+		q.mu.Lock()
+		bytes += q.bytes
+		q.mu.Unlock()
+	}
+	return bytes
+}
+
+// Collect reports on the appends.
+func (s *Bundler) Collect(m metrics.Sink) {
+	m.Gauge("door_unanswered_bytes", "Bytes of appends that wait for the leader's answer.", float64(s.Unanswered()))
+	const pushed = "Appends turned back, to be sent again."
+	m.Counter("door_pushed_back_total", pushed, s.busy.Load(), "reason", "busy")
+	m.Counter("door_pushed_back_total", pushed, s.full.Load(), "reason", "disk_full")
+	m.Durations("door_append_wait_seconds", "From an append's arrival at the door to its answer.", &s.waits)
+}

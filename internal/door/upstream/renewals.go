@@ -1,0 +1,118 @@
+package upstream
+
+import (
+	"net"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const (
+	// MaxRenewalBytes is far more than a renewal's fields can fill.
+	MaxRenewalBytes = 256
+	// While many renewals come, they linger for this long after each answer. An entry costs the servers as
+	// much as hundreds of renewals, and one in each round trip would keep an idle cluster busy.
+	renewalLinger = 20 * time.Millisecond
+	// Enough renewals to fill an entry go at once, unless this many bytes are unanswered. The rest wait here, where a
+	// later one takes an earlier one's place, and then all go together. With a slow leader a round trip takes a second,
+	// and any fixed number in each would keep too few sessions alive.
+	maxRenewalsInFlight = 128 << 10
+	// A door whose renewals have had no answer for this long takes no datagrams. In an outage, every
+	// door would otherwise collect a copy of every session's renewal for the next leader.
+	stalledBeats = 2 * beatsPerSecond
+)
+
+// RenewalQueue is a CommandQueue that only renewals use, so that no other request can fill it. A session
+// has one place in it for its connection and one for its datagrams, so that retries cannot fill it either.
+type RenewalQueue struct {
+	CommandQueue
+	clock clock.Clock // a steady one, since leases depend on its timer
+
+	waiting   map[renewer]*command
+	movedAt   int64 // the beat of the last answer, or in which an entry went after a pause
+	sent      int   // renewals in the last entry
+	lingering bool
+}
+
+// renewer says whose place in the queue a renewal takes.
+type renewer struct {
+	key, secret, opened uint64
+	datagram            bool
+}
+
+func newRenewalQueue(u *Upstream) *RenewalQueue {
+	q := &RenewalQueue{clock: clock.Steady(u.cfg.Clock), waiting: map[renewer]*command{}}
+	q.init(u, wire.KindRenewals, q.onAnswer)
+	return q
+}
+
+// Add takes a renewal that came on a connection.
+func (q *RenewalQueue) Add(from net.Conn, req *pb.Request, reply Reply) {
+	defer q.mu.UnlockLow(q.mu.LockLow())
+	q.place(from, false, req, reply)
+}
+
+// AddDatagram is called by the one goroutine that reads them all, so it locks at high priority.
+func (q *RenewalQueue) AddDatagram(from datagram.Ticket, req *pb.Request, reply Reply) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.inFlight == 0 || q.upstream.beats.Load() <= q.movedAt+stalledBeats {
+		q.place(from, true, req, reply)
+	}
+}
+
+var superseded = wire.Failure(pb.Code_CODE_UNAVAILABLE, "a later renewal of the session has taken this one's place")
+
+func (q *RenewalQueue) place(from any, isDatagram bool, req *pb.Request, reply Reply) {
+	size, renewal := proto.Size(req), req.GetRenew()
+	if size > MaxRenewalBytes {
+		reply(wire.Failure(pb.Code_CODE_INVALID, "a renewal is at most %d bytes, and this one has %d", MaxRenewalBytes, size))
+		return
+	}
+	who := renewer{req.GetKeyId(), renewal.GetSession().GetSecret(), renewal.GetSession().GetOpened(), isDatagram}
+	if old := q.waiting[who]; old != nil {
+		if renewal.GetNumber() >= old.request.GetRenew().GetNumber() {
+			old.request, old.reply, reply = req, reply, old.reply
+		}
+		reply(superseded)
+		return
+	}
+	if c := q.push(from, req, size, reply); c != nil {
+		c.renewer, q.waiting[who] = who, c
+		q.send()
+	}
+}
+
+func (q *RenewalQueue) onAnswer() {
+	q.movedAt = q.upstream.beats.Load()
+	if !q.lingering && (q.sent > 1 || len(q.waiting) > 0) {
+		q.lingering = true
+		q.clock.AfterFunc(renewalLinger, q.stopLingering)
+	}
+	q.send()
+}
+
+func (q *RenewalQueue) stopLingering() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.lingering = false
+	q.send()
+}
+
+func (q *RenewalQueue) send() {
+	for open := q.inFlight < maxRenewalsInFlight; !q.lingering && q.inFlight == 0 && len(q.waiting) > 0 || len(q.waiting) >= BundleWeight && open; {
+		if q.inFlight == 0 {
+			q.movedAt = q.upstream.beats.Load()
+		}
+		commands := q.sendEntry()
+		for _, c := range commands {
+			delete(q.waiting, c.renewer)
+		}
+		q.sent = len(commands)
+	}
+}

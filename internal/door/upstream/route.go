@@ -1,0 +1,74 @@
+package upstream
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// route says which servers may answer a query. The zero value allows any.
+type route struct {
+	leader bool
+	server uint64
+}
+
+func (u *Upstream) routeFor(req *pb.Request) route {
+	switch {
+	case wire.IsVouch(req):
+		return route{server: req.GetMember().GetMember().GetId()}
+	case req.GetMember() != nil, req.GetChangeSets() != nil, req.GetRaiseVersion() != nil, req.GetGetErasure() != nil, req.GetChanges() != nil:
+		return route{leader: true}
+	case req.GetIncarnation() != nil:
+		return route{server: req.GetIncarnation().GetServer()}
+	case req.GetDigest() != nil:
+		return route{server: req.GetDigest().GetServer()}
+	case req.GetLocal():
+		return route{server: u.cfg.Server}
+	}
+	return route{}
+}
+
+// pick returns a live link on the route, other than those tried, and its outbox for queries.
+// It prefers a server that is serving, among those one that does not lag, then one that is not
+// leading while bundles wait for it, and then the door's own.
+func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.turn++
+	var best *link
+	bestRank := 0
+	for i := range u.links {
+		l := u.links[(i+u.turn)%len(u.links)]
+		if !l.alive() || slices.Contains(tried, l) || (r.leader && l != u.leader) || (r.server != 0 && l.id != r.server) {
+			continue
+		}
+		rank := 1
+		if l.topology.GetServing() {
+			rank += 8
+		}
+		if !l.topology.GetLagging() {
+			rank += 4
+		}
+		if l != u.leader || len(u.inFlight) == 0 {
+			rank += 2
+		}
+		if l.id == u.cfg.Server {
+			rank++
+		}
+		if rank > bestRank {
+			best, bestRank = l, rank
+		}
+	}
+	if best == nil {
+		return nil, nil
+	}
+	return best, best.queries
+}
+
+// hasReadyServer reports whether some server answers queries and does not lag.
+func (u *Upstream) hasReadyServer() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.ContainsFunc(u.links, (*link).ready)
+}

@@ -1,0 +1,227 @@
+// Package upstream is a door's side of the servers. It keeps a link to each, follows the leader, packs commands
+// and renewals into log entries, and passes each query to a server. After a failover it sends all that is
+// unanswered again, so that clients stay connected.
+package upstream
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/transport"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/priority"
+)
+
+// Silence is timed by counting the door's beats. See Upstream.OnBeat.
+const beatsPerSecond = int64(time.Second / wire.Beat)
+
+// Config sets up an Upstream.
+type Config struct {
+	// Server is the id of the server that the door belongs to, or 0 in a gateway.
+	Server uint64
+	// Addr is where clients reach the door.
+	Addr   string
+	Net    *transport.Network
+	Clock  clock.Clock
+	Logger *slog.Logger
+}
+
+// Events tell the door what the servers say. They are called from the links' goroutines, and must not block.
+type Events struct {
+	// Topology is called with every server's topology, before the Upstream acts on it.
+	Topology func(*pb.Topology)
+	// Members is called with each topology whose members the Upstream adopts. It must not call the Upstream.
+	Members func(*pb.Topology)
+	// RolledBack says that the cluster has gone back to an earlier term.
+	RolledBack func(term uint64)
+	// Notices is given the body of a frame of notices.
+	Notices func(body []byte) error
+}
+
+// Reply takes a coded pb.Response, valid during the call. It is called once and must not block.
+type Reply func(response []byte)
+
+// Upstream keeps a link to every server, so that following a new leader needs no dialling. It
+// holds each bundle until it is answered, and sends them all again, in order, to each new leader.
+// Applying a bundle twice changes nothing.
+type Upstream struct {
+	Renewals *RenewalQueue
+	// Opens takes the commands that open and close sessions, and Commands all others.
+	Opens, Commands *CommandQueue
+	Queries         *Queries
+
+	cfg      Config
+	events   Events
+	ctx      context.Context
+	tasks    sync.WaitGroup
+	beats    atomic.Int64
+	numbers  atomic.Uint64
+	diskFull atomic.Bool
+
+	mu      priority.Mutex
+	links   []*link
+	members []*pb.Member
+	// membersIndex is the log entry that set members, or 0 while they are the seeds.
+	membersIndex uint64
+	term         uint64 // the highest in which a server has said that it leads
+	leader       *link  // nil if it has stepped down or its link is broken
+	sentTo       *link  // the last leader, even then
+	inFlight     []sent // in the order sent
+	turn         int    // spreads queries over the servers
+}
+
+// Bundle is what waits for the results of an entry.
+type Bundle interface {
+	Answered(results []byte) error
+}
+
+type sent struct {
+	number uint64
+	entry  []byte
+	bundle Bundle
+}
+
+// New returns an Upstream with no links yet. It works until ctx ends.
+func New(ctx context.Context, cfg Config) *Upstream {
+	u := &Upstream{cfg: cfg, ctx: ctx}
+	u.Renewals = newRenewalQueue(u)
+	u.Opens, u.Commands = newCommandQueue(u, wire.KindRenewals), newCommandQueue(u, wire.KindCommands)
+	u.Queries = &Queries{upstream: u, pending: map[uint64]*query{}}
+	return u
+}
+
+// Start links to the seeds, until one of them tells the present members.
+func (u *Upstream) Start(seeds []*pb.Member, events Events) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.events = events
+	u.setMembers(seeds)
+}
+
+// Wait returns once the context has ended and the links are closed.
+func (u *Upstream) Wait() { u.tasks.Wait() }
+
+// NextNumber returns a number for an entry. The leader's results name it.
+func (u *Upstream) NextNumber() uint64 { return u.numbers.Add(1) }
+
+// Submit sends an entry to the leader, and to each later one until b has its results.
+func (u *Upstream) Submit(number uint64, entry []byte, b Bundle) {
+	var out *wire.Outbox
+	u.mu.Lock()
+	u.inFlight = append(u.inFlight, sent{number, entry, b})
+	if u.leader != nil {
+		u.stage(entry)
+		out = u.leader.outboxFor(entry)
+	}
+	u.mu.Unlock()
+	if out != nil {
+		out.Flush()
+	}
+}
+
+func (u *Upstream) stage(entry []byte) {
+	u.leader.outboxFor(entry).Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
+}
+
+// onResults ignores a deposed leader once its successor has been sent the same bundles. Its results
+// are true, but the second copy of a command could then undo what its client did next.
+func (u *Upstream) onResults(from *link, body []byte) error {
+	number, results, err := wire.SplitID(body)
+	if err != nil {
+		return err
+	}
+	u.mu.Lock()
+	i := slices.IndexFunc(u.inFlight, func(s sent) bool { return s.number == number })
+	if i < 0 || from != u.sentTo {
+		u.mu.Unlock()
+		return nil
+	}
+	b := u.inFlight[i].bundle
+	u.inFlight = slices.Delete(u.inFlight, i, i+1)
+	u.mu.Unlock()
+	return b.Answered(results)
+}
+
+func (u *Upstream) onTopology(l *link, t *pb.Topology) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	l.topology = t
+	switch {
+	case t.GetLeading() && t.GetTerm() >= u.term:
+		if u.leader != l || u.term != t.GetTerm() {
+			u.leader, u.sentTo, u.term = l, l, t.GetTerm()
+			for _, s := range u.inFlight {
+				u.stage(s.entry)
+			}
+			l.renewals.Flush()
+			l.bundles.Flush()
+		}
+	case u.leader == l:
+		u.leader = nil
+	}
+	switch {
+	case u.leader == l || (u.leader == nil && t.GetServing() && t.GetTerm() > u.term):
+		u.setMembers(t.GetMembers())
+		u.membersIndex = t.GetMembersIndex()
+		u.events.Members(t)
+	case u.leader == nil && t.GetMembersIndex() >= u.membersIndex:
+		// A server that lags or has no leader may know more than the door's seeds, or less. So the door
+		// also dials those whom it names, and hangs up on nobody until it hears a leader.
+		if t.GetMembersIndex() > u.membersIndex {
+			u.members, u.membersIndex = t.GetMembers(), t.GetMembersIndex()
+		}
+		u.addLinks(t.GetMembers())
+	}
+	u.checkDisks()
+}
+
+func (u *Upstream) setMembers(members []*pb.Member) {
+	u.members = members
+	u.links = slices.DeleteFunc(u.links, func(l *link) bool {
+		gone := !slices.ContainsFunc(members, l.leadsTo)
+		if gone {
+			l.stop()
+		}
+		return gone
+	})
+	u.addLinks(members)
+}
+
+func (l *link) leadsTo(m *pb.Member) bool { return l.id == m.GetId() && l.addr == m.GetPeerAddr() }
+
+func (u *Upstream) addLinks(members []*pb.Member) {
+	for _, m := range members {
+		if !slices.ContainsFunc(u.links, func(l *link) bool { return l.leadsTo(m) }) {
+			u.links = append(u.links, startLink(u, m))
+		}
+	}
+}
+
+// checkDisks refuses appends while the leader, or so many servers that no majority is left, is
+// down to its reserve. The reserve keeps renewals and trims going.
+func (u *Upstream) checkDisks() {
+	full := 0
+	for _, l := range u.links {
+		if l.topology.GetDiskFull() {
+			full++
+		}
+	}
+	u.diskFull.Store((full > 0 && 2*full >= len(u.links)) || (u.leader != nil && u.leader.topology.GetDiskFull()))
+}
+
+// OnBeat must be called once in each wire.Beat, with the count of beats so far.
+func (u *Upstream) OnBeat(now int64) {
+	u.beats.Store(now)
+	u.mu.Lock()
+	for _, l := range u.links {
+		l.onBeat()
+	}
+	u.mu.Unlock()
+	u.Queries.onBeat(now)
+}

@@ -1,0 +1,73 @@
+package upstream
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// View is what a door knows of the servers at one moment.
+type View struct {
+	// Term is the highest in which a server has said that it leads.
+	Term uint64
+	// Leader is 0 if that server has stepped down, or its link is broken.
+	Leader  uint64
+	Members []*pb.Member
+	Links   []LinkView
+}
+
+// LinkView is the state of the link to one server.
+type LinkView struct {
+	Server uint64
+	// Alive says that the server has been heard lately.
+	Alive bool
+	// Topology is the server's latest, or nil while the link is down.
+	Topology *pb.Topology
+}
+
+// View returns the present view.
+func (u *Upstream) View() View {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	v := View{Term: u.term, Members: u.members}
+	if u.leader != nil {
+		v.Leader = u.leader.id
+	}
+	for _, l := range u.links {
+		v.Links = append(v.Links, LinkView{l.id, l.alive(), l.topology})
+	}
+	return v
+}
+
+// Reaches reports whether a server has been heard lately.
+func (v View) Reaches(server uint64) bool {
+	return slices.ContainsFunc(v.Links, func(l LinkView) bool { return l.Server == server && l.Alive })
+}
+
+// Serves reports whether a server has said that it answers queries.
+func (v View) Serves(server uint64) bool {
+	return slices.ContainsFunc(v.Links, func(l LinkView) bool { return l.Server == server && l.Topology.GetServing() })
+}
+
+// DiskFull reports whether the servers have too little disk space to take appends.
+func (u *Upstream) DiskFull() bool { return u.diskFull.Load() }
+
+// InTouch reports whether the door has lately heard from a leader.
+func (u *Upstream) InTouch() bool {
+	defer u.mu.UnlockLow(u.mu.LockLow())
+	return u.leader != nil && u.leader.alive()
+}
+
+// DoorToSpare returns the leader's door if the followers can do without it, and otherwise "".
+func (u *Upstream) DoorToSpare() string {
+	defer u.mu.UnlockLow(u.mu.LockLow())
+	if u.leader == nil || len(u.links) < 3 || slices.ContainsFunc(u.links, func(l *link) bool { return !l.ready() }) {
+		return ""
+	}
+	for _, m := range u.members {
+		if m.GetId() == u.leader.id {
+			return m.GetDoorAddr()
+		}
+	}
+	return ""
+}
