@@ -95,6 +95,7 @@ whose design has been replaced since, in that change or another.
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [slow-doors](slow-doors.md) | Who decides that a door is slow, and how its clients leave | |
 | [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals | |
+| [queue-bounds](queue-bounds.md) | The bound of every queue, and what happens when it is reached | |
 | [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |
 | **Speed** | | |
 | [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md): bundles in the Raft log |

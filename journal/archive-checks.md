@@ -69,3 +69,15 @@ The collector deleted any object whose log indexes a committed run covered. Afte
 
 Seed 12900898 of the long search ended with "cannot archive old history" a minute after the outage. We first blamed the scrub's pause. It failed again in 2 of 6 runs at 3835a9c, and the story showed otherwise: the error was set 1's, on a server that also held a busy set 0.
 One loop served all sets, and stayed with a set for as long as it had more to upload. So set 1 was never tried again, and never archived either. The cure is a loop for each set.
+
+## The steps in full
+
+1. One node of the set uploads a run, reads all of it back and checks every checksum.
+2. Once a majority of the set finds the object, the leader commits the run's name.
+3. Each node checks again that a majority finds it, fetches the run's index from it, and only then deletes its own copy.
+
+So a node on which the shared folder is not mounted keeps its runs, and `driftproof status` says why. A node also refuses to upload to an archive
+that holds none of the runs that were moved earlier. A server with no peers makes the cluster's folder in the archive at its first start, and uploads only while
+that folder is there. No node uploads to a folder that `/etc/fstab` lists while nothing is mounted on it. An upload goes in parts of 16 MiB, and each is tried up to ten times.
+
+A replacement node copies only the indexes of archived runs. Retention leaves a small object in place of each run that is wholly trimmed.

@@ -30,3 +30,8 @@ during a failover of 30 ms. The door could ask again, but then a door with a fro
 The audit read with a revoked key, once in 9,493 tries of one run, from a server that had just restarted. A stale read needs only a sure disk, and so could come from halfway through the replay of the log, between the
 key's creation and its revocation. It now waits until the server has applied what its disk had as committed (c0f455c). A server that has not heard of a revocation cannot refuse the key and also answer with no quorum,
 so the docs now name that exception.
+
+## What `/readyz` requires
+
+A door must hear a leader. A server must also be at most about a second behind it, and have copied the events that it lacked at its start.
+A storage node must be a working copy of its set, or else be empty and have heard from a leader that it is in none.

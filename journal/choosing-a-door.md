@@ -95,3 +95,22 @@ We expected the shared pulse to do most. It did little, because for the first se
 what works in TCP: let the answers set the pace. Back-off by time cannot, since 40,000 clients that each wait 4 s still dial 10,000 times a second.
 
 A process with one client gains only from the doubling gaps and the counted false alarms. We have not run 40,000 such processes.
+
+## The rules in full
+
+The client learns of every door from the first one that answers, and picks a gateway at random. If there are no gateways it picks a server, and avoids the
+leader while all servers are healthy. Doors find a new leader by themselves, so a failover makes no client reconnect. The client probes its
+door only while a request is 150 ms overdue, and keeps the old connection until it has a better one.
+
+| The door | The client moves |
+| --- | --- |
+| closes the connection | at once, to any door |
+| leaves a probe unanswered for 200 ms | to any door that answers |
+| has had no leader for about 550 ms, or has answered nothing but probes for 4 s | only to a door that has a leader |
+| is no longer listed, is a server's while most gateways are up, or is much slower than the others | at leisure, to a listed door that has a leader |
+| is fine, but a new door has appeared | at leisure, and only enough clients move to give the new door an even share |
+
+Clients that move at leisure spread their moves over 2 ms for each of the old door's connections, and at least 1 s.
+
+Gateways often fail together, so a client that needs another door tries one gateway, then the servers, and then two more gateways. A server
+tells it which gateways are left. While more than half of them are missing, it goes straight to the servers and stays there, for up to a minute after the list last changed.

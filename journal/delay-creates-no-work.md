@@ -95,3 +95,15 @@ Reader abuses on three servers of 2 cores, without TLS, cost no lease and at mos
 - Most handshakes in a storm are still wasted: 35,000 were begun for some 9,000 clients that needed one. A door serves them oldest first, by which time their clients are trying a second door.
 - With 14,000 workers on 4 slow cores, offered 400,000 or a million events/s, 309 to 23,156 leases were lost until [credit reached the caller](credit.md#credit-must-reach-the-caller). 3835a9c lost 76,011 at 200,000, and 91,871 at a million.
   The workers' own processes had 1,000 to 2,000 runnable goroutines each. One run since, on another machine, lost none.
+
+## The Go client's rules in full
+
+An overloaded door looks like a failed one, and anything that a client did about it would load it further. So the slower things get, the less a client does.
+
+- The times in [choosing-a-door](choosing-a-door.md#the-rules-in-full) grow by up to three times the slowest recent answer, which counts for 4 s at most. Extra renewals and datagrams are spaced likewise. On Linux, a door whose
+  machine acknowledges no packets for 450 ms is left as soon as a request is overdue.
+- If a door cannot be reached, the client tries the next address after 250 ms. Handshakes are at least 0.5 s apart, and while they are slow or unanswered the gap doubles, to 16 s.
+  A TLS session is resumed even if the door has restarted.
+- The door gives the client *credit*: how many bytes of appends it may have unanswered in each storage set. Beyond twice that, `Send` waits, so put all that is due in one batch. A slow or stopped set holds back only its own shards.
+- When an answer takes 40 ms longer than the quickest one did, the client holds back new appends until those in flight are answered, unless they are 64 KiB or more. It then sends them together.
+- An append that is merely slow is never sent twice on one connection. If the door refuses appends, that set's leases pause, for 8 ms at first and 512 ms at most.

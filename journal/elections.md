@@ -50,3 +50,12 @@ events/s, with no election for the delay. After all three lost power, it was 415
   between its last heartbeat and the freeze. They now carry its count of timed heartbeats.
 - Two tests were wrong. One demanded that a follower hold an entry in the same millisecond in which it was proposed.
   One timed a full disk from when it filled, though the log's prepared files took writes for another 120 ms.
+
+## The waits in full
+
+The servers replace a leader that dies at once, and one that falls silent after 250 ms. They wait longer, up to 2 s, in two cases:
+
+- After a recent stall, they wait three times the longest silence of the last 5 to 10 s.
+- While replaced leaders keep coming back within 2 s, they double the wait and log a warning. Each 30 s of calm halves it again.
+
+A leader that took over from a slow one and is slow too stays for ten minutes, since the load is then the likely cause.

@@ -86,3 +86,22 @@ So `key create` adds the slash, which still reaches the pool `scans`, and says s
 
 It cannot be refused, since a rule may rightly come before its streams. Finding a match for a prefix can take a scan of every name, which must not run in apply. So the client or the door asks afterward,
 a page at a time, and warns. The commonest slip, a pool's name without `--prefix`, gets its own hint.
+
+## What each late copy does
+
+| Message | A late or repeated copy |
+| --- | --- |
+| Open | returns the same session while it lives. Afterward it opens a new, empty one. |
+| Renew | extends nothing, and is confirmed only for the time that is left. |
+| Acquire, release, join, leave | changes nothing: a session numbers these requests with one counter, and a release names its token. |
+| Revoke | cannot end a later grant: it names its token. |
+| Set or remove a retention rule, put a pool, or pause, resume or retire one | never undoes a command about the same rule or pool that began later. |
+| Trim, revoke, revoke a key | changes nothing more, and if it was refused it stays refused. |
+| Create a key | gives the same key, and does not revive a revoked one. |
+| Add or remove a member, transfer leadership | does nothing once a later one of these has been taken up. |
+| Vouch | is refused if the server has restarted since. |
+| A renewal's confirmation | extends nothing until the worker has applied all the grants and revokes that came before it. So a worker that has not heard of a revoke stops in time. |
+
+A repeated append from the Go client is recognised by its numbers alone. One that comes over HTTP or gRPC is also compared with the stored bytes and cursor.
+It can no longer be compared once its trimmed bytes are reclaimed, or once it is in a run and its cursor is not the latest, and the answer is then `TRIMMED`.
+Of a block's batches, only the latest can be compared. A save that a later save or append has overtaken changes nothing, and counts as stored.

@@ -45,3 +45,11 @@ result from every query of the dashboard, and sees alerts become pending as serv
 The status page is driven through chromedriver's HTTP protocol, which takes about 60 lines and adds no module to `go.mod`.
 Reading it for those tests showed that a dead door left old figures looking live, that a failed request for the hottest
 shards hid the reasons why the cluster was down, and that cursors were shown in base64.
+
+## How a clock's rate is measured
+
+A clock's rate is its speed against service time, measured from the worker's renewals over ten seconds or more.
+It is 1 when the two are in step, and also until it is first measured. Time around an election or a stall of the leader is left out.
+
+Delayed renewals make a rate less exact, but never make a correct clock count as odd. A clock counts as odd only once it has lost more than the time
+between two renewals, or gained more than half a lease. With 10 s leases, one that is 9% off shows after about a minute.

@@ -82,3 +82,14 @@ not remember removed members.
 - A clone of a cluster's only server that cannot reach the original is a second cluster. Nothing tells it from a server that moved.
 - A set-up folder from before `issued/` has no trace of a server whose folder was deleted, unless a remaining config file lists it.
   If that id is used again, the old machine is a replaced incarnation like any other.
+
+## What an operator sees of two processes with one id
+
+The table is for servers. Its first row holds for storage nodes too, and
+only the process at a storage node's address ever counts as a copy of the set's events.
+
+| The second process | What happens |
+| --- | --- |
+| finds the first at the member's address when it starts | It exits with an error |
+| starts anyway, and the member's address leads to the first | The others refuse it, and `status` says "two processes run as server N", and from which host |
+| is the one that the member's address leads to | It catches up and takes over. If the first comes back, that one is unsure, and says "another process has run as this server" |

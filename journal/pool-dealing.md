@@ -45,3 +45,9 @@ From the state machine alone, with simulated workers and no network (`fleet_test
 
 We guessed 100 ns for a grant. A cold start's took about 200, in memory that it touches for the first time, and a step took 0.8 ms. So a
 grant now costs three units of a step's budget instead of two. The costs decide results, so changing them again changes the log's format.
+
+## Further rules
+
+A pool deals a block only when all of its shards are free, and never to a worker that has not renewed for half a lease or that has only UDP. If a worker that has left
+the pool releases part of a block, the rest is recalled. A shard that is released without a recall is dealt again after 0.1 s, which doubles to 25.6 s while the shard
+keeps coming back within 30 s. Rebalancing moves at most 50,000 shards a second, and fewer while workers are slow to release.

@@ -69,3 +69,21 @@ That door warned and went on without datagrams, as it should. The reservation no
 
 Where UDP does not pass, the left column applies. The same sealed packet could go over a plain TCP connection with no handshake, at the price of a dial for each renewal.
 Renewals still share the Raft log with the entries of appends, 16 MiB at most, and the door's scheduler with its other goroutines.
+
+## The path in full
+
+| Where | What keeps a renewal from waiting or being refused |
+| --- | --- |
+| From the Go client to a door | A renewal goes over the connection. If the connection is lost, or has not confirmed the renewal within T/40, the client also sends it as a UDP datagram, to a different door every T/20 at first and every T/5 at most. A datagram needs no handshake, and works even if the door is at its limit of connections. |
+| Over HTTP and gRPC | Each connection has streams reserved for `Renew`. The call counts toward no limit on request bodies, is served even by a door at its limit of connections, and does not wait for a known key to be checked again. |
+| In the door | Renewals have their own queue, which keeps only the latest of each session. The door waits at most 20 ms to send them together. |
+| From the door to the leader | Renewals and their confirmations have their own connection. |
+| At the leader | Renewals have room reserved, and enter the log before any waiting append. In a backlog only the latest of each session does. Ticks go through the same log, so if a commit takes longer than 250 ms, service time slows down too. |
+
+A door also takes renewals, and nothing else, as UDP datagrams. With a confirmation it gives the client a **pass**: a key that is derived from
+a random secret of the leader's, and tied to the client's API key. Datagrams are sealed with it both ways (AES-GCM), so the session's secret stays
+hidden and a confirmation cannot be forged. Each server keeps the last 32 such secrets in its data folder, but not in backups, so passes outlast restarts. The servers check the API key and the session as for any renewal, and a replayed one extends nothing.
+A door answers no datagram that it cannot authenticate, and no answer is more than three times the size of its request.
+
+Clients can resume TLS sessions with a door. The key for its session tickets is derived from its private key and certificate, so sessions
+survive a restart and end when the certificate is renewed. A resumed connection must still give its API key.

@@ -46,3 +46,15 @@ Measured on a machine at a load of about 40 on 32 cores, with 440 processes.
 | `run job -- true`, before and after | 74 and 142 ms, in one run of ten each. The guard now has to start up fully, and lists `/proc` before it reports |
 
 `TestRunLeavesNoProcessBehind` starts workers in four ways, under eight endings. In the paused cases it checks that none is alive when the next holder runs.
+
+## The signals in full
+
+| When | All those processes get |
+| --- | --- |
+| no renewal is confirmed and only `--grace` is left of the lease, even if `run` itself is paused. `--grace` is by default, and at most, a fifth of the lease | SIGTERM, then SIGKILL 50 ms before the lease runs out |
+| the lease is revoked | SIGTERM, then SIGKILL after `--grace`, or sooner if the lease would have run out |
+| the command exits | SIGKILL. The lease is released once they are gone |
+| `run` or its guard is killed, even by SIGKILL | SIGKILL, from whichever of the two is left |
+| both are killed, or both stay paused | SIGKILL, from the kernel. This reaches each process group that the guard has seen, and the guard looks every 40 ms |
+
+`run` passes SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1 and SIGUSR2 on to the command's group, and keeps the lease until the command exits. Ctrl-Z is ignored.

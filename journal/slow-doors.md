@@ -31,3 +31,8 @@ The same rule spreads load. A door whose busy connections make it slow sheds cli
 ## A wrong first version
 
 In a general overload one of two gateways was called slow, and thousands of its clients began handshakes with the other, whose own trips took up to a second. None completed a move. Now no door is slow while its peers' trips take over 50 ms.
+
+## The rule in full
+
+The leader calls a door slow if each of its last six round trips, over 0.6 s, took three times the usual one of its peers and 10 ms more. Gateways are compared with gateways, and followers' doors with
+each other. Its clients leave it until it has recovered, and are not moved back. At most half of a group are slow, and none while the peers' own trips take over 50 ms. The leader logs each change.

@@ -49,3 +49,39 @@ a live follower's lag, or tiny events. A start does not depend on the amount sto
 
 - Events that only lost entries trimmed need an operator: see [runs of a history that was given up](abandoned-runs.md#with-storage-sets).
 - Erasure must cover `runs`, `abandoned`, `bundles` and the spares. A reused segment keeps old bytes behind its new ones until it is dropped too.
+
+## The rules in full
+
+| Stage | Holds | Compression |
+| --- | --- | --- |
+| Bundle log | The bundles of about the last three windows, or up to 24 more while a door is slow. An index in memory says which streams each bundle holds, and a read unpacks only those that it needs | MinLZ and Huffman |
+| Run | One window, sorted by stream and number | zstd |
+| Merged run | 16 windows, or 256 after a second merge | zstd |
+
+The nodes take turns to sort windows, and if one fails to or is slow, the next does. Enough other nodes to make a majority then fetch the run, and check it against
+checksums of the events in their own bundles. The remaining nodes copy it. A window's bundles, and the entries of the Raft log that hold them, are deleted only once it is sealed.
+Until a node has copied their runs, it keeps up to 8 sealed windows, or 256 of at most 256 KiB each.
+With more than 8 windows unsealed, doors slow the set's appends to the pace at which it seals. At 24 it refuses them.
+
+A run has a name such as `000000000001-000000004522-L2-16456e-1671228b-08499384-….run`. This one covers the Raft log after index 1, through index 4522.
+It has been merged twice (`L2`), holds 16,456 events in 1,671,228 bytes, and has the checksum `08499384`. The name ends with two hashes, which tie the run's start and end to the log.
+When a run moves to object storage, its index stays on the node, in a file that ends in `.index`. Do not remove any of these files by hand.
+
+Writing over an old file disturbs syncs less than allocating new disk blocks, so a node keeps some used files for that:
+
+| Folder | Keeps for reuse |
+| --- | --- |
+| `bundles` | Segments of 32 MiB: as many as are in use, or 8 |
+| `log`, on a server | Up to 2 GiB of segments of the Raft log |
+| `spare` | Up to 2 GiB of replaced runs and snapshots. Further ones are freed there, 2 MiB at a time. The folder is emptied at each start, and when less than 4 GiB is free |
+
+- A read finds its run by binary search. It skips the runs after the stream's last event, and those whose filter shows that they lack the stream.
+- For each set, a node sorts one window at a time for every 8 cores, at least one and at most four. Each sort takes about as much memory as the window holds.
+- A read from a time does a binary search on the events' times. If a leader's wall clock went back, it finds one of the places where the times cross the given one.
+- The range of numbers that each ended token stored is kept permanently, in under 20 bytes.
+
+This benchmark measures one node alone, with 2 million streams and one event in each append:
+
+```sh
+go test ./internal/storage -run '^$' -bench History -benchtime 1x -timeout 1h -events 30000000
+```

@@ -41,3 +41,19 @@ Of its tests of backups and metrics, nine failed. Where an edit could get a test
 ## What is not covered
 
 A vouch during the upgrade is tested with one disk left. [What remains](abandoned-runs.md#with-storage-sets) concerns several that each lost the end of their log.
+
+## The format versions of the two releases
+
+| Format | 59b2783 | 3835a9c |
+| --- | --- | --- |
+| Log entries | 1 | 2 |
+| The state in a snapshot | 1 | 2 |
+| The membership record in the log | 1 | 2 |
+| Runs | 1 | 2 |
+| Feed positions | 1 | 2 |
+| Backups | 1 | 2 |
+| Data folders, log segments, snapshot files, the witness | 1 | 1 |
+| The bundle log, the table of incarnations, the list of a restored folder's files | none | 1 |
+| The protocol between nodes | 1 | 2 |
+| The protocol between clients and doors | 1 | 1 |
+| Renewal datagrams | none | 1 |

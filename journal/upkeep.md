@@ -93,3 +93,16 @@ From 90 s on, a node had 251 to 268 runs in 32 to 34 MiB. The erasure took 7 s, 
 
 The audit's upgrade from 59b2783 left a cluster degraded for good, with "a page's spans are malformed". A cursor that jumped over pages still compared the next span with the last one that it had read.
 Within one stream that looked like a gap, which a run of version 1 may not have. No fixture of that version had a stream long enough to span pages. A jump now forgets the last span.
+
+## The rules in full
+
+One node merges sixteen runs into one if they are under 64 MiB together or almost wholly trimmed, if they are due for the archive, or if they are the oldest of more than 240 runs that have been merged equally often.
+
+The leader applies the rules by sweeping the runs' indexes, in all sets at once, and begins within a second of a change. A sweep by age reads only what has expired since the last.
+A sweep by size reads the entries of the streams that have grown, and then rests four times as long, up to 10 minutes.
+
+The status calls a node behind when 368 runs wait for the same merge, or when freeing space or a sweep has not caught up for 10 minutes. To measure upkeep with a week's count of runs:
+
+```sh
+go test ./internal/storage -run '^$' -bench 'Upkeep|Erase' -benchtime 1x
+```

@@ -1,0 +1,97 @@
+# The bound of every queue
+
+An unbounded queue turns an overload into a crash, so every queue has a bound, in the unit that it really costs. [Limits](../docs/limits.md) has those that a user
+can meet. This entry has them all, with what happens when each is reached. "Unavailable" asks the client to send the same request again.
+
+## Pages and queries
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| A query | 128 KiB | invalid |
+| A query's wait | 30 s | it is answered then |
+| A page of a read or the feed | about 1 MiB, and under 4 MiB. The Go client gets the feed compressed, in pages of about 2 MiB of events | the rest is on the next page |
+| A page of shards | 1,000 by default and 4,096 at most. One page searches at most 16,384 names | the rest is on the next page |
+| A page of a session's changes | 4,096 | the rest is on the next page |
+
+## The replicated state
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| Sessions | 1,000,000 | unavailable |
+| Acquires that wait in queues | 65,536 for a shard, 65,536 for a session, 4,194,304 in all | that acquire is refused |
+| Changes that a session has not applied | 262,144 | it is dealt nothing, and its acquires are unavailable |
+| Times that pools and groups are created or grown. When a pool adopts streams, each range that was created in order counts once, and so does each gap between ranges | 16,384 in all | invalid |
+| Rules, pools and other subjects of administrative commands whose latest stamp is remembered | 16,384 | the older half is forgotten, and a command with a stamp that old needs a new one |
+| A restore's token floor | 2^53 − 2^40, which the clock reaches in the year 2255 | the restore fails |
+
+## A door
+
+Some limits have three steps, written "A freely; then B; C in all". Up to A, the door takes every request. Beyond A, it takes requests only from
+connections that are within the share B, so that one client's flood does not shut out the others. It never holds more than C.
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| Connections | the process's limit on open files, less 768 | new ones are turned away, except for one HTTP request to `/livez`, `/readyz`, `/metrics` or `Renew` |
+| Connections past that limit | 192, or the limit if that is less | the oldest is closed |
+| TLS handshakes being computed | one for every two cores. On a server that is short of time to apply the log, a sixteenth of the cores | further ones wait, within the 10 s for the client's first message |
+| Unanswered appends for each storage set. Each event counts as 32 bytes more than its size | 32 MiB freely, which Go clients are given as credit; then an even share of 64 MiB; 128 MiB in all | unavailable |
+| Unanswered tiny events for each storage set: those in batches of 1,024 or more that average under 32 bytes | 65,536 | unavailable |
+| Requests waiting for the leader, in each of three queues: renewals, opens and closes of sessions, and others. Connections take turns | 16 MiB freely; then an even share of 16 MiB; 64 MiB in all, which is some 200,000 renewals | unavailable |
+| One session's renewals in that queue | one from a connection, and one datagram | the earlier one is answered unavailable |
+| Datagrams | 1,200 bytes each, in a socket buffer of 4 MiB or `net.core.rmem_max`. None is taken while the leader has answered no renewal for 2 s | dropped; the client tries another door |
+| The Go client's datagrams that wait for one socket | 65,536 | dropped, and sent again |
+| An administrative command that waits for the door to take its stamp | 2 KiB | invalid |
+| Unanswered queries | 262,144 | unavailable |
+| Among those queries: reads, feeds, watches, lists and comparisons of repeated appends. A query counts once more for each 4 KiB of its size, and takes about 10 KiB at a server | 131,072 freely; then 256 for each connection; 196,608 in all | unavailable |
+| A query that no server can answer | about 1 s | unavailable |
+
+| On one connection | Limit | Past it |
+| --- | --- | --- |
+| The client's first message | 4 KiB, within 10 s | closed |
+| A frame | 6 MiB, within 60 s of its start | closed |
+| Unanswered requests other than reads, feeds, watches and lists | 32,768 | unavailable |
+| Replies that the client has not read | 16 MiB | further pages of events are unavailable. At 128 MiB the connection is closed |
+| A write that the client does not take | 60 s, or over HTTP 2 minutes | closed |
+| The Go client's calls in flight | 98,304 that wait for events or changes, and 16,384 others | the rest wait their turn |
+| The Go client's unanswered appends | For each storage set, 3.5 MiB or twice the door's credit if that is less, and one append more | `Send` waits, and `TrySend` returns `ErrWindowFull` |
+| The Python or TypeScript client's appends to a stopped storage set, which are counted separately | The client's usual limit once more, plus what was unanswered when the set stopped, plus one append for each lease | only those leases' sends wait |
+
+| Over HTTP and gRPC | Limit | Past it |
+| --- | --- | --- |
+| Headers | 16 KiB, within 10 s | refused |
+| A request | 7 MiB, within 60 s | invalid, or `RESOURCE_EXHAUSTED` |
+| The bodies of all calls in progress | 256 MiB, beyond the first 2 KiB of each. A compressed body counts as what it could expand to | unavailable |
+| The memory of pages that callers have not read | 64 MiB; 256 MiB, beyond at most 128 KiB for each call | at the first limit, pages shrink to 32 KiB; at the second, larger events are unavailable |
+| Batches in one request | 16,384 | invalid |
+| What one `AppendStream` has unanswered | 256 requests, 8 MiB | the door reads no further |
+| An `AppendStream` that sends nothing | 60 s | it ends |
+| A Python session's unanswered appends | 4 MiB, and one append more | `send` waits |
+| A TypeScript session's unanswered appends | 4 MiB, and one append more for each sender | `send` waits |
+| A TypeScript lease's sends that are not awaited | 64 MiB | the append is refused and the lease is released |
+| A call's wait for a leader | 10 s beyond the wait that it asked for | unavailable; it may still take effect |
+| A `Follow` that finds no server | 5 tries, about 5 s | unavailable |
+| Calls in flight on an HTTP/2 connection | 4,096, and as many renewals again | unavailable |
+| A renewal, which counts toward no limit on bodies | 2 KiB | `RESOURCE_EXHAUSTED` |
+| An idle connection | 60 s | closed |
+| A backup whose receiver takes nothing | 2 min | it fails |
+
+## Inside a server or storage node
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| Entries waiting at the leader | 1 GiB | doors push back long before |
+| Entries on their way to one follower | 4,096 messages, 16 MiB | the leader waits for it |
+| Reads, feeds and lists that are building a page | one for every two cores | the rest wait, and connections get equal time |
+| Reads that wait for object storage | 64 | unavailable; other reads go on |
+| A server's reads in progress from a set on other nodes, or from its own while its copy is behind | 128 for each set, and 128 more that need several sets | the rest wait, and connections get equal time |
+| Shard names that a server caches for feeds | 65,536, and the ids under 256 prefixes | they are looked up again |
+| Pages that a server has fetched ahead for feeds that are behind | 2 for each feed and 96 in all, each for 1 s | a page is fetched when it is asked for |
+| Recent events that a node keeps unpacked for readers | 32 MiB, and 8 more for each further share of the widest feed, up to 256 | they are unpacked again |
+| A set's events that are not yet in checked runs | 6 GiB uncompressed, where each event counts as 32 bytes more than its size, and refused bundles count too. 128 MiB for what the servers keep in memory about them | its appends are unavailable |
+| Unfinished handshakes from other nodes | 1,024, each for 5 s | further ones wait |
+| Servers whose incarnation is remembered | 1,024 | the one that left longest ago is forgotten |
+| How late a slow door's bundle may be | 24 full windows of its set, once one has come late | it is refused, and its clients send their appends again |
+| Bundles that wait for a storage node | 16 MiB at each door; 64 MiB for a set's disk | the node fetches them from its peers later |
+| Log that the leader has applied and not yet synced itself | 32 MiB | appends wait for its disk |
+| The leader's updates that wait for a storage node | 256 MiB | the connection starts again |
+| Open runs of a set | 512 between uses | they are opened again when needed |
