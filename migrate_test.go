@@ -26,7 +26,7 @@ func (h History) After(_ string, key []byte) iter.Seq2[[]byte, [][]byte] {
 	}
 }
 
-// importShard and setCursor are the examples in docs/migrating.md.
+// importShard is the example in docs/migrating.md, and setCursor is its step 6.
 func importShard(ctx context.Context, client *driftproof.Client, old History, shard string) error {
 	lease, err := client.Acquire(ctx, shard)
 	if err != nil {

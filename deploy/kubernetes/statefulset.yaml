@@ -1,4 +1,4 @@
-# Five servers. Found them first: see docs/deploying.md. Needs Kubernetes 1.31 or later.
+# Five servers. Found them first: see deploy/README.md. Needs Kubernetes 1.31 or later.
 apiVersion: v1
 kind: Service
 metadata:

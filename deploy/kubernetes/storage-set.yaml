@@ -1,5 +1,5 @@
 # One storage set of nodes 6, 7 and 8, beside the five servers. For another set, copy this with its name and ids.
-# See docs/deploying.md.
+# See deploy/README.md.
 apiVersion: v1
 kind: Service
 metadata:

@@ -1,6 +1,19 @@
 import * as pb from "./gen/driftproof/v1/driftproof_pb.js";
 
-/** Why a call failed. docs/typescript.md says what to do about each. */
+/**
+ * Why a call failed.
+ *
+ * - `invalid`: an argument is malformed or past a limit. `not_found`: there is no such pool.
+ * - `busy`: an acquire that does not wait found the shard held.
+ * - `lost`: the service has ended the lease. `conflict`: another writer has used its numbers. After either, acquire
+ *   the shard again and resume from its cursor.
+ * - `released`: the holder has released the lease. `draining`, only as the reason of `lease.signal`: it is asked to.
+ * - `trimmed`: the events were deleted. Go on from the `TrimmedError`'s `first`, or in a feed set `skipTrimmed`.
+ * - `unauthenticated`, `denied`: use another key.
+ * - `wrong_cluster`: the doors, or a feed's position, belong to another cluster.
+ * - `unavailable`: no door answered while the client connected, or for a whole lease while it stopped.
+ * - `closed`: the client was closed. `other`: the message says what happened.
+ */
 export type ErrorCode =
   | "invalid"
   | "not_found"
