@@ -12,7 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
-	"github.com/driftproof/driftproof/internal/authority/replica"
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -116,7 +116,7 @@ func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
 			return nil, 0, err
 		}
 	}
-	b.State.RestorePositions(func(cursor []byte) []byte { return replica.MovePosition(cursor, b.Cluster, c.Cluster) })
+	b.State.RestorePositions(func(cursor []byte) []byte { return query.MovePosition(cursor, b.Cluster, c.Cluster) })
 	return b.State, b.Index, b.Unpack(folder)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -171,7 +172,7 @@ func TestALateBundleFromBeforeAnErasureIsNotStored(t *testing.T) {
 			n.eraseDisk()
 			meanwhile(n)
 			answers, up := make(chan error, 1), make(chan struct{}, 1)
-			link := NewLink(n.net, n.cfg.Clock, n.member, LinkEvents{Up: func() { up <- struct{}{} },
+			link := remote.NewLink(n.net, n.cfg.Clock, n.member, remote.LinkEvents{Up: func() { up <- struct{}{} },
 				Receipt: func(wire.BundleName, wire.Receipt) { answers <- errors.New("it gave a receipt") },
 				Refused: func(wire.BundleName, error) { answers <- nil }})
 			defer link.Close()

@@ -94,7 +94,7 @@ type Fetched struct {
 	items    []byte
 }
 
-func (h remote) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, error) {
+func (h remoteSet) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, error) {
 	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
 		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount,
 		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes), NameBytes: uint32(q.NameBytes)}
@@ -118,7 +118,7 @@ func (h remote) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, error)
 	return p, errors.Join(garbledUnless(!r.Bad), wire.ParseMessage(r.Rest, p.Place))
 }
 
-func (h remote) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
+func (h remoteSet) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
 	p, err := h.Fetch(ctx, at, q)
 	if err != nil {
 		return nil, err

@@ -64,7 +64,7 @@ func (n *Node) TellTails(ctx context.Context, id wire.SetID, applied uint64, tai
 
 // TellTails implements Salvager.
 func (r *Remote) TellTails(ctx context.Context, id wire.SetID, applied uint64, tail func(wire.ShardID) StreamTail) error {
-	_, err := remote{r, id, false}.call(ctx, typeTails, At{}, &pb.HistoryCall{Index: applied}, func(id wire.ShardID) row {
+	_, err := remoteSet{r, id, false}.call(ctx, typeTails, At{}, &pb.HistoryCall{Index: applied}, func(id wire.ShardID) row {
 		t := tail(id)
 		return row{uint64(t.Next), t.LastAppend, t.Moved}
 	}, nil)

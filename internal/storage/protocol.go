@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -41,7 +42,7 @@ const (
 	typeUpdatesTaken                         // count u64; sent now and then, to show that the node is there
 	typeUpdateRefused                        // set u64
 
-	_ = uint(typeArriving - typeUpdateRefused - 1)
+	_ = uint(remote.TypeArriving - typeUpdateRefused - 1)
 )
 
 func appendEvent(b []byte, e *Event) []byte {

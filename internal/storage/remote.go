@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/turns"
@@ -33,17 +34,17 @@ type Remote struct {
 	stop   context.CancelFunc
 
 	// The connection for updates is made at the first one, since only the leader needs it.
-	progress
-	feeding sync.Once
-	done    sync.WaitGroup
-	mu      sync.Mutex
-	out     *wire.Outbox    // nil while there is no connection
-	started map[uint32]bool // the sets that have had a first update on it, and taken it
+	progress remote.Progress
+	feeding  sync.Once
+	done     sync.WaitGroup
+	mu       sync.Mutex
+	out      *wire.Outbox    // nil while there is no connection
+	started  map[uint32]bool // the sets that have had a first update on it, and taken it
 }
 
 // Dial returns a node, which it connects to as needed.
 func Dial(network *transport.Network, clk clock.Clock, to *pb.SetMember) *Remote {
-	r := &Remote{to: asPeer(to), client: rpc.Client{Net: network, Clock: clk, Service: transport.Storage}}
+	r := &Remote{to: remote.Peer(to), client: rpc.Client{Net: network, Clock: clk, Service: transport.Storage}}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	return r
 }
@@ -59,7 +60,7 @@ func (r *Remote) Close() {
 // Feed implements Host. Updates are dropped while the node cannot be reached, and the first one after that is refused.
 func (r *Remote) Feed(u *pb.LedgerUpdate) bool {
 	r.feeding.Do(func() {
-		r.done.Go(func() { redial(r.ctx, r.client.Net, r.client.Clock, r.to, transport.Ledger, r.feedOver) })
+		r.done.Go(func() { remote.Redial(r.ctx, r.client.Net, r.client.Clock, r.to, transport.Ledger, r.feedOver) })
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -70,20 +71,20 @@ func (r *Remote) Feed(u *pb.LedgerUpdate) bool {
 		return false
 	}
 	r.started[u.GetSet()] = true
-	r.sent.Add(1)
-	r.out.SendCall(typeUpdate, r.sent.Load(), u)
+	r.progress.Sent.Add(1)
+	r.out.SendCall(typeUpdate, r.progress.Sent.Load(), u)
 	return true
 }
 
 func (r *Remote) feedOver(conn net.Conn) {
-	defer r.closeIfSilent(conn, r.client.Clock)()
+	defer r.progress.CloseIfSilent(conn, r.client.Clock)()
 	r.mu.Lock()
 	r.out, r.started = wire.NewOutbox(conn, feedBacklog), map[uint32]bool{}
 	r.mu.Unlock()
 	for frames := wire.NewReader(conn); ; {
 		t, body, err := frames.Next()
-		if t == typeArriving {
-			r.arriving.Add(1)
+		if t == remote.TypeArriving {
+			r.progress.Arriving.Add(1)
 			continue
 		}
 		n, _, garbled := wire.SplitID(body)
@@ -96,7 +97,7 @@ func (r *Remote) feedOver(conn net.Conn) {
 		if t == typeUpdateRefused {
 			delete(r.started, uint32(n))
 		} else {
-			r.answered.Store(n)
+			r.progress.Answered.Store(n)
 		}
 		r.mu.Unlock()
 	}
@@ -128,7 +129,7 @@ func (r *Remote) Impatient() Host { return impatient{r} }
 
 type impatient struct{ *Remote }
 
-func (h impatient) Set(id wire.SetID) History { return remote{h.Remote, id, true} }
+func (h impatient) Set(id wire.SetID) History { return remoteSet{h.Remote, id, true} }
 
 // Report implements Host.
 func (r *Remote) Report(ctx context.Context) (*pb.NodeReport, error) {
@@ -140,17 +141,17 @@ func (r *Remote) Report(ctx context.Context) (*pb.NodeReport, error) {
 }
 
 // Set implements Host.
-func (r *Remote) Set(id wire.SetID) History { return remote{r, id, false} }
+func (r *Remote) Set(id wire.SetID) History { return remoteSet{r, id, false} }
 
-// remote is a set's History on a Remote.
-type remote struct {
+// remoteSet is a set's History on a Remote.
+type remoteSet struct {
 	*Remote
 	id        wire.SetID
 	impatient bool
 }
 
 // call returns the result. A node may ask for rows of the stream table meanwhile, and other frames go to frame.
-func (h remote) call(ctx context.Context, t wire.Type, at At, args *pb.HistoryCall, table func(wire.ShardID) row,
+func (h remoteSet) call(ctx context.Context, t wire.Type, at At, args *pb.HistoryCall, table func(wire.ShardID) row,
 	frame func(wire.Type, []byte) error) (result *varint.Reader, _ error) {
 	args.Set, args.AtIndex, args.AtDigest, result = uint32(h.id), at.Index, at.Digest, new(varint.Reader)
 	return result, h.do(ctx, rpc.Call{Type: t, Request: wire.AppendMessage(nil, args),
@@ -177,9 +178,9 @@ func garbledUnless(ok bool) error {
 	return fmt.Errorf("%w: a storage node's answer is cut short", wire.ErrGarbled)
 }
 
-func (remote) Await(context.Context, At) error { return nil }
+func (remoteSet) Await(context.Context, At) error { return nil }
 
-func (h remote) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
+func (h remoteSet) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
 	for from < end {
 		r, err := h.call(ctx, typeRead, at, &pb.HistoryCall{Shard: uint32(id), From: uint64(from), End: uint64(end), Index: lastAppend}, nil, nil)
 		if err != nil || len(r.Rest) == 0 {
@@ -198,7 +199,7 @@ func (h remote) Read(ctx context.Context, at At, id wire.ShardID, from, end wire
 	return nil
 }
 
-func (h remote) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (wire.Range, error) {
+func (h remoteSet) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (wire.Range, error) {
 	r, err := h.call(ctx, typeEnded, at, &pb.HistoryCall{Shard: uint32(id), Token: uint64(token)}, nil, nil)
 	if err != nil {
 		return wire.Range{}, err
@@ -207,13 +208,13 @@ func (h remote) Ended(ctx context.Context, at At, id wire.ShardID, token wire.To
 	return last, garbledUnless(!r.Bad)
 }
 
-func (h remote) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, end wire.Seq) ([]byte, bool, error) {
+func (h remoteSet) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, end wire.Seq) ([]byte, bool, error) {
 	r, err := h.call(ctx, typeCursor, at, &pb.HistoryCall{Shard: uint32(id), End: uint64(end), Index: index}, nil, nil)
 	found := r.Next() == 1
 	return r.Rest, found, err
 }
 
-func (h remote) Expire(ctx context.Context, at At, rules Retention) error {
+func (h remoteSet) Expire(ctx context.Context, at At, rules Retention) error {
 	_, err := h.call(ctx, typeExpire, at, &pb.HistoryCall{Now: int64(rules.Now), Since: int64(rules.Since), Streams: uint32(rules.Streams)},
 		func(id wire.ShardID) row {
 			limit := rules.Limit(id)
@@ -239,7 +240,7 @@ func (h remote) Expire(ctx context.Context, at At, rules Retention) error {
 	return err
 }
 
-func (h remote) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ error) {
+func (h remoteSet) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ error) {
 	r, err := h.call(ctx, typeDigest, at, &pb.HistoryCall{Index: of.Index, Archived: of.Archived}, func(id wire.ShardID) row {
 		token, first := of.Stream(id)
 		return row{uint64(first), uint64(token)}
@@ -255,7 +256,7 @@ func firstRows(first firstKept) func(wire.ShardID) row {
 }
 
 // Export turns the node's frames back into calls of add, which pulls.
-func (h remote) Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
+func (h remoteSet) Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
 	var failure error
 	next, stop := iter.Pull2(func(yield func(wire.Type, []byte) bool) {
 		_, failure = h.call(ctx, typeExport, at, &pb.HistoryCall{Index: after}, firstRows(first), func(t wire.Type, body []byte) error {
@@ -282,13 +283,13 @@ func (h remote) Export(ctx context.Context, after uint64, at At, first func(wire
 	return failure
 }
 
-func (h remote) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
+func (h remoteSet) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 	_, err := h.call(ctx, typeTidy, sealed,
 		&pb.HistoryCall{Job: uint32(job), Index: trims.Last, Erase: trims.Erase, Lead: trims.Lead, Streams: uint32(trims.Streams)}, firstRows(trims.First), nil)
 	return err
 }
 
-func (h remote) Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error) {
+func (h remoteSet) Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error) {
 	r, err := h.call(ctx, typeArchive, At{}, &pb.HistoryCall{Lead: lead}, nil, nil)
 	if err != nil || len(r.Rest) == 0 {
 		return nil, err

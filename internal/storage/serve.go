@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/varint"
@@ -26,13 +27,13 @@ const frameBytes = 512 << 10
 func (n *Node) serveFeeder(conn net.Conn, _ uint64) {
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
-	out := wire.NewOutbox(conn, LinkBacklog)
+	out := wire.NewOutbox(conn, remote.LinkBacklog)
 	frames := n.framesOf(conn, out)
 	frames.Limit = feedBacklog
 	var taken atomic.Uint64
 	ctx, stop := context.WithCancel(n.ctx)
 	defer stop()
-	go clock.Every(ctx, n.cfg.Clock, linkPatience/4, func() { out.SendBytes(typeUpdatesTaken, taken.Load(), nil) })
+	go clock.Every(ctx, n.cfg.Clock, remote.LinkPatience/4, func() { out.SendBytes(typeUpdatesTaken, taken.Load(), nil) })
 	for {
 		t, body, err := frames.Next()
 		count, body, garbled := wire.SplitID(body)

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
@@ -146,9 +147,9 @@ func (s *set) peers() (peers []*pb.Member) {
 		switch {
 		case m.GetId() == s.cfg.ID || slices.ContainsFunc(peers, listed) || slices.ContainsFunc(spared, listed):
 		case m.GetId() == state.GetSpared():
-			spared = append(spared, asPeer(m))
+			spared = append(spared, remote.Peer(m))
 		default:
-			peers = append(peers, asPeer(m))
+			peers = append(peers, remote.Peer(m))
 		}
 	}
 	return append(peers, spared...)

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -435,7 +436,7 @@ func TestADoorAndALeaderReachANodeOverTheNetwork(t *testing.T) {
 	h.windowWeight = 1 << 30
 	h.grow(50)
 	receipts, up := make(chan wire.Receipt, 100), make(chan struct{}, 1)
-	link := NewLink(n.net, clock.System{}, n.member, LinkEvents{Up: wake.Bell(up).Ring, Receipt: func(_ wire.BundleName, r wire.Receipt) { receipts <- r }})
+	link := remote.NewLink(n.net, clock.System{}, n.member, remote.LinkEvents{Up: wake.Bell(up).Ring, Receipt: func(_ wire.BundleName, r wire.Receipt) { receipts <- r }})
 	defer link.Close()
 	<-up
 	// The node takes on a second set, in a folder of its own.

@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -48,7 +49,7 @@ func newSlowLink(t *testing.T) *slowLink {
 	}
 	for _, svc := range []transport.Service{transport.Bundles, transport.Ledger, transport.Storage} {
 		l.Handle(svc, func(near net.Conn, _ uint64) {
-			if far, err := inner.Dial(t.Context(), asPeer(l.member), svc); err == nil {
+			if far, err := inner.Dial(t.Context(), remote.Peer(l.member), svc); err == nil {
 				l.dials.Add(1)
 				go relay(far, near, &l.cut)
 				relay(near, far, new(atomic.Bool))
@@ -85,7 +86,7 @@ func TestALargeBundleCrossesASlowLink(t *testing.T) {
 		l.node.Feed(l.firstUpdate())
 		_, v := largestEvent(t)
 		var receipts atomic.Int32
-		link := NewLink(l.Network, clock.System{}, l.member, LinkEvents{Receipt: func(wire.BundleName, wire.Receipt) { receipts.Add(1) }})
+		link := remote.NewLink(l.Network, clock.System{}, l.member, remote.LinkEvents{Receipt: func(wire.BundleName, wire.Receipt) { receipts.Add(1) }})
 		defer link.Close()
 		synctest.Wait()
 		link.Send(0, wire.BundleName{Count: 1}, v.GetBody())
@@ -95,7 +96,7 @@ func TestALargeBundleCrossesASlowLink(t *testing.T) {
 		link.Send(0, wire.BundleName{Count: 2}, v.GetBody())
 		time.Sleep(time.Second)
 		l.cut.Store(true)
-		if time.Sleep(3 * linkPatience); l.dials.Load() != 2 {
+		if time.Sleep(3 * remote.LinkPatience); l.dials.Load() != 2 {
 			t.Errorf("a connection that broke inside a frame was followed by %d", l.dials.Load()-1)
 		}
 	})

@@ -34,7 +34,7 @@ func (a app) Apply(entries []consensus.Entry) {
 	}
 	if grew {
 		a.feedLedgers(false)
-		a.grew.Fire()
+		a.readers.Grew()
 	}
 	a.applying.Store(false)
 	a.applied.Fire()
@@ -70,7 +70,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 			r.leader.appliedTerm.Store(e.Term)
 		}
 		r.sample.keep(i)
-		r.watchers.onEntry(r.machine, out)
+		r.readers.Watchers.OnEntry(r.machine, out)
 		if out.Verify {
 			r.beginVerification()
 		}
@@ -110,7 +110,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 // noteStored does all that must look at each append of an entry. It runs on the goroutine of the entry's set.
 func (r *Replica) noteStored(i int, out *state.Outcome) {
 	r.sample.pick(i, out)
-	r.followers.wake(out)
+	r.readers.Followers.Wake(out)
 }
 
 // Restore implements consensus.App.
@@ -129,9 +129,7 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	a.logNeededAfter.Store(machine.LogNeededAfter())
 	a.mu.Unlock()
 	a.feedLedgers(false)
-	a.followers.wakeAll()
-	a.grew.Fire()
 	a.applied.Fire()
-	a.watchers.wakeAll()
+	a.readers.WakeAll()
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -44,7 +45,7 @@ func BenchmarkLeader(b *testing.B) {
 			for b.Loop() {
 				l := newBenchLeader(b, c.sets, benchShards)
 				for i := range c.followed {
-					l.followers.join(wire.ShardID(benchShards + i)) // never woken, so they stay
+					l.readers.Followers.Join(wire.ShardID(benchShards + i)) // never woken, so they stay
 				}
 				entries := l.doorsEntries()
 				runtime.GC()
@@ -72,13 +73,13 @@ func TestALeaderOfFourSetsStoresEveryAppendAndWakesItsFollowers(t *testing.T) {
 	l := newBenchLeader(t, 4, 20_000)
 	entries := l.doorsEntries()
 	var sent uint64
-	followed := map[wire.ShardID]*following{}
+	followed := map[wire.ShardID]*query.Following{}
 	for _, entry := range slices.Concat(entries[:]...) {
 		var heads wire.Heads
 		var bundle wire.Bundle
 		if e := must(wire.ParseEntry(entry)); e.Kind == wire.KindHeads && heads.Parse(e.Body) == nil && bundle.Parse(heads.Bundle) == nil {
 			id := bundle.Appends[0].Shard
-			sent, followed[id] = sent+uint64(len(bundle.Appends)), l.followers.join(id)
+			sent, followed[id] = sent+uint64(len(bundle.Appends)), l.readers.Followers.Join(id)
 		}
 	}
 	var snapshots sync.WaitGroup
@@ -90,8 +91,8 @@ func TestALeaderOfFourSetsStoresEveryAppendAndWakesItsFollowers(t *testing.T) {
 		t.Errorf("%d of %d appends were stored, and %d sampled", stored, sent, l.sample.taken)
 	}
 	for id, f := range followed {
-		if f.next != 2 {
-			t.Errorf("the follower of shard %d was told that %d is next", id, f.next)
+		if f.Next != 2 {
+			t.Errorf("the follower of shard %d was told that %d is next", id, f.Next)
 		}
 	}
 }
@@ -112,6 +113,7 @@ func newBenchLeader(tb testing.TB, setCount, shards int) *benchLeader {
 	tb.Cleanup(network.Close)
 	r := &Replica{cfg: Config{Net: network, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)}, started: make(chan struct{}), machine: state.New(nil)}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
+	r.readers = query.New(query.Config{}, readable{r})
 	close(r.started)
 	r.standing.Store(r.newStanding(consensus.View{}))
 	r.nodes.fed.Store(new([]*storageNode))

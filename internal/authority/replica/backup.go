@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -30,7 +31,7 @@ type taking struct {
 	manifest    backup.Manifest
 	snapshot    *state.Snapshot
 	trims       *state.Snapshot // of the same state, to learn each stream's first kept number
-	sources     []source
+	sources     []query.Source
 	dropTrimmed func()
 }
 
@@ -115,7 +116,7 @@ func (r *Replica) reachCut(marks []uint64) {
 	totals := r.machine.Stats()
 	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events}
 	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
-	t.sources, t.dropTrimmed = allSources(r.machine), r.holdTrimmed()
+	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.holdTrimmed()
 	close(t.reached)
 }
 
@@ -138,7 +139,7 @@ type export struct {
 	err   error
 }
 
-func (r *Replica) startExport(ctx context.Context, src source, first func(wire.ShardID) wire.Seq) *export {
+func (r *Replica) startExport(ctx context.Context, src query.Source, first func(wire.ShardID) wire.Seq) *export {
 	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{})}
 	var out *backup.Writer
 	after := uint64(state.Origin) // if a node fails, the next goes on from here
@@ -161,7 +162,7 @@ func (r *Replica) startExport(ctx context.Context, src source, first func(wire.S
 	}
 	r.tasks.Go(func() {
 		defer close(e.done)
-		e.err = r.ask(ctx, src, false, func(h storage.History) error { return h.Export(ctx, after, src.at, first, add) })
+		e.err = r.ask(ctx, src, false, func(h storage.History) error { return h.Export(ctx, after, src.At, first, add) })
 	})
 	return e
 }

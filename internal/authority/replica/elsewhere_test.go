@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -115,22 +116,22 @@ func TestACrowdOfReadersOfAnotherNodeWaitsAndIsNotRefused(t *testing.T) {
 			}
 		})
 	}
-	r.until("the set has its fill of readers", func() bool { return asking.Load() >= admittedReaders || refused.Load() > 0 })
+	r.until("the set has its fill of readers", func() bool { return asking.Load() >= query.AdmittedReaders || refused.Load() > 0 })
 	held := asking.Load()
 	close(answer)
-	if readers.Wait(); refused.Load() > 0 || held > admittedReaders {
+	if readers.Wait(); refused.Load() > 0 || held > query.AdmittedReaders {
 		t.Errorf("%d reads failed, and %d were at work at once", refused.Load(), held)
 	}
 }
 
 func TestReadersWaitForAPlaceWhileTheServersOwnNodeIsBehind(t *testing.T) {
 	r := startAlone(t)
-	own := []source{{state: &pb.SetState{Members: []*pb.SetMember{{Id: 1}}}}}
-	if (asked{Replica: r.Replica}).admittedTo(own).admitting != nil {
+	own := query.Source{State: &pb.SetState{Members: []*pb.SetMember{{Id: 1}}}}
+	if !(readable{r.Replica}).AnswersItself(own, false) {
 		t.Error("a reader of the server's own node has to queue")
 	}
 	r.nodes.own.shunnedUntil.Store(r.beats.Load() + 1000*shunBeats)
-	if (asked{Replica: r.Replica}).admittedTo(own).admitting == nil {
+	if (readable{r.Replica}).AnswersItself(own, false) {
 		t.Error("readers go to other nodes without a queue, so a crowd of them is refused")
 	}
 }

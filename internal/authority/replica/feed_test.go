@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -128,7 +131,7 @@ func TestAFeedFromNowWaitsForAMatchingEventAndIsNotCaughtUpInsideItsBatch(t *tes
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	writer.Go(func() {
-		r.until("the feed waits", func() bool { return r.feeds.Load() > 0 })
+		r.until("the feed waits", func() bool { return r.readers.Feeds() > 0 })
 		r.fill(other, 1, 2, 1)
 		r.append(own, 3, slices.Repeat([]string{strings.Repeat("x", 400<<10)}, 8)...)
 	})
@@ -172,9 +175,11 @@ func TestAFeedsLagFallsStepByStepAndIsZeroOnlyOnceItHasCaughtUp(t *testing.T) {
 func TestAFeedRefusesForeignPositions(t *testing.T) {
 	r := startAlone(t)
 	coded := func(cluster string, after uint64) []byte {
-		p := newPosition(cluster, nil)
-		p.At.After = after
-		return p.encode()
+		const afterAt = 74 // in a position's bytes
+		p := r.call(feed(&pb.FeedRequest{})).GetFeed().GetPosition()
+		p = p[:len(p)-crc32.Size]
+		binary.LittleEndian.PutUint64(p[afterAt:], after)
+		return query.MovePosition(binary.LittleEndian.AppendUint32(p, crc32.ChecksumIEEE(p)), "test", cluster)
 	}
 	flipped := coded("test", 1)
 	flipped[7] ^= 1
@@ -226,7 +231,7 @@ func TestFollowersWakeForTheirOwnEvent(t *testing.T) {
 	var waiting sync.WaitGroup
 	for i := range wire.Seq(1000) {
 		waiting.Go(func() {
-			came := r.awaitEvent(r.ctx, id, 1+i%10)
+			came := r.readers.AwaitEvent(r.ctx, id, 1+i%10)
 			if _, next := r.bounds(id); !came || next <= 1+i%10 || r.ctx.Err() != nil {
 				t.Errorf("the wait for event %d ended with %v when the next was %d", 1+i%10, came, next)
 			}
@@ -239,12 +244,10 @@ func TestFollowersWakeForTheirOwnEvent(t *testing.T) {
 	waiting.Wait()
 
 	cancelled, cancel := context.WithCancel(r.ctx)
-	if cancel(); r.awaitEvent(cancelled, id, 11) || !r.awaitEvent(cancelled, id, 10) {
+	if cancel(); r.readers.AwaitEvent(cancelled, id, 11) || !r.readers.AwaitEvent(cancelled, id, 10) {
 		t.Error("only the event that is stored should need no wait")
 	}
-	r.followers.mu.Lock()
-	defer r.followers.mu.Unlock()
-	if len(r.followers.streams) != 0 {
-		t.Errorf("%d streams still have followers", len(r.followers.streams))
+	if left := r.readers.Followers.Streams(); left != 0 {
+		t.Errorf("%d streams still have followers", left)
 	}
 }

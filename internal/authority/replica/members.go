@@ -59,3 +59,13 @@ func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error
 	}
 	return pb.Errorf(pb.Code_CODE_INVALID, "a member request needs an action")
 }
+
+// occupy waits for one of the slots. Call the result to give it back.
+func occupy(ctx context.Context, slots chan struct{}) (func(), error) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

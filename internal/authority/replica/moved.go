@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage"
@@ -45,12 +46,12 @@ func overflow(list []stretch, limit uint64) (last stretch, elsewhere uint64, fou
 
 // acrossSets applies the size limits of the streams that lie in several sets. A set that does not answer only makes streams seem smaller.
 func (s *sweep) acrossSets() error {
-	if !slices.ContainsFunc(s.sources, func(src source) bool { return s.hasGrown(src.set) }) {
+	if !slices.ContainsFunc(s.sources, func(src query.Source) bool { return s.hasGrown(src.Set) }) {
 		return nil
 	}
 	bySet := make([]stretches, len(s.sources))
-	failure := s.eachSource(func(src source) error {
-		rules := s.limits(src.set, func(m *state.Machine, id wire.ShardID) storage.Limit {
+	failure := s.eachSource(func(src query.Source) error {
+		rules := s.limits(src.Set, func(m *state.Machine, id wire.ShardID) storage.Limit {
 			if bytes := s.sizeOf(m, id); bytes > 0 && len(m.Holders(id)) > 1 {
 				return storage.Limit{Bytes: bytes, Moved: true}
 			}
@@ -59,31 +60,31 @@ func (s *sweep) acrossSets() error {
 		return s.ask(s.ctx, src, false, func(h storage.History) error {
 			own := stretches{} // each node that is asked tells of them all
 			rules.Holds = func(id wire.ShardID, first, end wire.Seq, bytes uint64) error {
-				own[id] = append(own[id], stretch{src.set, first, end, bytes})
+				own[id] = append(own[id], stretch{src.Set, first, end, bytes})
 				return nil
 			}
-			err := h.Expire(s.ctx, src.at, rules)
+			err := h.Expire(s.ctx, src.At, rules)
 			if err == nil {
-				bySet[src.set] = own
+				bySet[src.Set] = own
 			}
 			return err
 		})
 	})
 	shares := s.shareLimits(bySet)
-	return errors.Join(failure, s.eachSource(func(src source) error {
-		own, exact := shares[src.set], s.Retention
+	return errors.Join(failure, s.eachSource(func(src query.Source) error {
+		own, exact := shares[src.Set], s.Retention
 		if len(own) == 0 {
 			return nil
 		}
 		exact.Limit = func(id wire.ShardID) storage.Limit { return storage.Limit{Bytes: own[id].bytes} }
 		// The set may have grown since, and its newer events do not have all those other bytes after them.
 		exact.Trim = func(id wire.ShardID, before wire.Seq) error { return s.trim(id, min(before, own[id].end)) }
-		return s.expire(src.set, exact)
+		return s.expire(src.Set, exact)
 	}))
 }
 
 // eachSource works on all sets at once.
-func (s *sweep) eachSource(work func(source) error) error {
+func (s *sweep) eachSource(work func(query.Source) error) error {
 	var all errgroup.Group
 	for _, src := range s.sources {
 		all.Go(func() error { return work(src) })

@@ -7,13 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/driftproof/driftproof/internal/authority/state"
-	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
 // shunBeats is how long a node that failed a query is asked last.
@@ -32,46 +30,6 @@ type storageNodes struct {
 
 	mu     sync.Mutex
 	remote map[uint64]*storageNode
-	// admitting has a queue for each set that this server asks others for, so that one which is down holds up only its own readers.
-	admitting map[wire.SetID]*turns.Scheduler[flow]
-}
-
-const (
-	// admittedReaders may be at work on one set that lies on other nodes. Each may hold a page, and the rest wait without one.
-	// Those that wait for object storage leave room for as many others.
-	admittedReaders = 2 * turns.MaxAside
-	// severalSets stands for a set in the queue of the readers that need more than one such.
-	severalSets = wire.SetID(sets.Max)
-)
-
-// admittedTo returns the query, set up so that its turns first wait for a place if other nodes are to answer it:
-// its sources lie there, or this server's own node is behind.
-func (a asked) admittedTo(sources []source) asked {
-	var queue wire.SetID
-	elsewhere, ownAnswers := false, a.local || a.nodes.own.shunnedUntil.Load() <= a.beats.Load()
-	for _, s := range sources {
-		if ownAnswers && holds(s.state, a.cfg.ID) {
-			continue
-		}
-		if queue = s.set; elsewhere {
-			queue = severalSets
-		}
-		elsewhere = true
-	}
-	if !elsewhere {
-		return a
-	}
-	ns := &a.nodes
-	ns.mu.Lock()
-	defer ns.mu.Unlock()
-	if ns.admitting == nil {
-		ns.admitting = map[wire.SetID]*turns.Scheduler[flow]{}
-	}
-	if ns.admitting[queue] == nil {
-		ns.admitting[queue] = turns.New[flow](a.cfg.Clock, admittedReaders)
-	}
-	a.admitting = ns.admitting[queue]
-	return a
 }
 
 type storageNode struct {
@@ -133,49 +91,21 @@ func lists(set sets.Membership, id uint64) bool {
 	return sets.Find(set.GetMembers(), id) != nil || sets.Find(set.GetNext(), id) != nil
 }
 
-// source is a set as of one state: whom to ask, and how far they must have come.
-type source struct {
-	set   wire.SetID
-	state *pb.SetState
-	at    storage.At
-	// together says that many readers want the same bundles, which each node that is asked would unpack anew.
-	together bool
-}
-
-func sourceOf(m *state.Machine, set wire.SetID) source {
-	return source{set: set, state: m.SetState(set), at: storage.At(m.Latest(set))}
-}
-
-func allSources(m *state.Machine) (all []source) {
-	for set := range wire.SetID(m.SetCount()) {
-		all = append(all, sourceOf(m, set))
-	}
-	return all
-}
-
-// sourcesOf returns the sets that may hold a stream's history, the present one first.
-func sourcesOf(m *state.Machine, id wire.ShardID) (all []source) {
-	for _, set := range m.Holders(id) {
-		all = append(all, sourceOf(m, set))
-	}
-	return all
-}
-
 // holds reports whether a node has a set's history or is to copy it. Before set 0 has members, every founder has it.
 func holds(set sets.Membership, id uint64) bool { return len(set.GetMembers()) == 0 || lists(set, id) }
 
 // awaitOwn waits for the server's own node to reach a source, before a reader takes its turn. Only a few may
 // wait during their turns, and every follower of a stream comes just ahead of the node.
-func (r *Replica) awaitOwn(ctx context.Context, s source) {
+func (r *Replica) awaitOwn(ctx context.Context, s query.Source) {
 	own := r.nodes.own
-	if holds(s.state, r.cfg.ID) && own.shunnedUntil.Load() <= r.beats.Load() && own.Set(s.set).Await(ctx, s.at) != nil && ctx.Err() == nil {
+	if holds(s.State, r.cfg.ID) && own.shunnedUntil.Load() <= r.beats.Load() && own.Set(s.Set).Await(ctx, s.At) != nil && ctx.Err() == nil {
 		own.shunnedUntil.Store(r.beats.Load() + shunBeats)
 	}
 }
 
 // ask puts a question to a set's nodes, this server's own first, until one is able to answer. With local,
 // an own node that holds the set is the only one asked. Only when no other can answer does it wait long for a silent one.
-func (r *Replica) ask(ctx context.Context, s source, local bool, question func(storage.History) error) error {
+func (r *Replica) ask(ctx context.Context, s query.Source, local bool, question func(storage.History) error) error {
 	now := r.beats.Load()
 	var err error
 	var shunned, silent []*storageNode
@@ -183,7 +113,7 @@ func (r *Replica) ask(ctx context.Context, s source, local bool, question func(s
 	answersAs := func(n *storageNode, host storage.Host) bool {
 		n.questions.Add(1)
 		defer n.questions.Add(-1)
-		if err = question(host.Set(s.set)); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || ctx.Err() != nil {
+		if err = question(host.Set(s.Set)); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || ctx.Err() != nil {
 			return true
 		}
 		if storage.WasSilent(err) {
@@ -212,9 +142,9 @@ func (r *Replica) ask(ctx context.Context, s source, local bool, question func(s
 		}
 		return answers(n)
 	}
-	if holds(s.state, r.cfg.ID) {
+	if holds(s.State, r.cfg.ID) {
 		if local {
-			return question(r.nodes.own.Set(s.set))
+			return question(r.nodes.own.Set(s.Set))
 		} else if answersFirst(r.nodes.own) {
 			return err
 		}
@@ -244,10 +174,10 @@ func (r *Replica) probe(n *storageNode) {
 // othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on, and slow ones last. A node that
 // has stopped answering would otherwise soon hold every reader, until their patience ends.
 // Readers that belong together all ask the first node, while it has fewer than fewQuestions.
-func (r *Replica) othersInTurn(s source) (others []*storageNode) {
+func (r *Replica) othersInTurn(s query.Source) (others []*storageNode) {
 	const fewQuestions = 24
-	members, turn, least := sets.Nodes(s.state), r.nodes.turn.Add(1), int32(0)
-	if s.together {
+	members, turn, least := sets.Nodes(s.State), r.nodes.turn.Add(1), int32(0)
+	if s.Together {
 		turn, least = 0, fewQuestions
 	}
 	for i := range uint64(len(members)) {

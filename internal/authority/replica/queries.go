@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,11 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
 const (
@@ -26,14 +25,8 @@ const (
 // asked is one query being answered.
 type asked struct {
 	*Replica
-	ctx         context.Context // ends when the door withdraws the query, or its connection ends
-	key, caller uint64
-	door        *wire.Outbox
-	pageBytes   int
-	packed      bool // a page of the feed is to be compressed
-	local       bool // only this server's own copy of a set may answer
-	// admitting is nil unless the query needs other nodes. See admittedTo.
-	admitting *turns.Scheduler[flow]
+	ctx context.Context // ends when the door withdraws the query, or its connection ends
+	key uint64
 }
 
 // serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
@@ -64,23 +57,22 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 		go func() {
 			defer withdraw()
 			defer running.CompareAndDelete(id, &withdraw)
-			asked{Replica: r, ctx: wanted, key: req.GetKeyId(), caller: req.GetCaller(), door: out, local: req.GetLocal(), packed: req.GetPacked(),
-				pageBytes: int(min(cmp.Or(req.GetPageBytes(), pageBytes), pageBytes))}.reply(id, req)
+			asked{Replica: r, ctx: wanted, key: req.GetKeyId()}.reply(out, id, req)
 		}()
 	}
 }
 
-func (a asked) reply(id uint64, req *pb.Request) {
+func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	var resp *pb.Response
-	err := a.knowKey(req)
+	call, err := a.readers.Call(a.ctx, door, req), a.knowKey(req)
 	switch {
 	case err != nil:
 	case req.GetRead() != nil:
-		err = a.read(id, req.GetRead())
+		err = call.Read(id, req.GetRead())
 	case req.GetFeed() != nil:
-		err = a.feed(id, req.GetFeed())
+		err = call.Feed(id, req.GetFeed())
 	default:
-		resp, err = a.respond(req)
+		resp, err = a.respond(call, req)
 	}
 	if a.ctx.Err() != nil {
 		return // nobody wants this answer, and a refusal could be taken for that of a later copy
@@ -92,23 +84,18 @@ func (a asked) reply(id uint64, req *pb.Request) {
 		resp = pb.Failure(err)
 	}
 	if resp != nil {
-		a.door.SendCall(wire.TypeReply, id, resp)
+		door.SendCall(wire.TypeReply, id, resp)
 	}
 }
 
-func (a asked) respond(req *pb.Request) (*pb.Response, error) {
+func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 	switch body := req.GetBody().(type) {
 	case *pb.Request_Changes:
 		// Changes are numbered and never altered, so any server that has seen the session open may tell them.
 		if err := a.waitApplied(a.ctx, body.Changes.GetSession().GetOpened()); err != nil {
 			return nil, err
 		}
-		return a.watch(req, body.Changes.GetWaitMs(), func(_ *state.Machine, resp *pb.Response) []topic {
-			if resp.GetUpdate().GetVersion() > body.Changes.GetHave() {
-				return nil
-			}
-			return []topic{{changed: wire.Secret(body.Changes.GetSession().GetSecret())}}
-		})
+		return call.Changes(req)
 	case *pb.Request_Authenticate:
 		return a.authenticate(req)
 	case *pb.Request_Digest:
@@ -136,34 +123,15 @@ func (a asked) respond(req *pb.Request) (*pb.Response, error) {
 	}
 	switch body := req.GetBody().(type) {
 	case *pb.Request_Compare:
-		return a.compare(body.Compare)
+		return call.Compare(body.Compare)
 	case *pb.Request_GetErasure:
 		return a.getErasure()
 	case *pb.Request_Settle:
-		return a.settle(body.Settle)
+		return call.Settle(body.Settle)
 	case *pb.Request_Describe:
-		known := body.Describe
-		return a.watch(req, known.GetWaitMs(), func(m *state.Machine, resp *pb.Response) []topic {
-			if resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld() {
-				return nil
-			}
-			lease := topic{shard: known.GetShard()}
-			if id, ok := m.Lookup(lease.shard); ok {
-				lease.shard = string(m.AppendName(nil, m.LeaseOf(id)))
-			}
-			if !resp.GetShard().GetHeld() {
-				return []topic{lease}
-			}
-			return []topic{lease, {ended: m.Holder(wire.ShardID(resp.GetShard().GetShardId()))}}
-		})
+		return call.Describe(req)
 	}
-	// The rest are lists, which take long enough to need a turn.
-	var resp *pb.Response
-	err := a.inTurn(0, func(context.Context) (err error) {
-		resp, err = a.askMachine(req)
-		return err
-	})
-	return resp, err
+	return call.List(req)
 }
 
 // knowKey catches up if the state machine does not know the request's key. Clients take the refusal
@@ -193,7 +161,7 @@ var noSecret = sha256.Sum256(nil)
 // keys may be older than the first, and must not bind the bearer of one to the id of nobody.
 func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	if a.standing.Load().Leader == 0 {
-		resp, err := a.askMachine(req)
+		resp, err := a.readers.LookUp(req)
 		keyless := resp.GetKey() != nil && bytes.Equal(req.GetAuthenticate().GetHash(), noSecret[:])
 		if err != nil || resp.GetKey().GetId() != 0 || keyless {
 			return resp, err
@@ -202,17 +170,7 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	if err := a.barrier(); err != nil {
 		return nil, err
 	}
-	return a.askMachine(req)
-}
-
-func (r *Replica) askMachine(req *pb.Request) (resp *pb.Response, err error) {
-	_, err = r.view(func(m *state.Machine) error {
-		resp = m.Query(req)
-		addLag(m, resp.GetPools().GetPools())
-		addShareLag(m, append(resp.GetShards().GetShards(), resp.GetShard())...)
-		return nil
-	})
-	return resp, err
+	return a.readers.LookUp(req)
 }
 
 // barrier returns once the state machine has everything that was confirmed before the call.
@@ -260,70 +218,6 @@ func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
 			return r.unavailable("is still catching up")
 		}
 	}
-}
-
-// patience returns the context of a long poll. It also ends if this server loses its leader,
-// since it may then hear of nothing for a long time.
-func (a asked) patience(waitMs uint32) (context.Context, context.CancelFunc) {
-	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, min(time.Duration(waitMs)*time.Millisecond, wire.MaxWait))
-	stop := context.AfterFunc(a.standing.Load().ctx, cancel)
-	return ctx, func() {
-		stop()
-		cancel()
-	}
-}
-
-// watch asks the state machine until its answer is an error, awaits finds nothing in it to wait for, or the wait is over.
-func (a asked) watch(req *pb.Request, waitMs uint32, awaits func(*state.Machine, *pb.Response) []topic) (resp *pb.Response, err error) {
-	if waitMs == 0 {
-		return a.askMachine(req)
-	}
-	ctx, cancel := a.patience(waitMs)
-	defer cancel()
-	err = a.until(ctx, func(m *state.Machine) []topic {
-		if resp = m.Query(req); resp.GetError() != nil {
-			return nil
-		}
-		return awaits(m, resp)
-	})
-	return resp, err
-}
-
-func (a asked) settle(req *pb.SettleRequest) (*pb.Response, error) {
-	leases := req.GetLeases()
-	if len(leases) > wire.MaxShardsPerCall {
-		return nil, pb.Errorf(pb.Code_CODE_INVALID, "one request settles at most %d leases, and this one has %d", wire.MaxShardsPerCall, len(leases))
-	}
-	settlements := make([]*pb.Settlement, len(leases))
-	for i, l := range leases {
-		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
-		var ended, older bool
-		var stored wire.Range
-		var s stream
-		_, err := a.view(func(m *state.Machine) error {
-			if int(id) >= m.Shards() {
-				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
-			}
-			id = m.GrantedAs(id, token)
-			stored.Saves = m.Saves(id, token)
-			if ended, stored.End, older = m.Settle(id, token); older {
-				s = streamOf(m, id)
-			}
-			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
-		})
-		if err == nil && older {
-			a.awaitOwn(a.ctx, s.sources[0])
-			err = a.admittedTo(s.sources).inTurn(0, func(ctx context.Context) (err error) {
-				stored, err = a.endOf(ctx, s, token)
-				return err
-			})
-		}
-		if err != nil {
-			return nil, err
-		}
-		settlements[i] = &pb.Settlement{Ended: ended || older, End: uint64(stored.End), Saves: stored.Saves}
-	}
-	return &pb.Response{Body: &pb.Response_Settle{Settle: &pb.SettleResponse{Settlements: settlements}}}, nil
 }
 
 func (a asked) authorize(role pb.Role, name string) error {

@@ -9,38 +9,33 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-func (r *rig) topics() int {
-	r.watchers.mu.Lock()
-	defer r.watchers.mu.Unlock()
-	return len(r.watchers.byTopic)
-}
-
 func TestAGrantWakesOnlyItsOwnWatchers(t *testing.T) {
 	r := startAlone(t)
 	var looks atomic.Int32
 	done := make(chan error)
 	go func() {
-		done <- r.Replica.until(r.ctx, func(m *state.Machine) []topic {
+		done <- r.readers.Until(r.ctx, func(m *state.Machine) []query.Topic {
 			looks.Add(1)
 			if _, born := m.Lookup("mine"); born {
 				return nil
 			}
-			return []topic{{shard: "mine"}}
+			return []query.Topic{{Shard: "mine"}}
 		})
 	}()
-	r.until("it waits", func() bool { return r.topics() == 1 })
+	r.until("it waits", func() bool { return r.readers.Watchers.Topics() == 1 })
 	for i := range 10 {
 		r.acquire(fmt.Sprint("other-", i))
 	}
 	r.acquire("mine")
-	if err := <-done; err != nil || looks.Load() != 2 || r.topics() != 0 {
-		t.Errorf("it looked %d times, and left %d topics: %v", looks.Load(), r.topics(), err)
+	if err := <-done; err != nil || looks.Load() != 2 || r.readers.Watchers.Topics() != 0 {
+		t.Errorf("it looked %d times, and left %d topics: %v", looks.Load(), r.readers.Watchers.Topics(), err)
 	}
 }
 
@@ -52,9 +47,9 @@ func TestTheEndOfASessionWakesTheWatchersOfItsShards(t *testing.T) {
 		seen <- must(r.try(r.root, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{
 			Shard: "a", KnownToken: l.grant.GetToken(), KnownHeld: true, WaitMs: 30_000}}}))
 	}()
-	r.until("it waits for the shard and for its session", func() bool { return r.topics() == 2 })
+	r.until("it waits for the shard and for its session", func() bool { return r.readers.Watchers.Topics() == 2 })
 	r.call(&pb.Request{Body: &pb.Request_CloseSession{CloseSession: &pb.CloseSessionRequest{Session: l.session}}})
-	if r.topics() == 2 || (<-seen).GetShard().GetHeld() {
+	if r.readers.Watchers.Topics() == 2 || (<-seen).GetShard().GetHeld() {
 		t.Error("the watcher was not told")
 	}
 }
@@ -79,9 +74,9 @@ func TestAQueryEndsWhenItIsWithdrawnOrAskedAgain(t *testing.T) {
 		}
 	}
 	wantReply(2)
-	r.until("one copy is left", func() bool { return r.feeds.Load() == 1 })
+	r.until("one copy is left", func() bool { return r.readers.Feeds() == 1 })
 	out.SendBytes(wire.TypeRequest, 1, nil)
-	r.until("none is left", func() bool { return r.feeds.Load() == 0 })
+	r.until("none is left", func() bool { return r.readers.Feeds() == 0 })
 	out.SendCall(wire.TypeRequest, 3, &pb.Request{KeyId: poll.KeyId, Body: read("a").Body})
 	wantReply(3)
 }
@@ -90,8 +85,8 @@ func TestFeedsWorkOnlyInTurnsAndNeverHoldUpAppends(t *testing.T) {
 	r := startAlone(t)
 	l := r.acquire("a")
 	taken, release := make(chan struct{}), make(chan struct{})
-	for range readSlots(r.cfg.Limits.Cores) {
-		go r.reading.Do(r.ctx, flow{}, func(context.Context) error { //nolint:errcheck // it only holds the turn
+	for range query.Slots(r.cfg.Limits.Cores) {
+		go r.readers.Call(r.ctx, nil, nil).InTurn(0, func(context.Context) error { //nolint:errcheck // it only holds the turn
 			taken <- struct{}{}
 			<-release
 			return nil
@@ -100,7 +95,7 @@ func TestFeedsWorkOnlyInTurnsAndNeverHoldUpAppends(t *testing.T) {
 	}
 	page := make(chan *pb.Response)
 	go func() { page <- must(r.try(r.root, feed(&pb.FeedRequest{}))) }()
-	r.until("the feed has come", func() bool { return r.feeds.Load() == 1 })
+	r.until("the feed has come", func() bool { return r.readers.Feeds() == 1 })
 	r.append(l, 1, "stored while every turn is taken")
 	r.call(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{Shard: "a", From: 2}}})
 	close(release)
@@ -132,15 +127,15 @@ func TestMakingAPoolWakesThoseWhoAwaitItsShards(t *testing.T) {
 	r := startAlone(t)
 	var born atomic.Bool
 	go func() {
-		_ = r.Replica.until(r.ctx, func(m *state.Machine) []topic {
+		_ = r.readers.Until(r.ctx, func(m *state.Machine) []query.Topic {
 			if _, exists := m.Lookup("p/3"); exists {
 				born.Store(true)
 				return nil
 			}
-			return []topic{{shard: "p/3"}}
+			return []query.Topic{{Shard: "p/3"}}
 		})
 	}()
-	r.until("the follower waits", func() bool { return r.topics() == 1 })
+	r.until("the follower waits", func() bool { return r.readers.Watchers.Topics() == 1 })
 	r.call(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "p", Shards: 4, Partitions: 1}}})
 	r.until("the follower has found the shard", born.Load)
 }

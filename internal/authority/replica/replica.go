@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/blob"
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -21,7 +22,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
-	"github.com/driftproof/driftproof/internal/sys/turns"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
@@ -79,24 +79,16 @@ type Replica struct {
 	sample  sample
 	taking  *taking     // nil unless a backup is under way
 	applied wake.Signal // index rose
-	grew    wake.Signal // a ledger did
 	// pulse fires at each beat and when the sets change. news rings when a node has reported.
-	pulse     wake.Signal
-	news      wake.Bell
-	followers followers
-	layout    atomic.Pointer[pb.Layout]  // the machine's
-	health    atomic.Pointer[setsHealth] // nil unless it leads
+	pulse  wake.Signal
+	news   wake.Bell
+	layout atomic.Pointer[pb.Layout]  // the machine's
+	health atomic.Pointer[setsHealth] // nil unless it leads
 	// While keepTrimmed is above zero, this server lets no trimmed event be dropped.
 	keepTrimmed atomic.Int32
 	retention   *retention // nil unless this server leads and there are rules; belongs to tendRetention
 
-	watchers watchers
-	reading  *turns.Scheduler[flow] // gives a turn to each read that is working, not waiting
-	feeds    atomic.Int64           // being answered
-	names    nameCache
-	searches timeSearches
-	prefixes prefixRanges
-	ahead    pagesAhead
+	readers *query.Readers
 
 	batch             state.Batch   // the apply goroutine's
 	applying          atomic.Bool   // the apply goroutine is at work, and fires applied when it is done
@@ -120,7 +112,8 @@ type Replica struct {
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
 func Start(cfg Config) (*Replica, error) {
 	cfg.Limits.Cores = cmp.Or(cfg.Limits.Cores, runtime.GOMAXPROCS(0))
-	r := &Replica{cfg: cfg, started: make(chan struct{}), reading: turns.New[flow](cfg.Clock, readSlots(cfg.Limits.Cores))}
+	r := &Replica{cfg: cfg, started: make(chan struct{})}
+	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r})
 	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
@@ -213,4 +206,19 @@ func (r *Replica) bounds(id wire.ShardID) (first, next wire.Seq) {
 		return 1, 1
 	}
 	return r.machine.Bounds(id)
+}
+
+func (r *Replica) appendName(b []byte, id wire.ShardID) []byte {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.machine.AppendName(b, id)
+}
+
+// firstKept spares the state machine's lock where it can.
+func (r *Replica) firstKept(id wire.ShardID) wire.Seq {
+	if r.lastTrim.Load() == 0 {
+		return 1
+	}
+	first, _ := r.bounds(id)
+	return first
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -101,9 +102,7 @@ func TestARevokedKeyGetsNoEventsThatItWasWaitingFor(t *testing.T) {
 		}()
 	}
 	r.until("both wait", func() bool {
-		r.followers.mu.Lock()
-		defer r.followers.mu.Unlock()
-		return len(r.followers.streams) > 0 && r.feeds.Load() > 0
+		return r.readers.Followers.Streams() > 0 && r.readers.Feeds() > 0
 	})
 	r.call(&pb.Request{Body: &pb.Request_RevokeKey{RevokeKey: &pb.RevokeKeyRequest{Id: k.GetId()}}})
 	r.append(l, 1, "x")
@@ -133,12 +132,12 @@ func TestAServerThatMayBeBehindJudgesNoUnknownKey(t *testing.T) {
 
 func TestManyReadsAtOnceDoNotOverflowASlowDoor(t *testing.T) {
 	r := startAlone(t)
-	r.append(r.acquire("a"), 1, strings.Repeat("x", pageBytes))
+	r.append(r.acquire("a"), 1, strings.Repeat("x", query.PageBytes))
 	r.call(read("a"))
 	conn := must(r.cfg.Net.Dial(r.ctx, &pb.Member{Id: 1}, transport.Query))
 	defer conn.Close()
 	for _, req := range []*pb.Request{read("a"), feed(&pb.FeedRequest{})} {
-		const pages = 3 * maxDoorSend / pageBytes / 2
+		const pages = 3 * maxDoorSend / query.PageBytes / 2
 		var requests []byte
 		req.KeyId = r.root.GetId()
 		for id := range uint64(pages) {
@@ -159,6 +158,6 @@ func TestManyReadsAtOnceDoNotOverflowASlowDoor(t *testing.T) {
 func pagesWaitForADoor() bool {
 	stacks := make([]byte, 16<<20)
 	all := string(stacks[:runtime.Stack(stacks, true)])
-	pages := strings.Count(all, "asked.sendPage(")
+	pages := strings.Count(all, "Call.sendPage(")
 	return pages > 0 && pages == strings.Count(all, "(*Outbox).WaitBelow(")
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -48,9 +49,9 @@ func (r *Replica) tendRetention() {
 	s := r.standing.Load()
 	var rules []*pb.RetentionRule
 	var version uint64
-	var sources []source
+	var sources []query.Source
 	if _, err := r.viewAs(s, func(m *state.Machine) error {
-		if sources = allSources(m); s.Leading {
+		if sources = query.AllSources(m); s.Leading {
 			rules, version = m.Rules()
 		}
 		return nil
@@ -66,8 +67,8 @@ func (r *Replica) tendRetention() {
 		r.retention.ctx, r.retention.stop = context.WithCancel(s.ctx)
 	}
 	for _, src := range sources {
-		if r.retention == nil || r.retention.failing[src.set].Load() == 0 {
-			r.clearExpiry(s, src.set)
+		if r.retention == nil || r.retention.failing[src.Set].Load() == 0 {
+			r.clearExpiry(s, src.Set)
 		}
 	}
 	if r.retention != nil {
@@ -103,7 +104,7 @@ type sweep struct {
 	*retention
 	storage.Retention
 	ctx     context.Context
-	sources []source
+	sources []query.Source
 	// since is the log index of the state at the last sweep of this kind that was whole, or zero.
 	since uint64
 
@@ -123,7 +124,7 @@ func (t *retention) repeat(failing *atomic.Int32, rests bool, do func(*sweep) er
 			s.commits, s.ctx = errgroup.WithContext(t.ctx)
 			s.commits.SetLimit(trimsAtOnce)
 			index, err := t.viewAs(t.leading, func(m *state.Machine) error {
-				s.sources = allSources(m)
+				s.sources = query.AllSources(m)
 				s.Retention = storage.Retention{Streams: m.Shards(), Now: m.ServiceTime(), Since: sinceTime, First: t.firstKept, Trim: s.trim}
 				return nil
 			})
@@ -198,7 +199,7 @@ func (s *sweep) limits(set wire.SetID, limit func(*state.Machine, wire.ShardID) 
 
 // expire has one of a set's nodes work out the trims.
 func (s *sweep) expire(set wire.SetID, rules storage.Retention) error {
-	return s.ask(s.ctx, s.sources[set], false, func(h storage.History) error { return h.Expire(s.ctx, s.sources[set].at, rules) })
+	return s.ask(s.ctx, s.sources[set], false, func(h storage.History) error { return h.Expire(s.ctx, s.sources[set].At, rules) })
 }
 
 func (s *sweep) byAge(set wire.SetID) error {
@@ -220,7 +221,7 @@ func (s *sweep) bySize(set wire.SetID) error {
 	}))
 }
 
-func (s *sweep) hasGrown(set wire.SetID) bool { return s.sources[set].at.Index > s.since }
+func (s *sweep) hasGrown(set wire.SetID) bool { return s.sources[set].At.Index > s.since }
 
 // sizeOf returns a stream's size limit, or zero if it has not grown since it was last held to that.
 func (s *sweep) sizeOf(m *state.Machine, id wire.ShardID) uint64 {

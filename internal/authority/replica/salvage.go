@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -46,7 +47,7 @@ type heldStretch struct {
 
 // survey is what all nodes hold, as against one state.
 type survey struct {
-	sources []source
+	sources []query.Source
 	ends    []wire.Seq // by stream
 	held    [][]heldStretch
 	lost    []lostPiece
@@ -150,10 +151,10 @@ func (r *Replica) holders(id wire.ShardID) []wire.SetID {
 	return r.machine.Holders(id)
 }
 
-func (r *Replica) onEachNode(src source, do func(storage.Salvager) error) error {
-	for _, m := range sets.Nodes(src.state) {
+func (r *Replica) onEachNode(src query.Source, do func(storage.Salvager) error) error {
+	for _, m := range sets.Nodes(src.State) {
 		if err := do(r.storageNode(m)); err != nil {
-			return pb.Errorf(pb.Code_CODE_REFUSED, "every node must take part, even if on an empty folder, and node %d of set %d did not: %v", m.GetId(), src.set, err)
+			return pb.Errorf(pb.Code_CODE_REFUSED, "every node must take part, even if on an empty folder, and node %d of set %d did not: %v", m.GetId(), src.Set, err)
 		}
 	}
 	return nil
@@ -182,13 +183,13 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 	var verdicts [][]*pb.Verdict
 	var archived [][]string
 	if _, err := r.viewAs(s, func(m *state.Machine) error {
-		v.sources, v.ends, v.held = allSources(m), make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards())
+		v.sources, v.ends, v.held = query.AllSources(m), make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards())
 		v.freed = make([]wire.Seq, m.Shards())
 		for id := range v.ends {
 			_, v.ends[id] = m.Bounds(wire.ShardID(id))
 		}
 		for _, src := range v.sources {
-			verdicts, archived = append(verdicts, m.Verdicts(src.set, 0)), append(archived, archivedRuns(m, src.set))
+			verdicts, archived = append(verdicts, m.Verdicts(src.Set, 0)), append(archived, archivedRuns(m, src.Set))
 		}
 		return nil
 	}); err != nil {
@@ -197,13 +198,13 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 	for set, src := range v.sources {
 		runs, bundles, objects := map[run.Extent]bool{}, map[uint64]bool{}, new(surveyedObjects)
 		if err := r.onEachNode(src, func(n storage.Salvager) error {
-			return n.Survey(ctx, src.set, src.at.Index, func(h storage.Holding) {
+			return n.Survey(ctx, src.Set, src.At.Index, func(h storage.Holding) {
 				if objects.add(h); h.Bundle {
 					bundles[h.Through] = true
 				} else if h.Object != storage.ObjectAndIndexMissing {
 					runs[h.Extent] = true
 				}
-				v.add(src.set, h)
+				v.add(src.Set, h)
 				v.noteFreed(h)
 			})
 		}); err != nil {
@@ -213,7 +214,7 @@ func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
 		v.findLost(src, slices.Collect(maps.Keys(runs)), bundles, verdicts[set])
 		for _, name := range archived[set] {
 			info, _ := run.ParseName(name)
-			if !objects.goneWhole(info.Extent, len(sets.Nodes(src.state))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.set && p.After < info.Through && info.After < p.Through }) {
+			if !objects.goneWhole(info.Extent, len(sets.Nodes(src.State))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && p.After < info.Through && info.After < p.Through }) {
 				return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", name, set)
 			}
 		}
@@ -243,7 +244,7 @@ func (r *Replica) pastStandIn(ctx context.Context, v *survey, id wire.ShardID, s
 	for _, set := range r.holders(id) {
 		src := v.sources[set]
 		if pb.CodeOf(r.ask(ctx, src, false, func(h storage.History) error {
-			return h.Read(ctx, src.at, id, seq, seq+1, src.at.Index, func(storage.Event) bool { return false })
+			return h.Read(ctx, src.At, id, seq, seq+1, src.At.Index, func(storage.Event) bool { return false })
 		})) == pb.Code_CODE_TRIMMED {
 			return seq + 1
 		}
@@ -291,15 +292,15 @@ func (v *survey) add(set wire.SetID, h storage.Holding) {
 }
 
 // findLost adds the holes between a set's sealed runs, and then the verdicts whose bundles nothing holds.
-func (v *survey) findLost(src source, runs []run.Extent, bundles map[uint64]bool, verdicts []*pb.Verdict) {
-	sealed := src.state.GetSealed()
-	runs = append(runs, run.Extent{After: sealed, Through: sealed, AfterDigest: src.state.GetSealedDigest(), Digest: src.state.GetSealedDigest()})
+func (v *survey) findLost(src query.Source, runs []run.Extent, bundles map[uint64]bool, verdicts []*pb.Verdict) {
+	sealed := src.State.GetSealed()
+	runs = append(runs, run.Extent{After: sealed, Through: sealed, AfterDigest: src.State.GetSealedDigest(), Digest: src.State.GetSealedDigest()})
 	slices.SortFunc(runs, func(a, b run.Extent) int { return cmp.Compare(a.After, b.After) })
 	reached := run.Extent{Through: state.Origin}
 	for _, r := range runs {
 		if r.After > reached.Through && r.After <= sealed {
 			hole := run.Extent{After: reached.Through, AfterDigest: reached.Digest, Through: r.After, Digest: r.AfterDigest}
-			v.lost = append(v.lost, lostPiece{src.set, storage.Holding{Extent: hole}})
+			v.lost = append(v.lost, lostPiece{src.Set, storage.Holding{Extent: hole}})
 		}
 		if r.Through > reached.Through {
 			reached = r
@@ -309,7 +310,7 @@ func (v *survey) findLost(src source, runs []run.Extent, bundles map[uint64]bool
 		index := verdict.GetIndex()
 		inRun := slices.ContainsFunc(runs, func(r run.Extent) bool { return r.After < index && index <= r.Through })
 		if len(verdict.GetName()) > 0 && !bundles[index] && !inRun {
-			v.lost = append(v.lost, lostPiece{src.set, storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
+			v.lost = append(v.lost, lostPiece{src.Set, storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
 		}
 	}
 }

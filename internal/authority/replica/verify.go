@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -50,7 +51,7 @@ func (r *Replica) beginVerification() {
 	if old := r.verifying.Swap(v); old != nil {
 		old.cancel()
 	}
-	release, snapshot, sources := r.holdTrimmed(), r.machine.BeginSnapshot(), allSources(r.machine)
+	release, snapshot, sources := r.holdTrimmed(), r.machine.BeginSnapshot(), query.AllSources(r.machine)
 	type streamState struct {
 		token wire.Token
 		first wire.Seq
@@ -59,7 +60,7 @@ func (r *Replica) beginVerification() {
 	snapshot.OnShard = func(token wire.Token, first wire.Seq) { streams = append(streams, streamState{token, first}) }
 	checkpoints := make([]storage.Checkpoint, len(sources))
 	for i, src := range sources {
-		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: archivedRuns(r.machine, src.set), Stream: func(id wire.ShardID) (wire.Token, wire.Seq) {
+		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: archivedRuns(r.machine, src.Set), Stream: func(id wire.ShardID) (wire.Token, wire.Seq) {
 			if int(id) >= len(streams) {
 				return 0, 0
 			}
@@ -104,13 +105,13 @@ func (r *Replica) awaitQuestion(ctx context.Context, v *verification) error {
 }
 
 // digestCopies reads this server's own copies, and at the same time its share of the storage nodes'.
-func (r *Replica) digestCopies(ctx context.Context, sum *pb.Digest, sources []source, checkpoints []storage.Checkpoint) error {
-	read := func(n *storageNode, src source) *pb.CopyDigest {
-		d, err := n.Set(src.set).Digest(ctx, src.at, checkpoints[src.set])
+func (r *Replica) digestCopies(ctx context.Context, sum *pb.Digest, sources []query.Source, checkpoints []storage.Checkpoint) error {
+	read := func(n *storageNode, src query.Source) *pb.CopyDigest {
+		d, err := n.Set(src.Set).Digest(ctx, src.At, checkpoints[src.Set])
 		if err != nil {
-			return &pb.CopyDigest{Set: uint32(src.set), Node: n.id, Problem: strings.ToValidUTF8(err.Error(), "?")}
+			return &pb.CopyDigest{Set: uint32(src.Set), Node: n.id, Problem: strings.ToValidUTF8(err.Error(), "?")}
 		}
-		return &pb.CopyDigest{Set: uint32(src.set), Node: n.id,
+		return &pb.CopyDigest{Set: uint32(src.Set), Node: n.id,
 			Digest: &pb.Digest{Index: sum.Index, Archived: d.Archived, Events: d.Events, Stretches: d.Stretches[:], EndedRanges: d.Ended}}
 	}
 	servers := r.standing.Load().Members
@@ -118,8 +119,8 @@ func (r *Replica) digestCopies(ctx context.Context, sum *pb.Digest, sources []so
 	var reading sync.WaitGroup
 	var remote []**pb.CopyDigest
 	for _, src := range sources {
-		for i, m := range sets.Nodes(src.state) {
-			if own >= 0 && i%len(servers) == own && !holds(sources[0].state, m.GetId()) {
+		for i, m := range sets.Nodes(src.State) {
+			if own >= 0 && i%len(servers) == own && !holds(sources[0].State, m.GetId()) {
 				result := new(*pb.CopyDigest)
 				remote = append(remote, result)
 				reading.Go(func() { *result = read(r.storageNode(m), src) })
@@ -134,7 +135,7 @@ func (r *Replica) digestCopies(ctx context.Context, sum *pb.Digest, sources []so
 	}()
 	sum.Stretches = make([]uint64, len(storage.Digest{}.Stretches))
 	for _, src := range sources {
-		if !holds(src.state, r.cfg.ID) {
+		if !holds(src.State, r.cfg.ID) {
 			continue
 		}
 		c := read(r.nodes.own, src)

@@ -15,7 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -65,7 +65,7 @@ func (l *layout) erasureAt(at clock.Instant) uint64 {
 }
 
 type nodeLink struct {
-	*storage.Link
+	*remote.Link
 	addr string
 	// missed says that the node refused a bundle, or had no room for it. The next beat sends it again.
 	missed atomic.Bool
@@ -132,7 +132,7 @@ func (s *Bundler) RollBack(term uint64) {
 func (s *Bundler) link(m *pb.SetMember) *nodeLink {
 	n := &nodeLink{addr: m.GetPeerAddr()}
 	n.missed.Store(true) // it may come up before the layout that has it is stored
-	n.Link = storage.NewLink(s.cfg.Net, s.cfg.Clock, m, storage.LinkEvents{
+	n.Link = remote.NewLink(s.cfg.Net, s.cfg.Clock, m, remote.LinkEvents{
 		Receipt: func(name wire.BundleName, r wire.Receipt) {
 			if queues := s.queues(); name.Door-s.id < uint64(len(queues)) {
 				queues[name.Door-s.id].receive(name, r)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/priority"
 )
@@ -17,7 +17,7 @@ const (
 	// LargeBundle is that size.
 	LargeBundle = 256 << 10
 	// No bundle goes while this much is on its way. A link to a storage node that keeps up thus never fills.
-	maxInFlight = storage.LinkBacklog / 2
+	maxInFlight = remote.LinkBacklog / 2
 	// So many large bundles are compressed at once. One core packs about 300 MB/s.
 	maxPacking = 4
 )

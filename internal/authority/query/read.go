@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -9,9 +9,9 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
-func (a asked) lookUp(name string) (s stream, err error) {
+func (a Call) lookUp(name string) (s stream, err error) {
 	s.first, s.end = 1, 1
-	_, err = a.view(func(m *state.Machine) error {
+	_, err = a.server.View(func(m *state.Machine) error {
 		if id, exists := m.Lookup(name); exists {
 			s = streamOf(m, id)
 		}
@@ -20,13 +20,14 @@ func (a asked) lookUp(name string) (s stream, err error) {
 	return s, err
 }
 
-func (a asked) read(id uint64, req *pb.ReadRequest) error {
+// Read sends a page of a stream.
+func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 	if err := checkRead(req); err != nil {
 		return err
 	}
 	// A follower of a stream takes events as they come, so it needs the majority's word only for "there are
 	// none", and now and then to leave a server that has fallen behind.
-	following := req.GetWaitMs() > 0 && req.GetFrom() > 0 && a.keepingUp()
+	following := req.GetWaitMs() > 0 && req.GetFrom() > 0 && a.server.KeepingUp()
 	if err := a.freshen(req.GetStale() || following); err != nil {
 		return err
 	}
@@ -73,17 +74,17 @@ func checkRead(req *pb.ReadRequest) error {
 }
 
 // freshen makes the state machine fit to read. Even a stale read must not come from a disk that may have gone back.
-func (a asked) freshen(stale bool) error {
+func (a Call) freshen(stale bool) error {
 	if !stale {
-		return a.barrier()
+		return a.server.Barrier(a.ctx)
 	}
-	if !a.standing.Load().Sure {
+	if !a.server.Sure() {
 		return a.unavailable("is not sure that its disk is current: see `driftproof status`")
 	}
 	return nil
 }
 
-func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
+func (a Call) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 	switch {
 	case req.GetFrom() != 0:
 		return wire.Seq(req.GetFrom()), nil
@@ -91,8 +92,8 @@ func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 		return s.end - min(wire.Seq(req.GetLast()), s.end-s.first), nil
 	case req.GetSinceUnixMs() != 0 && s.first < s.end:
 		var from wire.Seq
-		a.awaitOwn(a.ctx, s.eventSources[0])
-		err := a.admittedTo(s.sources).inTurn(responseRead, func(ctx context.Context) (err error) {
+		a.server.AwaitOwn(a.ctx, s.eventSources[0])
+		err := a.admittedTo(s.sources).InTurn(responseRead, func(ctx context.Context) (err error) {
 			from, err = a.seek(ctx, s, req.GetSinceUnixMs())
 			return err
 		})
@@ -102,21 +103,21 @@ func (a asked) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 }
 
 // waitForEvent reports whether the event came within the request's wait.
-func (a asked) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
+func (a Call) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
 	ctx, cancel := a.patience(req.GetWaitMs())
 	defer cancel()
 	if !s.exists {
-		_ = a.until(ctx, func(m *state.Machine) []topic { // the caller looks again, and meets any error then
+		_ = a.Until(ctx, func(m *state.Machine) []Topic { // the caller looks again, and meets any error then
 			if s.id, s.exists = m.Lookup(req.GetShard()); s.exists {
 				return nil
 			}
-			return []topic{{shard: req.GetShard()}}
+			return []Topic{{Shard: req.GetShard()}}
 		})
 	}
-	return s.exists && a.awaitEvent(ctx, s.id, seq)
+	return s.exists && a.AwaitEvent(ctx, s.id, seq)
 }
 
-func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error {
+func (a Call) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error {
 	if from < s.first {
 		return pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", from)
 	}
@@ -128,7 +129,7 @@ func (a asked) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) erro
 	if limit > 0 {
 		end = min(end, from+wire.Seq(limit))
 	}
-	a.awaitOwn(a.ctx, s.eventSources[0])
+	a.server.AwaitOwn(a.ctx, s.eventSources[0])
 	_, err := a.admittedTo(s.sources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
 		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
 			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1

@@ -1,8 +1,9 @@
-package replica
+package query
 
 import (
 	"maps"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/storage"
@@ -106,27 +107,17 @@ func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
 	}
 }
 
-// firstKept spares the state machine's lock where it can.
-func (r *Replica) firstKept(id wire.ShardID) wire.Seq {
-	if r.lastTrim.Load() == 0 {
-		return 1
-	}
-	first, _ := r.bounds(id)
-	return first
-}
-
 // nameAndFirst appends a stream's name, and returns its first kept number.
-func (r *Replica) nameAndFirst(b []byte, id wire.ShardID) (name []byte, first wire.Seq) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if first = 1; r.lastTrim.Load() != 0 && int(id) < r.machine.Shards() {
-		first, _ = r.machine.Bounds(id)
-	}
-	return r.machine.AppendName(b, id), first
+func (r *Readers) nameAndFirst(b []byte, id wire.ShardID) (name []byte, first wire.Seq) {
+	r.server.Peek(func(m *state.Machine) {
+		if name, first = m.AppendName(b, id), 1; m.LastTrim() != 0 && int(id) < m.Shards() {
+			first, _ = m.Bounds(id)
+		}
+	})
+	return name, first
 }
 
-func (r *Replica) lastTrimOf(id wire.ShardID) uint64 {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.machine.LastTrimOf(id)
+func (r *Readers) lastTrimOf(id wire.ShardID) (index uint64) {
+	r.server.Peek(func(m *state.Machine) { index = m.LastTrimOf(id) })
+	return index
 }

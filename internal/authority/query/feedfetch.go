@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -16,27 +16,27 @@ const bytesPerEvent, leastBytes = 1 << 10, 8 << 10
 const manyShares = 16
 
 // take adds one set's next events to the page, or none if it fails.
-func (f *feedPage) take(ctx context.Context, src source, query storage.PageQuery) error {
+func (f *feedPage) take(ctx context.Context, src Source, query storage.PageQuery) error {
 	if f.at.At.After == f.at.To.Index {
 		return nil
 	}
 	query.From, query.Goal, query.Bytes = f.at.At.message(), f.at.To.Index, f.room(f.page.size(), f.events)
-	src.together = query.Share.Of >= manyShares && !f.behind()
+	src.Together = query.Share.Of >= manyShares && !f.behind()
 	ahead, err := f.awaitAhead(ctx, src, query)
 	if err != nil {
 		return err
 	}
 	query.Placed = func(next *pb.FeedPlace, events int) { f.askAhead(src, query, next, events) }
-	return f.ask(ctx, src, f.local, func(h storage.History) (err error) {
+	return f.server.Ask(ctx, src, f.local, func(h storage.History) (err error) {
 		before, fetched := f.contents(), ahead
 		if fetcher, ok := h.(storage.Fetcher); ok && fetched == nil {
-			if fetched, err = fetcher.Fetch(ctx, src.at, query); err != nil {
+			if fetched, err = fetcher.Fetch(ctx, src.At, query); err != nil {
 				return err
 			}
 		}
 		var next *pb.FeedPlace
 		if fetched == nil {
-			next, err = h.Page(ctx, src.at, query, f)
+			next, err = h.Page(ctx, src.At, query, f)
 		} else {
 			f.askAhead(src, query, fetched.Place, fetched.Events)
 			next, err = fetched.Place, f.replay(fetched, before)
@@ -64,19 +64,19 @@ func (f *feedPage) room(size, events int) int {
 }
 
 // askAhead starts on what follows a fetched page of so many events, unless the feed's next page is likely to begin elsewhere.
-func (f *feedPage) askAhead(src source, query storage.PageQuery, next *pb.FeedPlace, events int) {
+func (f *feedPage) askAhead(src Source, query storage.PageQuery, next *pb.FeedPlace, events int) {
 	if f.packed && len(f.sources) > 1 && (f.limit == 0 || f.events+2*events <= f.limit) {
 		query.Bytes = f.room(0, 0)
-		f.fetchAhead(f.aheadKey(src.set, query), src, query, next, aheadOfAFeed)
+		f.fetchAhead(f.aheadKey(src.Set, query), src, query, next, aheadOfAFeed)
 	}
 }
 
 // awaitAhead returns the query's answer if it has been asked for already, and otherwise nil.
-func (f *feedPage) awaitAhead(ctx context.Context, src source, query storage.PageQuery) (fetched *storage.Fetched, err error) {
-	if !f.packed || f.local && holds(src.state, f.cfg.ID) {
+func (f *feedPage) awaitAhead(ctx context.Context, src Source, query storage.PageQuery) (fetched *storage.Fetched, err error) {
+	if !f.packed || f.local && f.server.AnswersItself(src, true) {
 		return nil, nil
 	}
-	p := f.ahead.take(f.aheadKey(src.set, query))
+	p := f.ahead.take(f.aheadKey(src.Set, query))
 	if p == nil || p.ctx.Err() != nil {
 		return nil, nil
 	}

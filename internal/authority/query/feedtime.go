@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -50,22 +50,23 @@ func (t *timeSearches) of(start state.Start) *timeSearch {
 }
 
 // placeAtTime returns the place just before the first event that has a start's time label or a later one.
-func (a asked) placeAtTime(start state.Start, sources []source) (place, error) {
+func (a Call) placeAtTime(start state.Start, sources []Source) (place, error) {
 	s := a.searches.of(start)
-	done, err := occupy(a.ctx, s.turn)
-	if err != nil {
-		return place{}, err
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-a.ctx.Done():
+		return place{}, a.ctx.Err()
 	}
-	defer done()
 	for s.set < len(sources) {
 		if s.early.Index >= s.late {
 			s.set, s.late = s.set+1, s.found
 			continue
 		}
 		src := sources[s.set]
-		a.awaitOwn(a.ctx, src)
-		err := a.admittedTo(sources).inTurn(responseFeed, func(ctx context.Context) error {
-			return a.ask(ctx, src, a.local, func(h storage.History) error { return s.probe(ctx, h, src.at) })
+		a.server.AwaitOwn(a.ctx, src)
+		err := a.admittedTo(sources).InTurn(responseFeed, func(ctx context.Context) error {
+			return a.server.Ask(ctx, src, a.local, func(h storage.History) error { return s.probe(ctx, h, src.At) })
 		})
 		if err != nil {
 			return place{}, err

@@ -1,8 +1,9 @@
-package replica
+package query
 
 import (
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/prefix"
 )
@@ -18,13 +19,7 @@ type shardName struct {
 // replaceOneIn keeps a feed over more streams than the cache holds from allocating at every miss.
 const replaceOneIn = 16
 
-func (r *Replica) appendName(b []byte, id wire.ShardID) []byte {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.machine.AppendName(b, id)
-}
-
-func (r *Replica) hasPrefix(text string) func(wire.ShardID) bool {
+func (r *Readers) hasPrefix(text string) func(wire.ShardID) bool {
 	want := prefix.Parse(text)
 	if want.Stem == "" {
 		return nil
@@ -43,4 +38,9 @@ func (r *Replica) hasPrefix(text string) func(wire.ShardID) bool {
 		}
 		return prefix.Covers(want, name)
 	}
+}
+
+func (r *Readers) appendName(b []byte, id wire.ShardID) []byte {
+	r.server.Peek(func(m *state.Machine) { b = m.AppendName(b, id) })
+	return b
 }

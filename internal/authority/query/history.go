@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -16,16 +16,16 @@ type stream struct {
 	exists     bool
 	first, end wire.Seq
 	index      uint64 // of its last append
-	sources    []source
+	sources    []Source
 	// eventSources need to have come only as far as the last append, so a read of events seldom waits for a node.
-	eventSources []source
+	eventSources []Source
 }
 
 func streamOf(m *state.Machine, id wire.ShardID) stream {
 	first, end := m.Bounds(id)
 	s := stream{id: id, exists: true, first: first, end: end, index: m.LastAppend(id), sources: sourcesOf(m, id)}
 	for _, src := range s.sources {
-		src.at = storage.At(m.Covering(src.set, s.index))
+		src.At = storage.At(m.Covering(src.Set, s.index))
 		s.eventSources = append(s.eventSources, src)
 	}
 	return s
@@ -33,7 +33,7 @@ func streamOf(m *state.Machine, id wire.ShardID) stream {
 
 // readEvents yields a stream's events with numbers from `from` up to, not including, end, until yield returns
 // false. Each stretch comes from whichever set holds it. It never skips an event: a hole is an error.
-func (a asked) readEvents(ctx context.Context, s stream, from, end wire.Seq, yield func(storage.Event) bool) error {
+func (a Call) readEvents(ctx context.Context, s stream, from, end wire.Seq, yield func(storage.Event) bool) error {
 	take := func(e storage.Event) bool {
 		if from = e.Seq + 1; !yield(e) {
 			from = end
@@ -45,11 +45,11 @@ func (a asked) readEvents(ctx context.Context, s stream, from, end wire.Seq, yie
 		var failure error // a set that cannot answer need not be the one that is needed
 		for i := 0; i < len(s.eventSources) && from == before; i++ {
 			src := s.eventSources[i]
-			err := a.ask(ctx, src, a.local, func(h storage.History) error {
+			err := a.server.Ask(ctx, src, a.local, func(h storage.History) error {
 				if from >= end {
 					return nil
 				}
-				return h.Read(ctx, src.at, s.id, from, end, s.index, take)
+				return h.Read(ctx, src.At, s.id, from, end, s.index, take)
 			})
 			if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE {
 				failure = err
@@ -68,7 +68,7 @@ func (a asked) readEvents(ctx context.Context, s stream, from, end wire.Seq, yie
 
 // seek returns the number of the stream's first event whose time label is unixMilli or later, or its end.
 // If the leaders' wall clocks went back, it returns one place where the labels cross that time.
-func (a asked) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, error) {
+func (a Call) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, error) {
 	first, end := s.first, s.end
 	for first < end {
 		middle := first + (end-first)/2
@@ -90,11 +90,11 @@ func (a asked) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, e
 }
 
 // endOf returns what an ended token stored, or the zero Range if it stored nothing.
-func (a asked) endOf(ctx context.Context, s stream, token wire.Token) (_ wire.Range, failure error) {
+func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (_ wire.Range, failure error) {
 	for _, src := range s.sources {
 		var found wire.Range
-		err := a.ask(ctx, src, a.local, func(h storage.History) (err error) {
-			found, err = h.Ended(ctx, src.at, s.id, token)
+		err := a.server.Ask(ctx, src, a.local, func(h storage.History) (err error) {
+			found, err = h.Ended(ctx, src.At, s.id, token)
 			return err
 		})
 		if err != nil {

@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"bytes"
@@ -98,4 +98,11 @@ func FuzzPosition(f *testing.F) {
 			t.Fatalf("%+v came back as %+v: %v", p, again, err)
 		}
 	})
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"cmp"
@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	pageBytes = 1 << 20
+	// PageBytes is about the most that a page holds, unless it is packed.
+	PageBytes = 1 << 20
 	// A packed page holds more, since it is about half as large on the wire, and need not fit a gRPC message.
 	// Its names count for packedNameBytes each, whatever their length.
 	packedPageBytes, packedNameBytes = 2 << 20, 32
@@ -23,8 +24,8 @@ const (
 	doorBacklog = 16 << 20
 )
 
-// readSlots leaves cores for appends however many reads there are.
-func readSlots(cores int) int { return max(cores/2, 1) }
+// Slots leaves cores for appends however many reads there are.
+func Slots(cores int) int { return max(cores/2, 1) }
 
 // flow is what gets an even share of the time for reading. A caller's feeds, reads and other queries
 // each have their own, so that it cannot starve itself either.
@@ -34,8 +35,8 @@ type flow struct {
 	kind   protowire.Number // of the response, or 0 for any but a page
 }
 
-// inTurn runs work that costs processor time on a reader's behalf.
-func (a asked) inTurn(kind protowire.Number, work func(context.Context) error) error {
+// InTurn runs work that costs processor time on a reader's behalf.
+func (a Call) InTurn(kind protowire.Number, work func(context.Context) error) error {
 	f := flow{a.door, a.caller, kind}
 	if a.admitting == nil {
 		return a.reading.Do(a.ctx, f, work)
@@ -135,10 +136,10 @@ func appendEvent(b []byte, n protowire.Number, e storage.Event) []byte {
 
 // sendPage has fill code a page in a turn, and if that is ready sends it as field n of a pb.Response.
 // A page exists only during a turn, and only when the door has room for it.
-func (a asked) sendPage(id uint64, n protowire.Number, fill func(context.Context, *page) (ready bool, _ error)) (sent bool, err error) {
+func (a Call) sendPage(id uint64, n protowire.Number, fill func(context.Context, *page) (ready bool, _ error)) (sent bool, err error) {
 	for full := true; full && err == nil; {
 		a.door.WaitBelow(doorBacklog)
-		err = a.inTurn(n, func(ctx context.Context) error {
+		err = a.InTurn(n, func(ctx context.Context) error {
 			if full = a.door.Queued() >= doorBacklog; full {
 				return nil
 			}
@@ -158,14 +159,4 @@ func (a asked) sendPage(id uint64, n protowire.Number, fill func(context.Context
 		})
 	}
 	return sent, err
-}
-
-// occupy waits for one of the slots. Call the result to give it back.
-func occupy(ctx context.Context, slots chan struct{}) (func(), error) {
-	select {
-	case slots <- struct{}{}:
-		return func() { <-slots }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }

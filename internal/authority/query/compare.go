@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"bytes"
@@ -13,14 +13,14 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
-// compare holds a repeated append against what was stored. The answer is Stored only if its events and its cursor
+// Compare holds a repeated append against what was stored. The answer is Stored only if its events and its cursor
 // are known to match, Conflict if one is known to differ, and Repeated if what they would be compared with is gone for good.
-func (a asked) compare(req *pb.CompareRequest) (*pb.Response, error) {
+func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 	var s stream
 	var latest []byte
 	var replaced bool
 	end := wire.Seq(req.GetSeq()) + wire.Seq(len(req.GetSums()))
-	_, err := a.view(func(m *state.Machine) error {
+	_, err := a.server.View(func(m *state.Machine) error {
 		s, latest = streamOf(m, wire.ShardID(req.GetShard())), bytes.Clone(m.Cursor(wire.ShardID(req.GetShard())))
 		if replaced = m.SavedAtEnd(s.id); end > s.end {
 			return pb.Errorf(pb.Code_CODE_INVALID, "stream %d has no event %d to compare with", s.id, end-1)
@@ -31,8 +31,8 @@ func (a asked) compare(req *pb.CompareRequest) (*pb.Response, error) {
 		return nil, err
 	}
 	var status wire.Status
-	a.awaitOwn(a.ctx, s.sources[0])
-	err = a.admittedTo(s.sources).inTurn(responseRead, func(ctx context.Context) (err error) {
+	a.server.AwaitOwn(a.ctx, s.sources[0])
+	err = a.admittedTo(s.sources).InTurn(responseRead, func(ctx context.Context) (err error) {
 		var lastIndex uint64
 		if status, lastIndex, err = a.compareEvents(ctx, s, req); err != nil || status == wire.Conflict {
 			return err
@@ -56,7 +56,7 @@ func (a asked) compare(req *pb.CompareRequest) (*pb.Response, error) {
 
 // compareEvents also returns the log index of the append's last event, or 0 if that is gone.
 // A set still gives trimmed events until their space is reclaimed.
-func (a asked) compareEvents(ctx context.Context, s stream, req *pb.CompareRequest) (status wire.Status, lastIndex uint64, _ error) {
+func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareRequest) (status wire.Status, lastIndex uint64, _ error) {
 	first := wire.Seq(req.GetSeq())
 	from, end := first, first+wire.Seq(len(req.GetSums()))
 	for status = wire.Stored; from < end && status != wire.Conflict; {
@@ -78,10 +78,10 @@ func (a asked) compareEvents(ctx context.Context, s stream, req *pb.CompareReque
 }
 
 // earlierCursor looks in the bundle of a log index for the cursor of the append that ended just before a number.
-func (a asked) earlierCursor(ctx context.Context, s stream, index uint64, end wire.Seq) (cursor []byte, found bool, err error) {
+func (a Call) earlierCursor(ctx context.Context, s stream, index uint64, end wire.Seq) (cursor []byte, found bool, err error) {
 	for i := 0; i < len(s.sources) && !found && err == nil; i++ {
-		err = a.ask(ctx, s.sources[i], false, func(h storage.History) (err error) {
-			cursor, found, err = h.Cursor(ctx, s.sources[i].at, index, s.id, end)
+		err = a.server.Ask(ctx, s.sources[i], false, func(h storage.History) (err error) {
+			cursor, found, err = h.Cursor(ctx, s.sources[i].At, index, s.id, end)
 			return err
 		})
 	}

@@ -1,4 +1,4 @@
-package replica
+package query
 
 import "hash/crc32"
 

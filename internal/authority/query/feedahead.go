@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -49,12 +49,12 @@ func (f *feedPage) aheadKey(set wire.SetID, query storage.PageQuery) aheadKey {
 }
 
 // fetchAhead sees to it that so many pages from a place on are fetched, unless too many wait already.
-func (r *Replica) fetchAhead(key aheadKey, src source, query storage.PageQuery, from *pb.FeedPlace, pages int) {
+func (r *Readers) fetchAhead(key aheadKey, src Source, query storage.PageQuery, from *pb.FeedPlace, pages int) {
 	if from.GetAfter() >= query.Goal {
 		return
 	}
 	key.from, query.From = placeOf(from), from
-	p, isNew := r.ahead.add(r.standing.Load().ctx, key)
+	p, isNew := r.ahead.add(r.server.UnderLeader(), key)
 	if isNew {
 		go func() {
 			r.fetchInto(p, src, query)
@@ -73,7 +73,7 @@ func (r *Replica) fetchAhead(key aheadKey, src source, query storage.PageQuery, 
 	}
 }
 
-func (r *Replica) fetchInto(p *pageAhead, src source, query storage.PageQuery) {
+func (r *Readers) fetchInto(p *pageAhead, src Source, query storage.PageQuery) {
 	defer close(p.done)
 	query.Placed = func(next *pb.FeedPlace, _ int) {
 		if p.next == nil {
@@ -81,9 +81,9 @@ func (r *Replica) fetchInto(p *pageAhead, src source, query storage.PageQuery) {
 			close(p.placed)
 		}
 	}
-	_ = r.ask(p.ctx, src, false, func(h storage.History) (err error) {
+	_ = r.server.Ask(p.ctx, src, false, func(h storage.History) (err error) {
 		if fetcher, ok := h.(storage.Fetcher); ok {
-			p.fetched, err = fetcher.Fetch(p.ctx, src.at, query)
+			p.fetched, err = fetcher.Fetch(p.ctx, src.At, query)
 		}
 		return err
 	})

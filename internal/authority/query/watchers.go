@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -9,26 +9,26 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
-// topic is something that a long poll waits for. One field is set.
-type topic struct {
-	shard   string      // it is granted or given up
-	changed wire.Secret // the session has a change, or ends
-	ended   wire.Secret // the session ends
+// Topic is something that a long poll waits for. One field is set.
+type Topic struct {
+	Shard   string      // it is granted or given up
+	Changed wire.Secret // the session has a change, or ends
+	Ended   wire.Secret // the session ends
 }
 
-// watchers are the long polls that wait for the state machine. An entry wakes only those that it concerns.
-type watchers struct {
+// Watchers are the long polls that wait for the state machine. An entry wakes only those that it concerns.
+type Watchers struct {
 	mu      sync.Mutex
-	byTopic map[topic]map[wake.Bell]struct{}
+	byTopic map[Topic]map[wake.Bell]struct{}
 	name    []byte
 	shards  int // after the last entry
 }
 
-func (ws *watchers) add(woken wake.Bell, topics []topic) {
+func (ws *Watchers) add(woken wake.Bell, topics []Topic) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.byTopic == nil {
-		ws.byTopic = map[topic]map[wake.Bell]struct{}{}
+		ws.byTopic = map[Topic]map[wake.Bell]struct{}{}
 	}
 	for _, t := range topics {
 		if ws.byTopic[t] == nil {
@@ -38,7 +38,7 @@ func (ws *watchers) add(woken wake.Bell, topics []topic) {
 	}
 }
 
-func (ws *watchers) remove(woken wake.Bell, topics []topic) {
+func (ws *Watchers) remove(woken wake.Bell, topics []Topic) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	for _, t := range topics {
@@ -48,8 +48,8 @@ func (ws *watchers) remove(woken wake.Bell, topics []topic) {
 	}
 }
 
-// onEntry is called under the lock of the machine that has just applied the entry.
-func (ws *watchers) onEntry(m *state.Machine, out *state.Outcome) {
+// OnEntry is called under the lock of the machine that has just applied the entry.
+func (ws *Watchers) OnEntry(m *state.Machine, out *state.Outcome) {
 	// A pool with partitions never grants its own shards, so whoever awaits one must hear when it is made.
 	poolGrew := out.Sets && m.Shards() > ws.shards
 	if ws.shards = m.Shards(); out.Barred || poolGrew {
@@ -65,17 +65,17 @@ func (ws *watchers) onEntry(m *state.Machine, out *state.Outcome) {
 	}
 	for _, id := range out.Moved {
 		ws.name = m.AppendName(ws.name[:0], id)
-		ws.wake(topic{shard: string(ws.name)})
+		ws.wake(Topic{Shard: string(ws.name)})
 	}
 	for _, secret := range out.Closed {
-		ws.wake(topic{ended: secret})
+		ws.wake(Topic{Ended: secret})
 	}
 	for _, n := range out.Notices {
-		ws.wake(topic{changed: n.Secret})
+		ws.wake(Topic{Changed: n.Secret})
 	}
 }
 
-func (ws *watchers) wakeAll() {
+func (ws *Watchers) wakeAll() {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	for t := range ws.byTopic {
@@ -83,23 +83,23 @@ func (ws *watchers) wakeAll() {
 	}
 }
 
-func (ws *watchers) wake(t topic) {
+func (ws *Watchers) wake(t Topic) {
 	for woken := range ws.byTopic[t] {
 		woken.Ring()
 	}
 	delete(ws.byTopic, t)
 }
 
-// until calls look at once, after any topic that it returned has come, and when ctx ends. It stops
+// Until calls look at once, after any topic that it returned has come, and when ctx ends. It stops
 // when look returns no topic.
-func (r *Replica) until(ctx context.Context, look func(*state.Machine) []topic) error {
+func (r *Readers) Until(ctx context.Context, look func(*state.Machine) []Topic) error {
 	woken := wake.NewBell()
 	for {
-		var topics []topic
+		var topics []Topic
 		over := ctx.Err() != nil
-		_, err := r.view(func(m *state.Machine) error {
+		_, err := r.server.View(func(m *state.Machine) error {
 			if topics = look(m); !over && len(topics) > 0 {
-				r.watchers.add(woken, topics) // under the machine's lock, so that no entry comes between
+				r.Watchers.add(woken, topics) // under the machine's lock, so that no entry comes between
 			}
 			return nil
 		})
@@ -110,6 +110,13 @@ func (r *Replica) until(ctx context.Context, look func(*state.Machine) []topic) 
 		case <-woken:
 		case <-ctx.Done():
 		}
-		r.watchers.remove(woken, topics)
+		r.Watchers.remove(woken, topics)
 	}
+}
+
+// Topics returns how many topics are waited for.
+func (ws *Watchers) Topics() int {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return len(ws.byTopic)
 }

@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -19,7 +19,7 @@ const missedBytes = 32 + wire.MaxNameBytes
 
 // feedPage is one page of the feed being filled from the sets.
 type feedPage struct {
-	asked
+	Call
 	page   *page
 	prefix prefix.Prefix
 	at     position     // exactly after what the page has
@@ -36,7 +36,7 @@ type feedPage struct {
 	// The state that the page goes up to.
 	index   uint64
 	nowMs   int64
-	sources []source
+	sources []Source
 	added   []uint64 // by set: it has nothing up to this index
 	moves   []uint64
 	ranges  []wire.ShardID
@@ -79,18 +79,12 @@ func (f *feedPage) named(before map[wire.ShardID]wire.Seq) (list []*pb.MissedEve
 	return list
 }
 
-func (r *Replica) serviceMilli() int64 {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.machine.ServiceTime().Milliseconds()
-}
-
 // begin picks the state that the page goes up to, and waits for the server's own node to reach it.
 func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	f.at, f.prefix = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix())
 	var share state.Share
-	f.index, err = f.view(func(m *state.Machine) error {
-		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), allSources(m), m.Moves(), m.Ranges(req.GetPrefix())
+	f.index, err = f.server.View(func(m *state.Machine) error {
+		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
 			first, count := m.WidestRange(req.GetGroup())
 			f.at.Share.WideFirst, f.at.Share.WideCount, share = uint32(first), count, m.Share(req.GetGroup(), req.GetPart())
@@ -113,7 +107,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 		return f.unavailable("has not reached the feed's position yet")
 	}
 	for _, src := range f.sources {
-		f.awaitOwn(f.ctx, src)
+		f.server.AwaitOwn(f.ctx, src)
 	}
 	return nil
 }
@@ -163,7 +157,7 @@ func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 		if at.To.Index == 0 {
 			f.beginRound()
 		}
-		if src := f.sources[at.Set]; src.at.Index <= at.At.After { // it has had no verdict since
+		if src := f.sources[at.Set]; src.At.Index <= at.At.After { // it has had no verdict since
 			at.At = place{After: at.To.Index, Milli: at.At.Milli}
 		} else if !f.full() {
 			if err := f.take(ctx, src, query); err != nil {
@@ -196,4 +190,9 @@ func (f *feedPage) beginRound() {
 	if i, _ := slices.BinarySearch(f.moves, at.From.Index+1); i < len(f.moves) && f.moves[i] < f.index {
 		at.To = mark{f.moves[i], at.From.Milli}
 	}
+}
+
+func (r *Readers) serviceMilli() (now int64) {
+	r.server.Peek(func(m *state.Machine) { now = m.ServiceTime().Milliseconds() })
+	return now
 }

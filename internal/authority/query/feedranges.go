@@ -1,10 +1,11 @@
-package replica
+package query
 
 import (
 	"context"
 	"slices"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/prefix"
 )
@@ -47,8 +48,21 @@ func (p *prefixRanges) of(ctx context.Context, want prefix.Prefix) *narrowed {
 }
 
 // narrow returns ranges that are no wider than the given ones from the state, and still hold every stream under a prefix.
-func (r *Replica) narrow(want prefix.Prefix, wide []wire.ShardID) []wire.ShardID {
-	n := r.prefixes.of(r.standing.Load().ctx, want)
+func (r *Readers) narrow(want prefix.Prefix, wide []wire.ShardID) []wire.ShardID {
+	return r.prefixes.of(r.server.UnderLeader(), want).extend(wide, func(first, end wire.ShardID, yield func(wire.ShardID)) {
+		r.server.Peek(func(m *state.Machine) {
+			var name []byte
+			for id := first; id < end; id++ {
+				if name = m.AppendName(name[:0], id); prefix.Covers(want, name) {
+					yield(id)
+				}
+			}
+		})
+	})
+}
+
+// extend checks some more ids with eachUnder, which yields those from first up to end that are under the prefix.
+func (n *narrowed) extend(wide []wire.ShardID, eachUnder func(first, end wire.ShardID, yield func(wire.ShardID))) []wire.ShardID {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var unchecked []wire.ShardID
@@ -57,7 +71,7 @@ func (r *Replica) narrow(want prefix.Prefix, wide []wire.ShardID) []wire.ShardID
 		for ; budget > 0 && n.checked < pair[1]; budget -= namesAtOnce {
 			first := max(n.checked, pair[0])
 			n.checked = first + min(pair[1]-first, namesAtOnce)
-			r.eachUnder(want, first, n.checked, n.add)
+			eachUnder(first, n.checked, n.add)
 		}
 		if n.checked < pair[1] {
 			unchecked = append(unchecked, max(n.checked, pair[0]), pair[1])
@@ -71,16 +85,5 @@ func (n *narrowed) add(id wire.ShardID) {
 		n.ranges[last] = id + 1
 	} else {
 		n.ranges = append(n.ranges, id, id+1)
-	}
-}
-
-func (r *Replica) eachUnder(want prefix.Prefix, first, end wire.ShardID, yield func(wire.ShardID)) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	var name []byte
-	for id := first; id < end; id++ {
-		if name = r.machine.AppendName(name[:0], id); prefix.Covers(want, name) {
-			yield(id)
-		}
 	}
 }

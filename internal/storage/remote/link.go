@@ -1,4 +1,5 @@
-package storage
+// Package remote is what a door needs of storage nodes in other processes, and the upkeep of connections that servers share with it.
+package remote
 
 import (
 	"context"
@@ -9,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -18,27 +18,20 @@ import (
 
 // Frames of the Bundles service.
 const (
-	typeStore    = wire.TypePeer + iota // set u64, the bundle's name, its body
-	typeReceipts                        // repeated: a bundle's name, incarnation u64
-	typeRefusal                         // a bundle's name, text
-	typeArriving                        // empty: part of a frame has come. The Ledger service has it too
+	TypeStore    = wire.TypePeer + iota // set u64, the bundle's name, its body
+	TypeReceipts                        // repeated: a bundle's name, incarnation u64
+	TypeRefusal                         // a bundle's name, text
+	TypeArriving                        // empty: part of a frame has come. The Ledger service has it too
 )
 
 const (
 	// LinkBacklog bytes may wait for one node. A slower one gets its bundles from its peers.
 	LinkBacklog = 16 << 20
-	// A connection is given up when it has owed an answer, and shown no progress, at two looks this far apart.
-	linkPatience = 2 * time.Second
+	// LinkPatience is the time between two looks at a connection. It is given up when it has owed an answer, and shown no progress, at both.
+	LinkPatience = 2 * time.Second
 
 	firstRedial, lastRedial = 10 * time.Millisecond, 250 * time.Millisecond
 )
-
-// framesOf reads a connection whose other end uses closeIfSilent.
-func (n *Node) framesOf(conn net.Conn, out *wire.Outbox) *wire.Reader {
-	frames := wire.NewReader(conn)
-	rpc.ShowArrivals(frames, n.cfg.Clock, func() { out.Send(typeArriving, func(b []byte) []byte { return b }) })
-	return frames
-}
 
 // LinkEvents are called from a Link's own goroutine, one at a time. Refused and Up may be nil.
 type LinkEvents struct {
@@ -51,10 +44,10 @@ type LinkEvents struct {
 
 // Link is a door's connection to one storage node, which it makes again whenever it is lost.
 type Link struct {
-	stop context.CancelFunc
-	done sync.WaitGroup
-	out  atomic.Pointer[wire.Outbox] // nil while there is no connection
-	progress
+	stop     context.CancelFunc
+	done     sync.WaitGroup
+	out      atomic.Pointer[wire.Outbox] // nil while there is no connection
+	progress Progress
 }
 
 // NewLink starts to connect.
@@ -62,15 +55,15 @@ func NewLink(network *transport.Network, clk clock.Clock, to *pb.SetMember, even
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Link{stop: stop}
 	l.done.Go(func() {
-		redial(ctx, network, clk, asPeer(to), transport.Bundles, func(conn net.Conn) { l.use(conn, clk, to.GetId(), events) })
+		Redial(ctx, network, clk, Peer(to), transport.Bundles, func(conn net.Conn) { l.use(conn, clk, to.GetId(), events) })
 	})
 	return l
 }
 
-// redial gives use one connection after another, until the context ends.
-func redial(ctx context.Context, network *transport.Network, clk clock.Clock, to *pb.Member, svc transport.Service, use func(net.Conn)) {
+// Redial gives use one connection after another, until the context ends.
+func Redial(ctx context.Context, network *transport.Network, clk clock.Clock, to *pb.Member, svc transport.Service, use func(net.Conn)) {
 	transport.Redial(ctx, clk, firstRedial, lastRedial, func() time.Duration {
-		dialing, cancel := clock.WithTimeout(ctx, clk, linkPatience)
+		dialing, cancel := clock.WithTimeout(ctx, clk, LinkPatience)
 		conn, err := network.Dial(dialing, to, svc)
 		if cancel(); err != nil {
 			return 0
@@ -83,26 +76,26 @@ func redial(ctx context.Context, network *transport.Network, clk clock.Clock, to
 	})
 }
 
-// progress counts the present connection's frames: those sent, those answered, and those of typeArriving.
-type progress struct{ sent, answered, arriving atomic.Uint64 }
+// Progress counts the present connection's frames: those sent, those answered, and those of TypeArriving.
+type Progress struct{ Sent, Answered, Arriving atomic.Uint64 }
 
-// closeIfSilent closes a connection that owes answers and shows no progress. It does so until stop is called.
-func (p *progress) closeIfSilent(conn net.Conn, clk clock.Clock) (stop func()) {
-	p.sent.Store(0)
-	p.answered.Store(0)
+// CloseIfSilent closes a connection that owes answers and shows no progress. It does so until stop is called.
+func (p *Progress) CloseIfSilent(conn net.Conn, clk clock.Clock) (stop func()) {
+	p.Sent.Store(0)
+	p.Answered.Store(0)
 	ctx, stop := context.WithCancel(context.Background())
 	var owed, heard, arriving uint64
-	go clock.Every(ctx, clk, linkPatience, func() {
-		if now := p.answered.Load(); now == heard && owed > now && p.arriving.Load() == arriving {
+	go clock.Every(ctx, clk, LinkPatience, func() {
+		if now := p.Answered.Load(); now == heard && owed > now && p.Arriving.Load() == arriving {
 			_ = conn.Close()
 		}
-		owed, heard, arriving = p.sent.Load(), p.answered.Load(), p.arriving.Load()
+		owed, heard, arriving = p.Sent.Load(), p.Answered.Load(), p.Arriving.Load()
 	})
 	return stop
 }
 
 func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvents) {
-	defer l.closeIfSilent(conn, clk)()
+	defer l.progress.CloseIfSilent(conn, clk)()
 	l.out.Store(wire.NewOutbox(conn, 2*LinkBacklog))
 	defer l.out.Store(nil)
 	if events.Up != nil {
@@ -110,8 +103,8 @@ func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvent
 	}
 	for frames := wire.NewReader(conn); ; {
 		t, body, err := frames.Next()
-		if t == typeArriving {
-			l.arriving.Add(1)
+		if t == TypeArriving {
+			l.progress.Arriving.Add(1)
 		}
 		for err == nil && len(body) > 0 {
 			var name wire.BundleName
@@ -119,7 +112,7 @@ func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvent
 			if name, body, err = wire.ParseBundleName(body); err != nil {
 				return
 			}
-			if l.answered.Add(1); t == typeRefusal {
+			if l.progress.Answered.Add(1); t == TypeRefusal {
 				if events.Refused != nil {
 					events.Refused(name, errors.New(strings.ToValidUTF8(string(body), "?")))
 				}
@@ -142,8 +135,8 @@ func (l *Link) Send(set wire.SetID, name wire.BundleName, body []byte) bool {
 	if out == nil || out.Queued() >= LinkBacklog {
 		return false
 	}
-	l.sent.Add(1)
-	out.Stage(typeStore, func(b []byte) []byte { return append(name.AppendTo(wire.AppendID(b, uint64(set))), body...) })
+	l.progress.Sent.Add(1)
+	out.Stage(TypeStore, func(b []byte) []byte { return append(name.AppendTo(wire.AppendID(b, uint64(set))), body...) })
 	out.Flush()
 	return true
 }
@@ -153,3 +146,6 @@ func (l *Link) Close() {
 	l.stop()
 	l.done.Wait()
 }
+
+// Peer returns a node as the transport dials it.
+func Peer(m *pb.SetMember) *pb.Member { return &pb.Member{Id: m.GetId(), PeerAddr: m.GetPeerAddr()} }

@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -9,10 +9,10 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
-// followers are the readers who wait for a stream's next event.
-type followers struct {
+// Followers are the readers who wait for a stream's next event.
+type Followers struct {
 	mu      sync.Mutex
-	streams map[wire.ShardID]*following
+	streams map[wire.ShardID]*Following
 	// followed counts those streams by a hash of their ids, so that an append to any other seldom needs the lock.
 	followed [1 << filterBits]atomic.Int32
 	total    atomic.Int32
@@ -20,53 +20,59 @@ type followers struct {
 
 const filterBits = 14
 
-func (fs *followers) countOf(id wire.ShardID) *atomic.Int32 {
+func (fs *Followers) countOf(id wire.ShardID) *atomic.Int32 {
 	return &fs.followed[uint32(id)*2654435761>>(32-filterBits)]
 }
 
-func (fs *followers) remove(id wire.ShardID) {
+func (fs *Followers) remove(id wire.ShardID) {
 	delete(fs.streams, id)
 	fs.countOf(id).Add(-1)
 	fs.total.Add(-1)
 }
 
-// following is shared by all who wait on one stream, until its next append.
-type following struct {
+// Following is shared by all who wait on one stream, until its next append.
+type Following struct {
 	waiters int
 	grew    chan struct{}
-	next    wire.Seq // set before grew is closed: the stream has every event below it
+	Next    wire.Seq // set before grew is closed: the stream has every event below it
 }
 
-// awaitEvent reports whether the state machine numbered an event before ctx ended.
-func (r *Replica) awaitEvent(ctx context.Context, id wire.ShardID, seq wire.Seq) bool {
+// AwaitEvent reports whether the state machine numbered an event before ctx ended.
+func (r *Readers) AwaitEvent(ctx context.Context, id wire.ShardID, seq wire.Seq) bool {
 	for {
-		f := r.followers.join(id)
+		f := r.Followers.Join(id)
 		// Joining first leaves no gap: an append that the bounds do not count yet will wake f.
-		_, next := r.bounds(id)
+		next := wire.Seq(1)
+		r.server.Peek(func(m *state.Machine) {
+			if int(id) < m.Shards() {
+				_, next = m.Bounds(id)
+			}
+		})
 		if seq >= next {
 			select {
 			case <-f.grew:
-				if seq < f.next {
+				if seq < f.Next {
 					return true
 				}
 				continue
 			case <-ctx.Done():
 			}
 		}
-		r.followers.leave(id, f)
+		r.Followers.leave(id, f)
 		return seq < next
 	}
 }
 
-func (fs *followers) join(id wire.ShardID) *following {
+// Join adds a reader to those who wait on a stream.
+func (fs *Followers) Join(id wire.ShardID) *Following {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	f := fs.streams[id]
 	if f == nil {
 		if fs.streams == nil {
-			fs.streams = map[wire.ShardID]*following{}
+			fs.streams = map[wire.ShardID]*Following{}
 		}
-		f = &following{grew: make(chan struct{})}
+		f = &Following{grew: make(chan struct{})}
 		fs.streams[id] = f
 		fs.countOf(id).Add(1)
 		fs.total.Add(1)
@@ -75,7 +81,7 @@ func (fs *followers) join(id wire.ShardID) *following {
 	return f
 }
 
-func (fs *followers) leave(id wire.ShardID, f *following) {
+func (fs *Followers) leave(id wire.ShardID, f *Following) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if f.waiters--; f.waiters == 0 && fs.streams[id] == f {
@@ -83,8 +89,8 @@ func (fs *followers) leave(id wire.ShardID, f *following) {
 	}
 }
 
-// wake tells the followers of the streams that a bundle stored to.
-func (fs *followers) wake(out *state.Outcome) {
+// Wake tells the followers of the streams that a bundle stored to.
+func (fs *Followers) Wake(out *state.Outcome) {
 	if fs.total.Load() == 0 {
 		return
 	}
@@ -95,18 +101,18 @@ func (fs *followers) wake(out *state.Outcome) {
 	}
 }
 
-func (fs *followers) wakeStream(id wire.ShardID, next wire.Seq) {
+func (fs *Followers) wakeStream(id wire.ShardID, next wire.Seq) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if f := fs.streams[id]; f != nil {
-		f.next = next
+		f.Next = next
 		close(f.grew)
 		fs.remove(id)
 	}
 }
 
 // wakeAll makes every follower look again.
-func (fs *followers) wakeAll() {
+func (fs *Followers) wakeAll() {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for id, f := range fs.streams {
@@ -114,3 +120,6 @@ func (fs *followers) wakeAll() {
 		fs.remove(id)
 	}
 }
+
+// Streams returns how many streams have followers.
+func (fs *Followers) Streams() int { return int(fs.total.Load()) }

@@ -1,4 +1,4 @@
-package replica
+package query
 
 import (
 	"context"
@@ -22,8 +22,9 @@ const (
 	pausePerShare, longestSharePause = time.Millisecond, 250 * time.Millisecond
 )
 
-func (a asked) feed(id uint64, req *pb.FeedRequest) error {
-	if err := a.barrier(); err != nil {
+// Feed sends a page of the feed.
+func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
+	if err := a.server.Barrier(a.ctx); err != nil {
 		return err
 	}
 	group, authorize, err := a.joinGroup(req)
@@ -43,13 +44,13 @@ func (a asked) feed(id uint64, req *pb.FeedRequest) error {
 			_ = clock.Sleep(patience, a.cfg.Clock, pause)
 		}
 	}
-	if a.packed && a.pageBytes == pageBytes {
+	if a.packed && a.pageBytes == PageBytes {
 		a.pageBytes = packedPageBytes
 	}
 	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
 		grew := a.grew.Wait()
-		f := &feedPage{asked: a, group: group, missed: map[wire.ShardID]wire.Seq{}, skipped: map[wire.ShardID]wire.Seq{}}
+		f := &feedPage{Call: a, group: group, missed: map[wire.ShardID]wire.Seq{}, skipped: map[wire.ShardID]wire.Seq{}}
 		if err := f.begin(req); err != nil {
 			return err
 		}

@@ -1,0 +1,67 @@
+package query
+
+import (
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
+)
+
+// joinGroup fills in a request for a share of a consumer group. It returns the check of the caller's key, which must
+// reach the group, or else the streams.
+func (a Call) joinGroup(req *pb.FeedRequest) (group *state.Group, authorize func() error, err error) {
+	if req.GetGroup() == "" {
+		req.Prefix = resumedPrefix(req)
+		authorize = func() error {
+			_, err := a.server.View(func(m *state.Machine) error {
+				return m.AuthorizePrefix(a.key, pb.Role_ROLE_READ, prefix.Parse(req.GetPrefix()))
+			})
+			return err
+		}
+		return nil, authorize, authorize()
+	}
+	if req.GetPrefix() != "" || req.GetParts() != 0 || req.GetFromNow() || req.GetBlockSplit() {
+		return nil, nil, pb.Errorf(pb.Code_CODE_INVALID, "a consumer group supplies the feed's prefix, parts, split and from_now: leave them out")
+	}
+	group = new(state.Group)
+	authorize = func() error {
+		_, err := a.server.View(func(m *state.Machine) (err error) {
+			*group, err = m.Group(a.key, req.GetGroup())
+			return err
+		})
+		return err
+	}
+	err = authorize()
+	req.Prefix, req.Parts = group.Prefix, group.Shares
+	return group, authorize, err
+}
+
+// LagOf returns the age of a share's saved position, in milliseconds. A share that has saved none is as old as its group.
+func LagOf(m *state.Machine, group *state.Group, cursor []byte) uint64 {
+	reached := group.Created.Milliseconds()
+	if start, sought := state.ParseStart(cursor); sought {
+		reached = start.Time.Milliseconds()
+	} else if p := new(position); p.read(cursor) == nil {
+		reached = p.oldestMilli()
+	}
+	return uint64(max(m.ServiceTime().Milliseconds()-reached, 0))
+}
+
+// AddLag fills in the lag of the consumer groups among some pools.
+func AddLag(m *state.Machine, pools []*pb.PoolInfo) {
+	for _, info := range pools {
+		if group := m.GroupNamed(info.GetSpec().GetName()); group != nil {
+			for cursor := range m.Positions(info.GetSpec().GetName()) {
+				info.LagMs = max(info.LagMs, LagOf(m, group, cursor))
+			}
+		}
+	}
+}
+
+// addShareLag fills in the lag of the shares among some shards.
+func addShareLag(m *state.Machine, shards ...*pb.ShardInfo) {
+	for _, info := range shards {
+		if group := m.GroupNamed(info.GetPool()); group != nil {
+			info.LagMs = new(LagOf(m, group, info.GetCursor()))
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Changes waits for a session's next change. The server must have seen the session open.
+func (a Call) Changes(req *pb.Request) (*pb.Response, error) {
+	known := req.GetChanges()
+	return a.watch(req, known.GetWaitMs(), func(_ *state.Machine, resp *pb.Response) []Topic {
+		if resp.GetUpdate().GetVersion() > known.GetHave() {
+			return nil
+		}
+		return []Topic{{Changed: wire.Secret(known.GetSession().GetSecret())}}
+	})
+}
+
+// Describe tells of a shard, once it differs from what the caller knows or the wait is over.
+func (a Call) Describe(req *pb.Request) (*pb.Response, error) {
+	known := req.GetDescribe()
+	return a.watch(req, known.GetWaitMs(), func(m *state.Machine, resp *pb.Response) []Topic {
+		if resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld() {
+			return nil
+		}
+		lease := Topic{Shard: known.GetShard()}
+		if id, ok := m.Lookup(lease.Shard); ok {
+			lease.Shard = string(m.AppendName(nil, m.LeaseOf(id)))
+		}
+		if !resp.GetShard().GetHeld() {
+			return []Topic{lease}
+		}
+		return []Topic{lease, {Ended: m.Holder(wire.ShardID(resp.GetShard().GetShardId()))}}
+	})
+}
+
+// List is LookUp for answers that take long enough to need a turn.
+func (a Call) List(req *pb.Request) (resp *pb.Response, err error) {
+	err = a.InTurn(0, func(context.Context) (err error) {
+		resp, err = a.LookUp(req)
+		return err
+	})
+	return resp, err
+}
+
+// LookUp answers from the state machine alone.
+func (r *Readers) LookUp(req *pb.Request) (resp *pb.Response, err error) {
+	_, err = r.server.View(func(m *state.Machine) error {
+		resp = m.Query(req)
+		AddLag(m, resp.GetPools().GetPools())
+		addShareLag(m, append(resp.GetShards().GetShards(), resp.GetShard())...)
+		return nil
+	})
+	return resp, err
+}
+
+// patience returns the context of a long poll. It also ends if this server loses its leader,
+// since it may then hear of nothing for a long time.
+func (a Call) patience(waitMs uint32) (context.Context, context.CancelFunc) {
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, min(time.Duration(waitMs)*time.Millisecond, wire.MaxWait))
+	stop := context.AfterFunc(a.server.UnderLeader(), cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// watch asks the state machine until its answer is an error, awaits finds nothing in it to wait for, or the wait is over.
+func (a Call) watch(req *pb.Request, waitMs uint32, awaits func(*state.Machine, *pb.Response) []Topic) (resp *pb.Response, err error) {
+	if waitMs == 0 {
+		return a.LookUp(req)
+	}
+	ctx, cancel := a.patience(waitMs)
+	defer cancel()
+	err = a.Until(ctx, func(m *state.Machine) []Topic {
+		if resp = m.Query(req); resp.GetError() != nil {
+			return nil
+		}
+		return awaits(m, resp)
+	})
+	return resp, err
+}
+
+// Settle tells what became of some leases.
+func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
+	leases := req.GetLeases()
+	if len(leases) > wire.MaxShardsPerCall {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "one request settles at most %d leases, and this one has %d", wire.MaxShardsPerCall, len(leases))
+	}
+	settlements := make([]*pb.Settlement, len(leases))
+	for i, l := range leases {
+		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
+		var ended, older bool
+		var stored wire.Range
+		var s stream
+		_, err := a.server.View(func(m *state.Machine) error {
+			if int(id) >= m.Shards() {
+				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
+			}
+			id = m.GrantedAs(id, token)
+			stored.Saves = m.Saves(id, token)
+			if ended, stored.End, older = m.Settle(id, token); older {
+				s = streamOf(m, id)
+			}
+			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
+		})
+		if err == nil && older {
+			a.server.AwaitOwn(a.ctx, s.sources[0])
+			err = a.admittedTo(s.sources).InTurn(0, func(ctx context.Context) (err error) {
+				stored, err = a.endOf(ctx, s, token)
+				return err
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		settlements[i] = &pb.Settlement{Ended: ended || older, End: uint64(stored.End), Saves: stored.Saves}
+	}
+	return &pb.Response{Body: &pb.Response_Settle{Settle: &pb.SettleResponse{Settlements: settlements}}}, nil
+}
