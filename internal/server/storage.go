@@ -7,12 +7,12 @@ import (
 	"net"
 	"sync"
 
-	"github.com/driftproof/driftproof/internal/authority/replica"
 	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/door/web"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -85,10 +85,10 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 	if err := network.CheckUnique([]*pb.Member{self}); err != nil {
 		return nil, err
 	}
-	caretaker := replica.StartCaretaker(node, files, network, c.Clock, c.Logger)
-	undo.addFunc(caretaker.Stop)
+	mon := monitor.Start(node, files, network, c.Clock, c.Logger)
+	undo.addFunc(mon.Stop)
 	if probes != nil {
-		undo.addFunc(c.serveProbes(network, probes, c.ID, caretaker))
+		undo.addFunc(c.serveProbes(network, probes, c.ID, mon))
 	}
 	c.Logger.Info("storage node started", "cluster", c.Cluster, "id", c.ID, "peers", peers.Addr().String())
 	return &Storage{running{sync.OnceValue(undo.run), versions.Outdated()}}, nil
@@ -96,12 +96,12 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 
 // serveProbes serves metrics and probes, and returns what stops that. Keys are checked as at any door, so the node
 // has one for that alone, which takes no clients.
-func (n *Node) serveProbes(network *transport.Network, l net.Listener, id uint64, caretaker *replica.Caretaker) func() {
+func (n *Node) serveProbes(network *transport.Network, l net.Listener, id uint64, mon *monitor.Monitor) func() {
 	config := n.doorConfig(network, l)
 	config.OnlyHTTP = true
 	d := door.Start(config)
 	listed := func() (bool, error) { return d.Lists(id) }
-	site := web.StartProbes(n.siteConfig(d, caretaker.Metrics(listed)), func() error { return caretaker.Ready(listed) })
+	site := web.StartProbes(n.siteConfig(d, mon.Metrics(listed)), func() error { return mon.Ready(listed) })
 	d.Serve(l, site.Serve)
 	return func() {
 		site.Close()

@@ -72,7 +72,7 @@ func (r *rig) fill(l lease, from wire.Seq, events, size int) {
 func (r *rig) sealWith(events uint64) {
 	r.t.Helper()
 	r.call(&pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}})
-	r.until("the runs hold the events", func() bool { return r.stored().events == events })
+	r.until("the runs hold the events", func() bool { return r.stored().Events == events })
 }
 
 func TestAFeedTellsOfTrimmedEventsThatItNeverDelivered(t *testing.T) {
@@ -97,7 +97,7 @@ func TestAFeedTellsOfTrimmedEventsThatItNeverDelivered(t *testing.T) {
 			r.call(trim("most", 10))
 			r.call(trim("all", 11))
 			if where == "reclaimed" {
-				r.until("only kept events are left", func() bool { return r.stored().events == 3 })
+				r.until("only kept events are left", func() bool { return r.stored().Events == 3 })
 			}
 			c.drain(map[string]uint64{"seen": 6, "most": 11, "all": 4}, map[string]uint64{"most": 10, "all": 11})
 			// That one had delivered nothing.

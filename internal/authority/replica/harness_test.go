@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/turns"
@@ -74,9 +75,9 @@ type lowDisk struct {
 
 func (d lowDisk) Free() (uint64, error) {
 	if d.low.Load() {
-		return diskReserve - 1, nil
+		return monitor.Reserve - 1, nil
 	}
-	return ballastBelow, nil
+	return monitor.BallastBelow, nil
 }
 
 type steppedClock struct {

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 )
 
 // setsHealth is what the nodes' reports show.
@@ -29,14 +30,14 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 		var answering, roomy []*pb.SetMember
 		for j, m := range sets.Nodes(v) {
 			node, report := set.Nodes[j], reports[m.GetId()]
-			node.Problem, node.DiskFreeBytes = v.Trouble(m, report), unclaimed(report.NodeReport)
+			node.Problem, node.DiskFreeBytes = v.Trouble(m, report), monitor.Unclaimed(report.NodeReport)
 			node.SealedBytes, node.SealedEvents = report.Of(v.ID).GetRunBytes(), report.Of(v.ID).GetRunEvents()
 			// A new leader does not give up on a node before it has asked.
 			if _, asked := reports[m.GetId()]; report.NodeReport != nil || !asked {
 				answering = append(answering, m)
 			}
-			if report.NodeReport != nil && node.DiskFreeBytes < diskReserve {
-				node.Problem = lacksReserve
+			if report.NodeReport != nil && node.DiskFreeBytes < monitor.Reserve {
+				node.Problem = monitor.LacksReserve
 			} else {
 				roomy = append(roomy, m)
 			}
@@ -100,30 +101,4 @@ func (h *setsHealth) report(m metrics.Sink) {
 		m.Gauge("set_sealed_bytes", "Size of one copy of a set's sealed history.", float64(bytes), "set", id)
 		m.Flag("set_stopped", "1 if a set cannot take its shards' appends, for lack of nodes or of disk space.", sets.Stopped(set), "set", id)
 	}
-}
-
-// storedHistory sums up the sets on one node's disk.
-type storedHistory struct {
-	runs, bytes, events, archivedBytes, logBytes, unsorted uint64
-	problem                                                string
-}
-
-func sumUp(report *pb.NodeReport) storedHistory {
-	sum := storedHistory{problem: report.GetProblem()}
-	for _, set := range report.GetSets() {
-		sum.runs, sum.bytes, sum.events = sum.runs+set.GetRuns(), sum.bytes+set.GetRunBytes(), sum.events+set.GetRunEvents()
-		sum.archivedBytes, sum.logBytes = sum.archivedBytes+set.GetArchivedBytes(), sum.logBytes+set.GetLogBytes()
-		sum.unsorted += uint64(set.GetUnsortedWindows())
-	}
-	return sum
-}
-
-func (s storedHistory) report(m metrics.Sink, writes *metrics.Durations) {
-	m.Durations("bundle_sync_seconds", "Time to write and sync one batch of the bundle log.", writes)
-	m.Gauge("sealed_bytes", "Size of the sealed history.", float64(s.bytes))
-	m.Gauge("sealed_events", "Events in the sealed history.", float64(s.events))
-	m.Gauge("archived_bytes", "The part of the sealed history that is in object storage.", float64(s.archivedBytes))
-	m.Gauge("runs", "Files that the sealed history is in.", float64(s.runs))
-	m.Gauge("bundle_log_bytes", "Size of the bundle log, which holds events until they are sealed.", float64(s.logBytes))
-	m.Gauge("unsealed_windows", "Windows that are cut and have no run here yet. At 24 in a set's majority, or 8 of small bundles, its appends are refused.", float64(s.unsorted))
 }

@@ -1,47 +1,22 @@
 package replica
 
 import (
-	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 )
 
 const (
-	fillEvery = 30 * time.Second
-	// fillSamples are enough to see through the log's growing and being cut.
-	fillSamples = 20
-
 	clocksEvery = time.Second
 	// quietLooks pass after a warning about clocks before the next one.
 	quietLooks = 60
 )
 
 var rateBounds = []float64{.5, .9, .92, .95, .99, 1.01, 1.05, 1.08, 1.1, 2}
-
-// fillMeter returns what runs every fillEvery, to measure how fast the disk fills.
-func fillMeter(measure func() uint64, rate *atomic.Int64) func() {
-	free := []int64{int64(measure())}
-	return func() {
-		free = append(free[max(len(free)-fillSamples, 0):], int64(measure()))
-		rate.Store((free[0] - free[len(free)-1]) / int64(len(free)-1) / int64(fillEvery.Seconds()))
-	}
-}
-
-func reportDisk(m metrics.Sink, free uint64, fillRate int64) {
-	untilFull := math.Inf(1)
-	if fillRate > 0 || free < diskReserve {
-		untilFull = max(float64(free)-diskReserve, 0) / float64(max(fillRate, 1))
-	}
-	m.Gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(free))
-	m.Gauge("disk_until_full_seconds", "Time until appends are refused, at the rate of the last ten minutes.", untilFull)
-}
-
-const problemHelp = "1 if `driftproof status` names a problem of this node."
 
 // clockWarner returns what runs every clocksEvery, to have the leader warn of odd clocks.
 func (r *Replica) clockWarner() func() {
@@ -80,8 +55,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("leader", "1 on the leader.", node.Leading)
 		m.Flag("has_leader", "1 if the server knows of a leader.", node.Leader != 0)
 		m.Flag("sure", "1 if the server trusts its disk, and so votes.", node.Sure)
-		m.Flag("problem", problemHelp, node.Problem != "" || stored.problem != "")
-		m.Flag("slow", slowHelp, node.Slow)
+		monitor.CollectHealth(m, node.Problem != "" || stored.Problem != "", node.Slow)
 		m.Counter("terms_total", "The Raft term, which rises with each election.", node.Term)
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
 		m.Gauge("unapplied_entries", "Entries that are committed and wait to be applied.", float64(node.Commit-min(node.Applied, node.Commit)))
@@ -92,8 +66,8 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("voter", "1 if the server is a member and not a learner.", slices.ContainsFunc(voters, func(v *pb.Member) bool { return v.Id == r.cfg.ID }))
 		m.Durations("log_sync_seconds", "Time to write and sync one batch of the log.", &r.node.Writes)
 		m.Counter("backups_total", "Backups that this process has sent in full.", r.backups.Load())
-		stored.report(m, &r.storage.Writes)
-		reportDisk(m, r.free.Load(), r.fillRate.Load())
+		stored.Collect(m, &r.storage.Writes)
+		r.fill.Collect(m, r.free.Load())
 		if health := r.health.Load(); health != nil {
 			health.report(m)
 		}

@@ -70,7 +70,7 @@ func TestAReplayingLeaderTrimsNothing(t *testing.T) {
 	r.call(&pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}})
 	cut := serviceTime()
 	r.until("the events are sealed and too old", func() bool {
-		return r.stored().events == 10 && serviceTime() > cut+int64(2*wire.TickCap)
+		return r.stored().Events == 10 && serviceTime() > cut+int64(2*wire.TickCap)
 	})
 	beats := r.beats.Load()
 	r.until("retention has had two turns", func() bool { return r.beats.Load() > beats+int64(2*upkeepPause/beat) })

@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
@@ -103,7 +104,7 @@ type Replica struct {
 	passes            passSecrets
 	standing          atomic.Pointer[standing]
 	free              atomic.Uint64 // bytes on the disk, less what accepted appends will take
-	fillRate          atomic.Int64  // bytes a second by which free has lately shrunk
+	fill              monitor.FillMeter
 	backups           atomic.Uint64 // sent in full
 	replayed          atomic.Uint64 // the commit index that the disk had at the start
 	beats, freshUntil atomic.Int64  // the second is the beat until which the last barrier counts as recent
@@ -160,7 +161,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.judgeDoors()
 		})
 	})
-	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, fillEvery, fillMeter(r.free.Load, &r.fillRate)) })
+	r.tasks.Go(func() { r.fill.Run(r.ctx, cfg.Clock, r.free.Load) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.tasks.Go(r.steward)
 	r.tasks.Go(r.eraseLogs)

@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -69,7 +70,7 @@ func (r *Replica) checkChange(ctx context.Context, views []sets.View, command *p
 		kind = "server"
 	}
 	for _, m := range sets.Target(views[command.GetInto()]) {
-		if report := r.storageNode(m).report.Load(); report != nil && report.NodeReport != nil && unclaimed(report.NodeReport) < diskReserve+size {
+		if report := r.storageNode(m).report.Load(); report != nil && report.NodeReport != nil && monitor.Unclaimed(report.NodeReport) < monitor.Reserve+size {
 			return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s %d %s: add space, trim the set's streams, or remove it into another set", kind, m.GetId(), lacksRoom(size))
 		}
 	}
@@ -88,7 +89,7 @@ func (r *Replica) sizeOf(v sets.View) (size uint64) {
 }
 
 func lacksRoom(size uint64) string {
-	return fmt.Sprintf("has no room for the set's %d MiB of events beside its reserve of %d MiB", size>>20, diskReserve>>20)
+	return fmt.Sprintf("has no room for the set's %d MiB of events beside its reserve of %d MiB", size>>20, monitor.Reserve>>20)
 }
 
 // checkNewNode refuses a node that could not serve. A set of such nodes would stop its share of all appends.
@@ -109,7 +110,7 @@ func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, copied [
 		trouble = fmt.Sprintf("does not answer at %s (%v): start it with `driftproof storage` first", node.GetPeerAddr(), err)
 	case slices.ContainsFunc(report.GetSets(), func(s *pb.SetReport) bool { return !slices.Contains(copied, s.GetSet()) }):
 		trouble = "still has the files of another set: start it on an empty folder"
-	case unclaimed(report) < diskReserve+size:
+	case monitor.Unclaimed(report) < monitor.Reserve+size:
 		trouble = lacksRoom(size)
 	default:
 		return nil

@@ -12,8 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-const slowHelp = "1 if the node is much slower than its peers."
-
 const (
 	// A server that reads from a node asks it this often whether it is slow.
 	askSpeedBeats = 5

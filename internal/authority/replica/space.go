@@ -2,18 +2,15 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 const (
-	// diskReserve is the free space at which appends stop, so that renewals, trims and snapshots can go on.
-	diskReserve = 256 << 20
 	// The disk is measured at each beat, and also after this many bytes of appends: a fast load
 	// would use up the reserve between two beats.
 	recheckBytes = 8 << 20
@@ -42,18 +39,7 @@ func (s *space) noteAppends(logged, weight int) {
 	}
 }
 
-var lacksReserve = fmt.Sprintf("has less than its reserve of %d MiB free on its disk", diskReserve>>20)
-
-// unclaimed returns a node's free space, less what the events in its bundle log will take in runs.
-func unclaimed(report *pb.NodeReport) uint64 {
-	free := report.GetFreeBytes()
-	for _, set := range report.GetSets() {
-		free -= min(free, set.GetUnsortedBytes())
-	}
-	return free
-}
-
-func (r *Replica) diskFull() bool { return r.free.Load() < diskReserve }
+func (r *Replica) diskFull() bool { return r.free.Load() < monitor.Reserve }
 
 func (r *Replica) watchSpace() {
 	r.tasks.Go(func() {
@@ -67,9 +53,9 @@ func (r *Replica) watchSpace() {
 		}
 	})
 	r.tasks.Go(func() {
-		ballast := ballast{fs: r.cfg.FS}
-		clock.Every(r.ctx, r.cfg.Clock, freeEvery, func() {
-			if err := errors.Join(r.node.SpareSpace(r.diskFull()), ballast.tend()); err != nil && r.ctx.Err() == nil {
+		ballast := monitor.Ballast{FS: r.cfg.FS}
+		clock.Every(r.ctx, r.cfg.Clock, monitor.BallastEvery, func() {
+			if err := errors.Join(r.node.SpareSpace(r.diskFull()), ballast.Adjust()); err != nil && r.ctx.Err() == nil {
 				r.cfg.Logger.Warn("cannot manage the disk's spare space", "error", err)
 			}
 		})
@@ -87,7 +73,7 @@ func (r *Replica) checkDisk() {
 		r.cfg.Logger.Warn("cannot measure the free disk space", "error", err)
 		return
 	}
-	was, free := r.diskFull(), unclaimed(report)
+	was, free := r.diskFull(), monitor.Unclaimed(report)
 	if r.free.Store(free - min(owed, free)); r.diskFull() != was {
 		r.announce()
 	}

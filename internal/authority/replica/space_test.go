@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -33,7 +34,7 @@ func TestEventsThatAreNotYetInRunsCountAsUsedSpace(t *testing.T) {
 	r := startAlone(t)
 	r.fillDisk(r.acquire("a"), 4)
 	r.until("they are counted", func() bool {
-		owed := ballastBelow - r.free.Load()
+		owed := monitor.BallastBelow - r.free.Load()
 		return owed >= 4<<20 && owed < 5<<20
 	})
 }
@@ -43,29 +44,8 @@ func TestAFullDiskGetsBackTheSpaceOfTheLogAndOfUnsealedEvents(t *testing.T) {
 	l := r.acquire("a")
 	next := r.fillDisk(l, worthFreeing>>20+1)
 	r.low.Store(true)
-	r.until("the events are sealed", func() bool { return r.stored().events == uint64(next-1) })
+	r.until("the events are sealed", func() bool { return r.stored().Events == uint64(next-1) })
 	r.until("the bundle log has been dropped", func() bool { return must(r.storage.Report(r.ctx)).GetSets()[0].GetLogBytes() < 1<<20 })
 	r.call(trim("a", uint64(next)))
 	r.until("the runs are empty", func() bool { return r.bytesIn("runs") < 1<<10 })
-}
-
-type measuredDisk struct {
-	disk.FS
-	free uint64
-}
-
-func (d *measuredDisk) Free() (uint64, error) { return d.free, nil }
-
-func TestBallastIsGivenUpOnlyWhenTheReserveIsGone(t *testing.T) {
-	fs := &measuredDisk{FS: disk.Dir(t.TempDir())}
-	b := ballast{fs: fs}
-	for _, step := range []struct{ free, held uint64 }{
-		{ballastBelow, 0}, {ballastBelow - 1, ballastBytes}, {diskReserve / 2, ballastBytes}, {0, 0}, {diskReserve, 0}, {2 * diskReserve, ballastBytes},
-	} {
-		fs.free = step.free
-		must(0, b.tend())
-		if data, _ := disk.ReadFile(fs, "spare/ballast"); uint64(len(data)) != step.held {
-			t.Errorf("with %d bytes free the ballast has %d, not %d", step.free, len(data), step.held)
-		}
-	}
 }

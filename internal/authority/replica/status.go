@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/monitor"
 )
 
 // Members returns the cluster's members, as far as this server knows.
@@ -30,11 +31,11 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	node, stored := r.node.Status(), r.stored()
 	own := &pb.MemberStatus{
 		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,
-		Problem: cmp.Or(node.Problem, stored.problem), DiskFreeBytes: r.free.Load(),
-		SealedBytes: stored.bytes, SealedEvents: stored.events, Version: r.versions().Program.Release,
+		Problem: cmp.Or(node.Problem, stored.Problem), DiskFreeBytes: r.free.Load(),
+		SealedBytes: stored.Bytes, SealedEvents: stored.Events, Version: r.versions().Program.Release,
 	}
 	if r.diskFull() {
-		own.Problem = lacksReserve
+		own.Problem = monitor.LacksReserve
 	}
 	if node.Leading && !health.judged {
 		health.reasons = []string{"the leader has yet to hear from the storage nodes"}
@@ -52,14 +53,14 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 }
 
 // stored sums up the sets on this server's own disk.
-func (r *Replica) stored() (sum storedHistory) {
+func (r *Replica) stored() (sum monitor.Stored) {
 	s := r.standing.Load()
 	views, _ := r.viewSets(s) // before the report, so that what is due was due by then
 	report, _ := r.storage.Report(r.ctx)
-	sum = sumUp(report)
+	sum = monitor.SumUp(report)
 	for _, v := range views {
 		if own := sets.Find(sets.Nodes(v), r.cfg.ID); own != nil && s.Leader != 0 {
-			sum.problem = cmp.Or(sum.problem, v.Trouble(own, sets.Report{NodeReport: report}))
+			sum.Problem = cmp.Or(sum.Problem, v.Trouble(own, sets.Report{NodeReport: report}))
 		}
 	}
 	return sum
