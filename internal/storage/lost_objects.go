@@ -35,6 +35,12 @@ type unreadObjects struct {
 	failures map[catalog.Run]*run.Error
 }
 
+func (u *unreadObjects) failure(r catalog.Run) *run.Error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.failures[r]
+}
+
 func (s *set) noteUnread(r catalog.Run, failed *run.Error) {
 	u := &s.unread
 	u.mu.Lock()
@@ -73,14 +79,12 @@ func (s *set) retryUnread(ctx context.Context) {
 // reach checks that the object of a current, archived run is there, and reads the block that last failed, if any.
 // Object storage guards the other bytes itself.
 func (s *set) reach(ctx context.Context, r catalog.Run) error {
-	if !r.Archived || !slices.Contains(s.runs(), r) {
+	if current, _ := s.runs().Next(r.After); !r.Archived || current != r {
 		return nil
 	}
 	object := s.object(ctx, r.Info, oneStream)
 	_, err := run.Open(r.Info, object)
-	s.unread.mu.Lock()
-	failed := s.unread.failures[r]
-	s.unread.mu.Unlock()
+	failed := s.unread.failure(r)
 	if err != nil || failed == nil || !failed.InBlock {
 		return err
 	}
@@ -95,10 +99,7 @@ func (s *set) reach(ctx context.Context, r catalog.Run) error {
 // putBack uploads a committed run again if its object is missing, and this node still has all of its bytes. The object may be
 // lost, or an earlier leader may have put it where only it can find it. The index of a run with no events is all of it.
 func (s *set) putBack(ctx context.Context, r catalog.Run, leading bool) error {
-	s.unread.mu.Lock()
-	failed := s.unread.failures[r] != nil
-	s.unread.mu.Unlock()
-	if r.Archived && (r.Events > 0 || !failed) || !s.erasure.mayShare(s.layout.Load().state.GetErasure().GetDisks(), r) ||
+	if r.Archived && (r.Events > 0 || s.unread.failure(r) == nil) || !s.erasure.mayShare(s.layout.Load().state.GetErasure().GetDisks(), r) ||
 		!errors.Is(s.find(ctx, r.Info), fs.ErrNotExist) {
 		return nil
 	}
@@ -112,11 +113,10 @@ func (s *set) putBack(ctx context.Context, r catalog.Run, leading bool) error {
 }
 
 // stateOfObject returns what a survey says of a run. A whole copy that is older than the committed run cannot take its object's place.
-func (s *set) stateOfObject(ctx context.Context, r catalog.Run) (ObjectState, error) {
+func (s *set) stateOfObject(ctx context.Context, r catalog.Run, archived catalog.Runs) (ObjectState, error) {
 	if r.Archived {
 		return s.objectState(s.reach(ctx, r))
 	}
-	archived, _ := sortLedger(s.layout.Load().state.GetArchived())
 	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && a.Supersedes(r.Info) {
 		return s.objectState(s.find(ctx, a.Info))
 	}

@@ -13,11 +13,23 @@ import (
 
 // objectStates returns what a survey says of each archived run.
 func (n *node) objectStates() (states []ObjectState, _ error) {
-	return states, n.remote.Survey(n.t.Context(), 0, 0, func(h Holding) {
-		if h.Object != NotArchived {
-			states = append(states, h.Object)
+	var listed []run.Extent
+	err := n.remote.Survey(n.t.Context(), 0, 0, func(h Holding) {
+		if h.Listed {
+			listed = append(listed, h.Extent)
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	read := map[run.Extent]ObjectState{}
+	err = n.remote.SurveyRuns(n.t.Context(), 0, listed, func(h Holding) { read[h.Extent] = h.Object })
+	for _, r := range n.runs() {
+		if r.Archived {
+			states = append(states, read[r.Extent])
+		}
+	}
+	return states, err
 }
 
 func TestAReadThatFailsInTheArchiveIsReportedUntilTheSameBytesReadWell(t *testing.T) {

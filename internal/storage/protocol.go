@@ -13,21 +13,22 @@ import (
 
 // Calls of the Storage service. Those from typeRead on take a pb.HistoryCall. Numbers in results are uvarints.
 const (
-	typeReport  = rpc.TypeUser + iota // gives a pb.NodeReport
-	typeList                          // takes a pb.ListRuns, and gives a pb.RunList
-	typeFind                          // takes a set and a run's name, and looks for its object in the archive
-	typeSurvey                        // takes a set and an index, and sends typeBytes with a Holding in each
-	typeStandIn                       // takes a set and a Holding
-	typeRead                          // gives some events, or none if the set has no next one
-	typeEnded                         // gives shard, token, first, end
-	typeCursor                        // gives 1 and the cursor, or nothing
-	typePage                          // gives a page as fetched.go describes it
-	typeExpire                        // sends typeTrims
-	typeDigest                        // gives a Digest, field by field
-	typeExport                        // sends typeBytes, and typeRunEnd after each run
-	typeTidy                          // gives nothing
-	typeArchive                       // gives a pb.ArchiveChange, or nothing
-	typeTails                         // gives nothing
+	typeReport     = rpc.TypeUser + iota // gives a pb.NodeReport
+	typeList                             // takes a pb.ListRuns, and gives a pb.RunList
+	typeFind                             // takes a set and a run's name, and looks for its object in the archive
+	typeSurvey                           // takes a set and an index, and sends typeBytes with a Holding in each
+	typeSurveyRuns                       // takes a set and pairs of indexes, and sends the same
+	typeStandIn                          // takes a set and a Holding
+	typeRead                             // gives some events, or none if the set has no next one
+	typeEnded                            // gives shard, token, first, end
+	typeCursor                           // gives 1 and the cursor, or nothing
+	typePage                             // gives a page as fetched.go describes it
+	typeExpire                           // sends typeTrims
+	typeDigest                           // gives a Digest, field by field
+	typeExport                           // sends typeBytes, and typeRunEnd after each run
+	typeTidy                             // gives nothing
+	typeArchive                          // gives a pb.ArchiveChange, or nothing
+	typeTails                            // gives nothing
 
 	typeRows   // the node sends pairs of a first id and a count, tableRows in all at most, and the caller answers with those rows
 	typeTrims  // repeated: shard, first, end and bytes of a stretch; or with a first of 0, a trim below end

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -17,8 +20,11 @@ import (
 
 // Salvager is what a node does when some history is gone from every disk of its set.
 type Salvager interface {
-	// Survey yields what the node's own disk holds of a set, once it has been fed through an index. It may repeat itself.
+	// Survey yields what the node's own disk holds of a set, once it has been fed through an index. It only lists the sealed
+	// runs that any other node could read as well. It may repeat itself, and call yield concurrently.
 	Survey(ctx context.Context, set wire.SetID, through uint64, yield func(Holding)) error
+	// SurveyRuns reads the listed runs, or those that have taken their place, and yields as Survey does. The list is in order.
+	SurveyRuns(ctx context.Context, set wire.SetID, listed []run.Extent, yield func(Holding)) error
 	// StandIn stores something in the place of a lost piece. It holds no event, and only tells feeds of the Spans' ends.
 	StandIn(ctx context.Context, set wire.SetID, lost Holding) error
 	// TellTails answers a node that is setting aside a run of a lost history, if it asks. Call it over and over.
@@ -30,35 +36,40 @@ type Salvager interface {
 type Holding struct {
 	// A bundle's Extent is its log entry, with no digests.
 	run.Extent
+	// Sum tells a run from another of the same extent, which has been trimmed more or less.
+	Sum    uint32
 	Bundle bool
+	// Listed says that the run was not read, so that Object and Spans say nothing.
+	Listed bool
 	Object ObjectState
 	// Spans have only their Shard, First, End and Trimmed.
 	Spans []run.Span
 }
 
-// spansAtOnce keeps a Holding well within a frame.
-const spansAtOnce = 16 << 10
+const (
+	// spansAtOnce keeps a Holding well within a frame.
+	spansAtOnce = 16 << 10
+	// A tiny run takes its time in waiting for the disk and the archive, so many are read at once. Others are read in order,
+	// which lets the asker join each stream's stretches as they come.
+	tinyRunsAtOnce = 16
+)
 
 // Survey implements Salvager.
 func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield func(Holding)) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
 		return s.attempt(ctx, func(l *layout) error {
-			s.mu.Lock()
-			runs, ready := s.catalog.Runs(), s.chain.Current && s.chain.Known >= through
-			_, refuted := s.chain.Judge(runs)
-			s.mu.Unlock()
-			if !ready {
-				return unavailable(errors.New("it has not been given the whole ledger"))
+			runs, err := s.surveyable(through)
+			if err != nil {
+				return err
 			}
-			for _, r := range runs {
-				if slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) {
-					continue
-				}
-				if err := s.surveyRun(ctx, r, r.Through > l.chain.Sealed, yield); err != nil {
-					return err
-				}
+			err = s.surveyRuns(ctx, runs, yield, func(r catalog.Run) bool {
+				yield(Holding{Extent: r.Extent, Sum: r.Sum, Listed: true})
+				return r.Through > l.chain.Sealed || s.unread.failure(r) != nil
+			})
+			if err == nil {
+				err = s.surveyUnfetched(ctx, l, yield)
 			}
-			if err := s.surveyUnfetched(ctx, l, yield); err != nil {
+			if err != nil {
 				return err
 			}
 			return s.surveyBundles(ctx, l, yield)
@@ -66,8 +77,69 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield 
 	})
 }
 
+// SurveyRuns implements Salvager.
+func (n *Node) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Extent, yield func(Holding)) error {
+	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
+		runs, err := s.surveyable(0)
+		if err != nil {
+			return err
+		}
+		return s.surveyRuns(ctx, runs, yield, func(r catalog.Run) bool {
+			for len(listed) > 0 && listed[0].Through <= r.After {
+				listed = listed[1:]
+			}
+			return len(listed) > 0 && listed[0].After < r.Through
+		})
+	})
+}
+
+// surveyable returns the runs that are neither of another history nor suspected of damage.
+func (s *set) surveyable(through uint64) (catalog.Runs, error) {
+	s.mu.Lock()
+	runs, ready := s.catalog.Runs(), s.chain.Current && s.chain.Known >= through
+	_, refuted := s.chain.Judge(runs)
+	s.mu.Unlock()
+	if !ready {
+		return nil, unavailable(errors.New("it has not been given the whole ledger"))
+	}
+	return slices.DeleteFunc(slices.Clone(runs), func(r catalog.Run) bool { return slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) }), nil
+}
+
+// surveyRuns reads the wanted ones of some runs. For one that is replaced meanwhile, it reads what has taken its place.
+func (s *set) surveyRuns(ctx context.Context, runs catalog.Runs, yield func(Holding), wanted func(catalog.Run) bool) error {
+	archived, _ := sortLedger(s.layout.Load().state.GetArchived())
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(tinyRunsAtOnce)
+	var large sync.Mutex
+	for _, listed := range runs {
+		if !wanted(listed) {
+			continue
+		}
+		done := func() {}
+		if listed.Bytes > tinyGroup {
+			large.Lock()
+			done = large.Unlock
+		}
+		tasks.Go(func() error {
+			defer done()
+			return s.attempt(ctx, func(l *layout) error {
+				for _, r := range s.catalog.Runs().Overlap(listed.After, listed.Through) {
+					if err := s.surveyRun(ctx, r, r.Through > l.chain.Sealed, archived, yield); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		})
+	}
+	return tasks.Wait()
+}
+
 // surveyRun also makes an unsealed run's missing bundles again, since the peers cannot check it without them.
-func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, yield func(Holding)) error {
+func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archived catalog.Runs, yield func(Holding)) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	spans, err := s.seek(ctx, r, 0, 0)
 	if err != nil {
 		return err
@@ -82,8 +154,8 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, yield
 			return err
 		}
 	}
-	h := Holding{Extent: r.Extent}
-	if h.Object, err = s.stateOfObject(ctx, r); err != nil {
+	h := Holding{Extent: r.Extent, Sum: r.Sum}
+	if h.Object, err = s.stateOfObject(ctx, r, archived); err != nil {
 		return err
 	}
 	for spans.Next() && ctx.Err() == nil {
@@ -178,7 +250,7 @@ func bit(set bool) uint64 {
 }
 
 func appendHolding(b []byte, h Holding) []byte {
-	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, bit(h.Bundle), uint64(h.Object))
+	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, uint64(h.Level), uint64(h.Sum), bit(h.Bundle), bit(h.Listed), uint64(h.Object))
 	for _, span := range h.Spans {
 		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End), bit(span.Trimmed))
 	}
@@ -187,8 +259,8 @@ func appendHolding(b []byte, h Holding) []byte {
 
 func parseHolding(b []byte) (h Holding, _ error) {
 	r := varint.Reader{Rest: b}
-	h.After, h.Through, h.AfterDigest, h.Digest, h.Bundle = r.Next(), r.Next(), r.Next(), r.Next(), r.Next() == 1
-	h.Object = ObjectState(r.Next())
+	h.After, h.Through, h.AfterDigest, h.Digest, h.Level = r.Next(), r.Next(), r.Next(), r.Next(), uint8(r.Next())
+	h.Sum, h.Bundle, h.Listed, h.Object = uint32(r.Next()), r.Next() == 1, r.Next() == 1, ObjectState(r.Next())
 	for len(r.Rest) > 0 && !r.Bad {
 		h.Spans = append(h.Spans, run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next()), Trimmed: r.Next() == 1})
 	}
@@ -200,7 +272,20 @@ func parseHolding(b []byte) (h Holding, _ error) {
 
 // Survey implements Salvager.
 func (r *Remote) Survey(ctx context.Context, id wire.SetID, through uint64, yield func(Holding)) error {
-	return r.do(ctx, rpc.Call{Type: typeSurvey, Request: varint.Append(nil, uint64(id), through), Frame: func(_ *rpc.Conn, _ wire.Type, body []byte) error {
+	return r.survey(ctx, typeSurvey, varint.Append(nil, uint64(id), through), yield)
+}
+
+// SurveyRuns implements Salvager.
+func (r *Remote) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Extent, yield func(Holding)) error {
+	request := varint.Append(nil, uint64(id))
+	for _, e := range listed {
+		request = varint.Append(request, e.After, e.Through)
+	}
+	return r.survey(ctx, typeSurveyRuns, request, yield)
+}
+
+func (r *Remote) survey(ctx context.Context, t wire.Type, request []byte, yield func(Holding)) error {
+	return r.do(ctx, rpc.Call{Type: t, Request: request, Frame: func(_ *rpc.Conn, _ wire.Type, body []byte) error {
 		h, err := parseHolding(body)
 		if err == nil {
 			yield(h)
@@ -225,7 +310,15 @@ func (n *Node) serveSalvage(ctx context.Context, c *rpc.Conn, t wire.Type, reque
 		return n.StandIn(ctx, id, lost)
 	}
 	// A caller that misses a frame has lost the connection, and so gets no result.
-	return n.Survey(ctx, id, r.Next(), func(h Holding) { _ = c.Send(typeBytes, appendHolding(nil, h)) })
+	send := func(h Holding) { _ = c.Send(typeBytes, appendHolding(nil, h)) }
+	if t == typeSurvey {
+		return n.Survey(ctx, id, r.Next(), send)
+	}
+	var listed []run.Extent
+	for len(r.Rest) > 0 && !r.Bad {
+		listed = append(listed, run.Extent{After: r.Next(), Through: r.Next()})
+	}
+	return n.SurveyRuns(ctx, id, listed, send)
 }
 
 // addRebuilt adds an event to a bundle that stands in for a verdict's, at a place that the verdict does not skip.

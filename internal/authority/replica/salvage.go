@@ -6,7 +6,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -23,7 +26,7 @@ import (
 // See journal/accepting-a-loss.md.
 
 const (
-	// Nodes are asked one after another, while runs take the place of bundles. So a piece is lost only if two surveys
+	// Nodes answer at different moments, while runs take the place of bundles. So a piece is lost only if two surveys
 	// miss it, with enough time between them for a node to sort what it has.
 	surveyPause = 3 * time.Second
 	// An answer names at most so many streams.
@@ -54,8 +57,9 @@ type survey struct {
 	// holes has, for each stream of which no node holds some kept event, the number from which it is whole. That takes
 	// no lost piece: entries that the log has since lost may have trimmed the events.
 	holes map[wire.ShardID]wire.Seq
-	// freed has, by stream, the end of its last span that is trimmed or whose object is lost.
+	// freed has, by stream, the end of its last span that is trimmed.
 	freed []wire.Seq
+	sets  [sets.Max]inventory
 }
 
 type lossQuestion struct {
@@ -129,7 +133,9 @@ func (r *Replica) acceptLoss(s *standing, key uint64, dryRun bool) (*pb.StorageS
 		}
 	}
 	for _, piece := range found.lost {
-		if err := r.onEachNode(found.sources[piece.set], func(n storage.Salvager) error { return n.StandIn(ctx, piece.set, piece.Holding) }); err != nil {
+		if err := onEachNode(ctx, found.sources[piece.set], func(ctx context.Context, m *pb.SetMember) error {
+			return r.salvager(m).StandIn(ctx, piece.set, piece.Holding)
+		}); err != nil {
 			return nil, err
 		}
 	}
@@ -151,87 +157,86 @@ func (r *Replica) holders(id wire.ShardID) []wire.SetID {
 	return r.machine.Holders(id)
 }
 
-func (r *Replica) onEachNode(src query.Source, do func(storage.Salvager) error) error {
-	for _, m := range sets.Nodes(src.State) {
-		if err := do(r.storageNode(m)); err != nil {
-			return pb.Errorf(pb.Code_CODE_REFUSED, "every node must take part, even if on an empty folder, and node %d of set %d did not: %v", m.GetId(), src.Set, err)
-		}
-	}
-	return nil
-}
-
 func (r *Replica) surveyTwice(ctx context.Context, s *standing) (*survey, error) {
-	first, err := r.survey(ctx, s)
-	if err != nil || len(first.lost)+len(first.holes) == 0 {
+	v := new(survey)
+	if err := r.survey(ctx, s, v); err != nil || len(v.lost)+len(v.holes) == 0 {
 		return new(survey), err
 	}
 	if clock.Sleep(ctx, r.cfg.Clock, surveyPause) != nil {
 		return nil, r.unavailable("is no longer the leader")
 	}
-	second, err := r.survey(ctx, s)
-	if err == nil && !slices.EqualFunc(first.lost, second.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
+	lost, holes := v.lost, v.holes
+	if err := r.survey(ctx, s, v); err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(lost, v.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
 		return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the nodes are still finding events: try again")
 	}
-	if err == nil {
-		maps.DeleteFunc(second.holes, func(id wire.ShardID, before wire.Seq) bool { return first.holes[id] != before })
-	}
-	return second, err
+	maps.DeleteFunc(v.holes, func(id wire.ShardID, before wire.Seq) bool { return holes[id] != before })
+	return v, nil
 }
 
-func (r *Replica) survey(ctx context.Context, s *standing) (*survey, error) {
-	v := new(survey)
+// survey adds what the nodes hold now to v, and works out afresh what is lost. The streams are those of the first call.
+func (r *Replica) survey(ctx context.Context, s *standing, v *survey) error {
 	var verdicts [][]*pb.Verdict
 	var archived [][]string
 	if _, err := r.viewAs(s, func(m *state.Machine) error {
-		v.sources, v.ends, v.held = query.AllSources(m), make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards())
-		v.freed = make([]wire.Seq, m.Shards())
-		for id := range v.ends {
-			_, v.ends[id] = m.Bounds(wire.ShardID(id))
+		if v.sources == nil {
+			v.ends, v.held, v.freed = make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards()), make([]wire.Seq, m.Shards())
+			for id := range v.ends {
+				_, v.ends[id] = m.Bounds(wire.ShardID(id))
+			}
 		}
+		v.sources = query.AllSources(m)
 		for _, src := range v.sources {
 			verdicts, archived = append(verdicts, m.Verdicts(src.Set, 0)), append(archived, archivedRuns(m, src.Set))
 		}
 		return nil
 	}); err != nil {
-		return nil, err
+		return err
 	}
-	for set, src := range v.sources {
-		runs, bundles, objects := map[run.Extent]bool{}, map[uint64]bool{}, new(surveyedObjects)
-		if err := r.onEachNode(src, func(n storage.Salvager) error {
-			return n.Survey(ctx, src.Set, src.At.Index, func(h storage.Holding) {
-				if objects.add(h); h.Bundle {
-					bundles[h.Through] = true
-				} else if h.Object != storage.ObjectAndIndexMissing {
-					runs[h.Extent] = true
-				}
+	var adding sync.Mutex
+	tasks, asking := errgroup.WithContext(ctx)
+	for _, src := range v.sources {
+		tasks.Go(func() error {
+			return v.sets[src.Set].take(asking, src, r.salvager, func(h storage.Holding) {
+				adding.Lock()
+				defer adding.Unlock()
 				v.add(src.Set, h)
-				v.noteFreed(h)
+				v.noteFreed(v.freed, h)
 			})
-		}); err != nil {
-			return nil, err
-		}
-		v.noteFreed(objects.lost())
-		v.findLost(src, slices.Collect(maps.Keys(runs)), bundles, verdicts[set])
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	v.lost, v.holes = nil, map[wire.ShardID]wire.Seq{}
+	freed := slices.Clone(v.freed) // an object that is missing now may be found the next time
+	for set, src := range v.sources {
+		found := &v.sets[set]
+		v.noteFreed(freed, found.objects.lost())
+		v.findLost(src, found.extents(), found.bundles, verdicts[set])
 		for _, name := range archived[set] {
 			info, _ := run.ParseName(name)
-			if !objects.goneWhole(info.Extent, len(sets.Nodes(src.State))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && p.After < info.Through && info.After < p.Through }) {
-				return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", name, set)
+			if !found.objects.goneWhole(info.Extent, len(sets.Nodes(src.State))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && p.After < info.Through && info.After < p.Through }) {
+				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", name, set)
 			}
 		}
 	}
-	v.holes = map[wire.ShardID]wire.Seq{}
 	for id := range wire.ShardID(len(v.ends)) {
-		if whole, _ := v.lastStretch(id); max(whole.first, v.freed[id]) > r.firstKept(id) {
-			v.holes[id] = r.pastStandIn(ctx, v, id, max(whole.first, v.freed[id]))
+		if whole, _ := v.lastStretch(id); max(whole.first, freed[id]) > r.firstKept(id) {
+			v.holes[id] = r.pastStandIn(ctx, v, id, max(whole.first, freed[id]))
 		}
 	}
-	return v, nil
+	return nil
 }
 
-func (v *survey) noteFreed(h storage.Holding) {
+func (r *Replica) salvager(m *pb.SetMember) storage.Salvager { return r.storageNode(m) }
+
+func (v *survey) noteFreed(freed []wire.Seq, h storage.Holding) {
 	for _, span := range h.Spans {
 		if span.Trimmed && int(span.Shard) < len(v.ends) {
-			v.freed[span.Shard] = max(v.freed[span.Shard], min(span.End, v.ends[span.Shard]))
+			freed[span.Shard] = max(freed[span.Shard], min(span.End, v.ends[span.Shard]))
 		}
 	}
 }
