@@ -1,10 +1,26 @@
 # Journal
 
-The journal says why Driftproof is as it is. Each file has a problem, the options with their numbers, and what failed. Its figures are those
-of the commit that it was written at. [The docs](../README.md#documentation) describe today's product.
+The journal says why Driftproof is as it is. Each entry has a problem, the options with their numbers, and what failed.
+Its figures, names and paths are those of the commit at which it was written. [The docs](../README.md#documentation)
+describe today's product.
 
-Events once travelled in the Raft log, and every server sorted all of them. They now go to storage sets. The last column marks each entry
-whose design has been replaced since, in that change or another.
+## Where to start
+
+| To learn | Read, in this order |
+| --- | --- |
+| Why leases are safe under bad clocks | [leases-and-fencing](leases-and-fencing.md), [service-time](service-time.md), [failover](failover.md) |
+| Why a bad disk loses nothing | [unsure-servers](unsure-servers.md), [log-repair](log-repair.md), [deletion-gate](deletion-gate.md) |
+| How events reach the disk | [storage-sets-authority](storage-sets-authority.md), [storage-node](storage-node.md), [events-in-the-log](events-in-the-log.md) |
+| Why overload costs no lease | [renewal-path](renewal-path.md), [delay-creates-no-work](delay-creates-no-work.md), [credit](credit.md) |
+| How it is tested, and what still fails | [whole-node-simulation](whole-node-simulation.md), [wider-search](wider-search.md), [audit-runs](audit-runs.md) |
+
+The path of events has changed twice, so check which design an entry describes. In the first release (59b2783), all
+events travelled in the Raft log, and every server sorted them. In the second (3835a9c), storage sets stored them before
+the log ordered them. Today that holds for added sets, while the servers' own set keeps its events in the Raft log again.
+
+## All entries
+
+The last column marks each entry whose design has been replaced since.
 
 | File | About | Replaced |
 | --- | --- | --- |
@@ -36,17 +52,17 @@ whose design has been replaced since, in that change or another.
 | [node-connections](node-connections.md) | Connections between nodes, and their certificates | |
 | **Storage sets** | | |
 | [event-path-roofline](event-path-roofline.md) | The least that an event can cost with storage sets | |
-| [storage-sets-authority](storage-sets-authority.md) | How the Raft log stays the only authority on events that it does not hold | In part, by [parallel-apply](parallel-apply.md): stripping secrets |
+| [storage-sets-authority](storage-sets-authority.md) | How the Raft log stays the only authority on events that it does not hold | In part, by [parallel-apply](parallel-apply.md) (secrets in the log) and [events-in-the-log](events-in-the-log.md) (the servers' own set) |
 | [storage-node](storage-node.md) | The bundle log, and sorting each event once in a set | |
 | [operating-sets](operating-sets.md) | The commands that add, change and remove sets | |
 | [retiring-sets](retiring-sets.md) | Removing a set into another | |
 | [accepting-a-loss](accepting-a-loss.md) | Going on when events are gone from every disk | |
 | [upgrade-from-version-1](upgrade-from-version-1.md) | Opening released data without converting it | |
-| [slow-door](slow-door.md) | Letting the bundles of a slow door count on a busy set | |
+| [slow-door](slow-door.md) | Keeping a slow door's appends from being starved on a busy set | |
 | [hung-disk](hung-disk.md) | Leaving a node whose process lives and whose disk does not | |
 | **History** | | |
 | [history-store](history-store.md) | Sorted runs, and the stores that were tried instead | In part, by [storage-node](storage-node.md): the tail, and sealing on every server |
-| [abandoned-runs](abandoned-runs.md) | Runs of a history that was given up | |
+| [abandoned-runs](abandoned-runs.md) | Runs whose log entries were lost, as after a vouch | |
 | [deletion-gate](deletion-gate.md) | Every place that deletes events, the fact that allows it, and the losses that the list found | |
 | [upkeep](upkeep.md) | The least that merging, reclaiming, retention and erasure can cost, and making each cost what it touches | |
 | [hard-links](hard-links.md) | Reusing files that have another hard link | |
@@ -56,7 +72,7 @@ whose design has been replaced since, in that change or another.
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
 | [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next two |
 | [what-a-restore-carries](what-a-restore-carries.md) | Keys, trimmed events and old folders in a restore | |
-| [holes-in-backups](holes-in-backups.md) | Trimmed spans that cross a cut, in a backup and after a vouch | |
+| [holes-in-backups](holes-in-backups.md) | Backups that restored with missing events, and the check that finds them | |
 | [token-floor](token-floor.md) | Keeping tokens rising across restores | |
 | **Reading** | | |
 | [feed-positions](feed-positions.md) | A position that is good on every server | In part, by [truth-for-readers](truth-for-readers.md) and storage sets: the position's format |
@@ -90,26 +106,26 @@ whose design has been replaced since, in that change or another.
 | **Overload** | | |
 | [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing | |
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |
-| [delay-creates-no-work](delay-creates-no-work.md) | One measured delay and one gate in the client, and a leader that withstands late renewals | |
-| [credit](credit.md) | Credit for each storage set, in place of refusals and parking | |
+| [delay-creates-no-work](delay-creates-no-work.md) | Keeping late answers from causing more dials, probes and renewals | |
+| [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
-| [slow-doors](slow-doors.md) | Who decides that a door is slow, and how its clients leave | |
+| [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
 | [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals | |
 | [queue-bounds](queue-bounds.md) | The bound of every queue, and what happens when it is reached | |
 | [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |
 | **Speed** | | |
-| [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md): bundles in the Raft log |
+| [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md) and [credit](credit.md) |
 | [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
-| [rounds](rounds.md) | The cost of a round of bundles, and gathering under load | |
+| [rounds](rounds.md) | The cost of each bundle, and making bundles larger under load | In part, by [events-in-the-log](events-in-the-log.md): the spacing of bundles |
 | [riding-under-load](riding-under-load.md) | Whether a heavy load's events should travel in the Raft log | By [events-in-the-log](events-in-the-log.md) |
-| [events-in-the-log](events-in-the-log.md) | One sync in series on the servers' own set, and the spacing of bundles | |
+| [events-in-the-log](events-in-the-log.md) | Keeping the events of the servers' own set in the Raft log, so that an append takes one sync | |
 | [snapshots-from-followers](snapshots-from-followers.md) | Why the leader copies a snapshot instead of writing one | |
 | [sets-on-separate-machines](sets-on-separate-machines.md) | Storage sets under full load on separate machines | |
 | [parallel-apply](parallel-apply.md) | Applying several sets' appends at once, and why the log keeps secrets | |
 | [fleet-on-separate-machines](fleet-on-separate-machines.md) | 40,000 worker processes on separate machines | |
 | [bundle-compression](bundle-compression.md) | Codecs and bundle sizes against the wait and the bytes | In part, by [storage-node](storage-node.md): unpacking on every server |
-| [leader-bytes](leader-bytes.md) | One connection, several, or doors that send to every server | By [storage-sets-authority](storage-sets-authority.md) |
+| [leader-bytes](leader-bytes.md) | Sending events to the followers over one connection, over several, or from the doors | By [storage-sets-authority](storage-sets-authority.md), and then [events-in-the-log](events-in-the-log.md) |
 | [sparing-the-leader](sparing-the-leader.md) | Moving merges, readers and clients to the followers | In part, by [storage-node](storage-node.md): the merges |
 | [speed](speed.md) | Where the wait went, on one machine | Measured before storage sets |
 | [tail-latency](tail-latency.md) | Each cause of the slowest 1%, and what a full machine does | Measured before storage sets |
@@ -120,7 +136,7 @@ whose design has been replaced since, in that change or another.
 | [baseline](baseline.md) | The commit that later ones are timed against | |
 | [peers](peers.md) | Comparing with etcd and NATS | |
 | [figures-of-version-1](figures-of-version-1.md) | The first release's figures, and its comparison with etcd and NATS | Measured before storage sets |
-| [figures-after-storage-sets](figures-after-storage-sets.md) | Old against new, and the scenarios that fail on one machine | |
+| [figures-after-storage-sets](figures-after-storage-sets.md) | The figures before and after storage sets, and the scenarios that failed on one machine | |
 | **Checking** | | |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
@@ -136,9 +152,10 @@ whose design has been replaced since, in that change or another.
 | [mayhem](mayhem.md) | Every fault at once, with and without enough cores | |
 | [soak](soak.md) | Thirty minutes of faults, and what grew in them | |
 | [planted-bugs](planted-bugs.md) | Whether the checks can fail | |
-| [fuzzing](fuzzing.md) | Ten minutes for each parser | |
+| [fuzzing](fuzzing.md) | Which parsers have been fuzzed, for how long, and what that found | |
 | [assumptions](assumptions.md) | Our use of Raft, Linux, S3 and Connect, checked against their sources | |
 | [audit-of-sets](audit-of-sets.md) | Extending the audit to storage sets, blocks, groups, erasure and all clients | |
+| [audit-runs](audit-runs.md) | The results of the audit and of the long scenarios, by commit | |
 | [close-reading](close-reading.md) | Faults that a close reading of the event path found | |
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
 | [one-word-one-place](one-word-one-place.md) | Removing duplicates, dead code and private words | |

@@ -88,3 +88,7 @@ Its count is of the ten minutes after the fix. Two others ran twice without a fa
 `FuzzClientFrame` ended its first ten minutes with Go's "context deadline exceeded", and named no input.
 
 The frames of receipts and of `blob`'s ranges have no target of their own. They are fields of a fixed size inside frames, which `FuzzFrame` reads.
+
+## What is not covered
+
+These runs were all made before 3835a9c. Parsers that have changed or been added since, such as those of `FuzzPackedPage` and `FuzzScanRenewals`, have no long run on record here.

@@ -112,7 +112,7 @@ Doing without gateways saves a hop only for the third of the clients that reach 
 Five servers with TLS, and the clients on a sixth machine. Two servers lost power, and later all five, twice, with partitions between. All 23 checks passed:
 over 1.55 million events before the change to repeats, and over 0.99 million at `9e9fbc5`.
 
-After the work on the tail and on redialling it ran again, at `aa71759`: [the results](../audit/README.md#results). The other runs of that round passed too.
+After the work on the tail and on redialling it ran again, at `aa71759`. [Runs of the audit](audit-runs.md) has the results of later commits. The other runs of that round passed too.
 At `7f0325a` there were four on one machine (seeds 17211 to 17214, 5.4 million events), and one with a power cut of three servers (5.9 million).
 One more with three servers (9.6 million) was repeated, because two of them had been left on `7f0325a`.
 
