@@ -72,3 +72,11 @@ func Owners(coded []byte) (owners []wire.SetID) {
 	}
 	return owners
 }
+
+// Lists reports whether a node is one of a set's members or next members.
+func Lists(set Membership, id uint64) bool {
+	return Find(set.GetMembers(), id) != nil || Find(set.GetNext(), id) != nil
+}
+
+// Holds reports whether a node has a set's history or is to copy it. Before set 0 has members, every founder has it.
+func Holds(set Membership, id uint64) bool { return len(set.GetMembers()) == 0 || Lists(set, id) }

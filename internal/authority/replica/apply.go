@@ -33,7 +33,7 @@ func (a app) Apply(entries []consensus.Entry) {
 		return
 	}
 	if grew {
-		a.feedLedgers(false)
+		a.controller.SendLedgers()
 		a.readers.Grew()
 	}
 	a.applying.Store(false)
@@ -93,9 +93,9 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		r.fail(err)
 		return false
 	}
-	if raised != nil || setsChanged && r.standing.Load().Leading {
+	if raised != nil || setsChanged && r.raft.Load().Leading {
 		r.announce()
-		r.pulse.Fire()
+		r.controller.Wake()
 	}
 	for i, e := range entries {
 		if !outcomes[i].Quiet {
@@ -128,8 +128,11 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	a.layout.Store(machine.Layout())
 	a.logNeededAfter.Store(machine.LogNeededAfter())
 	a.mu.Unlock()
-	a.feedLedgers(false)
+	a.controller.SendLedgers()
 	a.applied.Fire()
 	a.readers.WakeAll()
 	return nil
 }
+
+// Settled implements consensus.App.
+func (a app) Settled(index uint64) { a.controller.Settled(index) }

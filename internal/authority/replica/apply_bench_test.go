@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -115,8 +116,8 @@ func newBenchLeader(tb testing.TB, setCount, shards int) *benchLeader {
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.readers = query.New(query.Config{}, readable{r})
 	close(r.started)
-	r.standing.Store(r.newStanding(consensus.View{}))
-	r.nodes.fed.Store(new([]*storageNode))
+	r.raft.Store(r.newRaftView(consensus.View{}))
+	r.controller = controller.New(r.ctx, controller.Config{Own: new(listener)}, controlled{r})
 	r.snapshots.writing.Store(true)
 	for range benchDoors {
 		r.doors.add(&r.doors.links, &doorLink{out: wire.NewOutbox(discardingConn{io.Discard}, maxDoorSend)})

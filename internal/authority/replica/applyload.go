@@ -27,4 +27,4 @@ func (s *applyLoad) end(now clock.Instant) {
 }
 
 // Strained implements door.Voter.
-func (r *Replica) Strained() bool { return r.applyLoad.swamped.Load() || r.standing.Load().Lagging }
+func (r *Replica) Strained() bool { return r.applyLoad.swamped.Load() || r.raft.Load().Lagging }

@@ -116,7 +116,7 @@ func (r *Replica) reachCut(marks []uint64) {
 	totals := r.machine.Stats()
 	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events}
 	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
-	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.holdTrimmed()
+	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.controller.HoldTrimmed()
 	close(t.reached)
 }
 
@@ -162,7 +162,7 @@ func (r *Replica) startExport(ctx context.Context, src query.Source, first func(
 	}
 	r.tasks.Go(func() {
 		defer close(e.done)
-		e.err = r.ask(ctx, src, false, func(h storage.History) error { return h.Export(ctx, after, src.At, first, add) })
+		e.err = r.controller.Nodes.Ask(ctx, src, false, func(h storage.History) error { return h.Export(ctx, after, src.At, first, add) })
 	})
 	return e
 }

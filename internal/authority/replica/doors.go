@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/authority/outlier"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -38,7 +39,7 @@ type doorLink struct {
 	program *pb.NodeProgram // a gateway's
 	server  uint64          // whose door it is, or 0
 	silent  atomic.Int32
-	trips   trips
+	trips   outlier.Trips
 }
 
 func (d *doors) get(link uint32) *doorLink {
@@ -118,15 +119,15 @@ func (r *Replica) notify(notices []wire.Notice) {
 func (r *Replica) announce() {
 	r.doors.mu.Lock()
 	defer r.doors.mu.Unlock()
-	s := r.standing.Load()
-	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
+	s := r.raft.Load()
+	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.Serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
 		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
 	if s.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 	}
-	if health := r.health.Load(); health != nil {
-		t.FullSets, t.StoppedSets = health.full, health.stopped
+	if health := r.controller.LatestHealth(); health != nil {
+		t.FullSets, t.StoppedSets = health.Full, health.Stopped
 	}
 	for _, l := range r.doors.links {
 		l.out.SendMessage(wire.TypeTopology, t)
@@ -156,7 +157,7 @@ func (r *Replica) serveLink(conn net.Conn, server uint64) {
 	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), program: hello.GetProgram(), server: server}, &r.doors
 	link, remove := d.add(&d.links, l)
 	r.announce()
-	if r.standing.Load().Leading {
+	if r.raft.Load().Leading {
 		l.sendNotices(r.unacked())
 	}
 
@@ -189,10 +190,10 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			if stood++; r.beats.Load() != beats {
 				beats, stood = r.beats.Load(), 0
 			} else if stood%stoppedProbes == 0 {
-				r.pulse.Fire()
+				r.controller.Wake()
 			}
 			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {
-				l.trips.add(probe.LastTrip)
+				l.trips.Add(probe.LastTrip)
 			}
 			answeredIn = beats
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })

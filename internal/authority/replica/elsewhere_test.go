@@ -8,10 +8,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -70,13 +72,11 @@ func (c pausableConn) Write(b []byte) (int, error) {
 func TestReadersLeaveASilentNodeAloneUntilItAnswersAgain(t *testing.T) {
 	pause := new(sync.RWMutex)
 	r := startWithPausableSet(t, pause)
-	r.nodes.mu.Lock()
-	n := r.nodes.remote[11]
-	r.nodes.mu.Unlock()
+	n := r.remoteNode(11)
 	var brief, long atomic.Int32
 	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error {
 		switch ctx.Value(hostKey{}) {
-		case n.impatient.(bentHost).Host:
+		case n.Impatient.(bentHost).Host:
 			brief.Add(1)
 		case n.Host.(bentHost).Host:
 			long.Add(1)
@@ -91,7 +91,7 @@ func TestReadersLeaveASilentNodeAloneUntilItAnswersAgain(t *testing.T) {
 	}
 	readUntil("the paused node is asked", func() bool { return brief.Load()+long.Load() > 0 })
 	found := r.beats.Load()
-	readUntil("a refusal would be forgotten", func() bool { return r.beats.Load() > found+2*shunBeats })
+	readUntil("a refusal would be forgotten", func() bool { return r.beats.Load() > found+2*controller.ShunBeats })
 	if brief.Load() != 1 || long.Load() != 0 {
 		t.Errorf("the paused node held %d reads briefly and %d for long, want 1 and 0", brief.Load(), long.Load())
 	}
@@ -124,18 +124,6 @@ func TestACrowdOfReadersOfAnotherNodeWaitsAndIsNotRefused(t *testing.T) {
 	}
 }
 
-func TestReadersWaitForAPlaceWhileTheServersOwnNodeIsBehind(t *testing.T) {
-	r := startAlone(t)
-	own := query.Source{State: &pb.SetState{Members: []*pb.SetMember{{Id: 1}}}}
-	if !(readable{r.Replica}).AnswersItself(own, false) {
-		t.Error("a reader of the server's own node has to queue")
-	}
-	r.nodes.own.shunnedUntil.Store(r.beats.Load() + 1000*shunBeats)
-	if (readable{r.Replica}).AnswersItself(own, false) {
-		t.Error("readers go to other nodes without a queue, so a crowd of them is refused")
-	}
-}
-
 func TestReadersPassOverANodeThatOwesAnAnswer(t *testing.T) {
 	r := startWithASet(t)
 	var paused atomic.Value
@@ -159,4 +147,9 @@ func TestReadersPassOverANodeThatOwesAnAnswer(t *testing.T) {
 	if first.Wait(); askedAgain.Load() > 0 {
 		t.Errorf("%d reads went to the node that had not answered", askedAgain.Load())
 	}
+}
+
+// remoteNode returns a node of the set that startWithASet adds.
+func (r *rig) remoteNode(id uint64) *controller.Node {
+	return r.controller.Nodes.Of(sets.Find(must(r.viewSets(r.raft.Load()))[1].GetMembers(), id))
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -13,9 +14,6 @@ import (
 
 // logErasedFile has the index of the latest erasure that has ended in the server's log and snapshots.
 const logErasedFile = "log-erased"
-
-// leftBeats apart, a node is told again of an erasure in a set that does not list it.
-const leftBeats = 10
 
 // erasure returns the latest erasure, or nil.
 func (r *Replica) erasure() *pb.ErasureState {
@@ -32,7 +30,7 @@ func (r *Replica) erasure() *pb.ErasureState {
 func (r *Replica) eraseLogs() {
 	ended, failing := disk.ReadNumber(r.cfg.FS, logErasedFile), false
 	r.storage.NoteLogErased(ended)
-	clock.Every(r.ctx, r.cfg.Clock, upkeepPause/2, func() {
+	clock.Every(r.ctx, r.cfg.Clock, controller.UpkeepPause/2, func() {
 		e := r.erasure()
 		if e.GetSealed() == 0 || e.GetIndex() == ended {
 			return
@@ -82,14 +80,6 @@ func (a asked) getErasure() (*pb.Response, error) {
 	}); err != nil {
 		return nil, err
 	}
-	reports := map[uint64]sets.Report{}
-	for _, v := range views {
-		for _, m := range sets.Nodes(v) {
-			if report := a.storageNode(m).report.Load(); report != nil {
-				reports[m.GetId()] = *report
-			}
-		}
-	}
-	waits := sets.ErasureWaits(e, views, a.standing.Load().Members, reports)
+	waits := sets.ErasureWaits(e, views, a.raft.Load().Members, a.controller.LatestReports(views))
 	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: e.GetIndex(), Done: e.GetDone(), Waiting: waits}}}, nil
 }

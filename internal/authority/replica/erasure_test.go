@@ -23,7 +23,7 @@ func TestABundleFromBeforeAnErasureStaysOutOfTheLog(t *testing.T) {
 	builder.Add(&wire.Append{Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: 1, Count: 1}, []byte("\x06secret"))
 	late := builder.Finish(nil, 7)
 	wire.MarkErasure(late, erasure-1)
-	out.Send(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, r.standing.Load().Term), late...) })
+	out.Send(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, r.raft.Load().Term), late...) })
 	for {
 		kind, body, err := frames.Next()
 		if must(0, err); kind != wire.TypeResults {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/lanes"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -34,20 +35,10 @@ type leader struct {
 	proposed  map[uint64]chan<- *pb.Response
 }
 
-// standing is the replica's place in the cluster.
-type standing struct {
-	consensus.View
-	// ctx ends with this term and leader, and with it whatever waits on them.
-	ctx context.Context
-	end context.CancelFunc
-}
-
-func (r *Replica) newStanding(v consensus.View) *standing {
+func (r *Replica) newRaftView(v consensus.View) *controller.RaftView {
 	ctx, end := context.WithCancel(r.ctx)
-	return &standing{v, ctx, end}
+	return &controller.RaftView{View: v, Ctx: ctx, End: end}
 }
-
-func (s *standing) serving() bool { return s.Sure && s.Leader != 0 && !s.Stalled && !s.Behind }
 
 // Changed implements consensus.App.
 func (a app) Changed(v consensus.View) {
@@ -60,14 +51,14 @@ func (a app) Changed(v consensus.View) {
 	a.leader.lanes.Lead(term)
 	a.leader.mu.Unlock()
 
-	if old := a.standing.Load(); old.Term == v.Term && old.Leader == v.Leader {
-		a.standing.Store(&standing{v, old.ctx, old.end})
+	if old := a.raft.Load(); old.Term == v.Term && old.Leader == v.Leader {
+		a.raft.Store(&controller.RaftView{View: v, Ctx: old.Ctx, End: old.End})
 	} else {
-		a.standing.Store(a.newStanding(v))
-		old.end()
+		a.raft.Store(a.newRaftView(v))
+		old.End()
 	}
 	a.announce()
-	a.pulse.Fire()
+	a.controller.Wake()
 }
 
 // Propose implements consensus.App.
@@ -108,7 +99,7 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 
 // submit commits a command of the server's own, if it still leads in the term of s, in which it decided on the
 // command. After an error the command may still commit.
-func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) error {
+func (r *Replica) submit(ctx context.Context, s *controller.RaftView, req *pb.Request) error {
 	l := &r.leader
 	if !s.Leading {
 		return r.unavailable("is not the leader")
@@ -138,7 +129,7 @@ func (r *Replica) submit(ctx context.Context, s *standing, req *pb.Request) erro
 			return resp.GetError()
 		}
 		return nil
-	case <-s.ctx.Done():
+	case <-s.Ctx.Done():
 		return r.unavailable("is no longer the leader")
 	case <-ctx.Done():
 		return ctx.Err()

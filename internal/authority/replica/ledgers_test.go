@@ -3,19 +3,21 @@ package replica
 import (
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
-// listener is a storage node that only notes how far it has been fed.
+// listener is a storage node that only notes how much of the ledger it has been sent.
 type listener struct {
 	storage.Host
 	through uint64
+	updates int
 }
 
 func (l *listener) Feed(u *pb.LedgerUpdate) bool {
-	l.through = u.GetThrough()
+	l.through, l.updates = u.GetThrough(), l.updates+1
 	return true
 }
 
@@ -26,17 +28,17 @@ func TestAServersOwnNodeHearsOnlyOfEntriesThatAreSyncedThere(t *testing.T) {
 	live.mu.RLock() // keeps its state still, for a replica whose disk the test plays
 	defer live.mu.RUnlock()
 	r, node := &Replica{cfg: live.cfg, machine: live.machine, index: live.index}, new(listener)
-	r.standing.Store(live.standing.Load())
-	r.nodes.own = &storageNode{Host: node, id: r.cfg.ID}
+	r.raft.Store(live.raft.Load())
+	r.controller = controller.New(t.Context(), controller.Config{ID: r.cfg.ID, Own: node}, controlled{r})
 
 	app{r}.Settled(r.index - 1)
 	for range 3 {
-		r.feedNode(r.nodes.own, true)
+		r.controller.OnBeat()
 	}
-	if held := len(r.nodes.own.feeder.held); node.through != 0 || held != 1 {
-		t.Fatalf("before the sync it was fed through entry %d, and %d updates are held", node.through, held)
+	if node.through != 0 {
+		t.Fatalf("before the sync it was sent entry %d", node.through)
 	}
-	if (app{r}).Settled(r.index); node.through != r.index {
-		t.Errorf("after the sync it was fed through entry %d, not %d", node.through, r.index)
+	if (app{r}).Settled(r.index); node.through != r.index || node.updates != 1 {
+		t.Errorf("after the sync it was sent %d updates through entry %d, not one through %d", node.updates, node.through, r.index)
 	}
 }

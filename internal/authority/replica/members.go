@@ -19,18 +19,19 @@ func (a asked) changeMembers(stamp uint64, req *pb.MemberRequest) error {
 func (a asked) inMemberTurn(stamp uint64, act func(context.Context) error) error {
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, memberTimeout)
 	defer cancel()
-	done, err := occupy(ctx, a.changingMembers)
-	if err != nil {
+	select {
+	case a.changingMembers <- struct{}{}:
+		defer func() { <-a.changingMembers }()
+	case <-ctx.Done():
 		return a.unavailable("is busy with another change of members")
 	}
-	defer done()
 	if err := a.memberTurn(ctx, stamp, false); err != nil {
 		if ctx.Err() != nil {
 			return a.unavailable("cannot commit to the log: see `driftproof status`")
 		}
 		return err
 	}
-	err = act(ctx)
+	err := act(ctx)
 	if code := pb.CodeOf(err); err == nil || code != pb.Code_CODE_UNAVAILABLE && code != pb.Code_CODE_UNSPECIFIED {
 		// This fails if the request has made another server the leader, and then it was not refused.
 		_ = a.memberTurn(ctx, stamp, true)
@@ -39,13 +40,13 @@ func (a asked) inMemberTurn(stamp uint64, act func(context.Context) error) error
 }
 
 func (a asked) memberTurn(ctx context.Context, stamp uint64, over bool) error {
-	return a.submit(ctx, a.standing.Load(), &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_MemberTurn{MemberTurn: &pb.MemberTurn{Over: over}}})
+	return a.submit(ctx, a.raft.Load(), &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_MemberTurn{MemberTurn: &pb.MemberTurn{Over: over}}})
 }
 
 func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error {
 	switch req.GetAction() {
 	case pb.MemberRequest_ACTION_ADD:
-		if err := r.checkNewServer(req.GetMember().GetId()); err != nil {
+		if err := r.controller.CheckNewServer(req.GetMember().GetId()); err != nil {
 			return err
 		}
 		return r.node.AddMember(ctx, req.GetMember())
@@ -53,19 +54,9 @@ func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error
 		if err := r.node.RemoveMember(ctx, req.GetMember().GetId()); err != nil {
 			return err
 		}
-		return r.awaitLeaving(ctx, req.GetMember().GetId())
+		return r.controller.AwaitLeaving(ctx, req.GetMember().GetId())
 	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
 		return r.node.Transfer(ctx, req.GetMember().GetId())
 	}
 	return pb.Errorf(pb.Code_CODE_INVALID, "a member request needs an action")
-}
-
-// occupy waits for one of the slots. Call the result to give it back.
-func occupy(ctx context.Context, slots chan struct{}) (func(), error) {
-	select {
-	case slots <- struct{}{}:
-		return func() { <-slots }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }

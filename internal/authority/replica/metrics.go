@@ -22,7 +22,7 @@ var rateBounds = []float64{.5, .9, .92, .95, .99, 1.01, 1.05, 1.08, 1.1, 2}
 func (r *Replica) clockWarner() func() {
 	quiet := 0
 	return func() {
-		if quiet--; quiet > 0 || !r.standing.Load().Leading || r.totals().OddClocks == 0 {
+		if quiet--; quiet > 0 || !r.raft.Load().Leading || r.totals().OddClocks == 0 {
 			return
 		}
 		if odd := oddest(r.clockRates()); len(odd) > 0 {
@@ -68,8 +68,8 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Counter("backups_total", "Backups that this process has sent in full.", r.backups.Load())
 		stored.Collect(m, &r.storage.Writes)
 		r.fill.Collect(m, r.free.Load())
-		if health := r.health.Load(); health != nil {
-			health.report(m)
+		if health := r.controller.LatestHealth(); health != nil {
+			health.Collect(m)
 		}
 
 		t, known := r.knownTotals()

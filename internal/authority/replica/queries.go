@@ -160,7 +160,7 @@ var noSecret = sha256.Sum256(nil)
 // it knows, so that status, vouching and stale reads work then, and refuses none. A state with no
 // keys may be older than the first, and must not bind the bearer of one to the id of nobody.
 func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
-	if a.standing.Load().Leader == 0 {
+	if a.raft.Load().Leader == 0 {
 		resp, err := a.readers.LookUp(req)
 		keyless := resp.GetKey() != nil && bytes.Equal(req.GetAuthenticate().GetHash(), noSecret[:])
 		if err != nil || resp.GetKey().GetId() != 0 || keyless {
@@ -193,7 +193,7 @@ func (a asked) barrier() error {
 
 // keepingUp reports whether a barrier has passed lately.
 func (r *Replica) keepingUp() bool {
-	return r.standing.Load().serving() && r.beats.Load() < r.freshUntil.Load()
+	return r.raft.Load().Serving() && r.beats.Load() < r.freshUntil.Load()
 }
 
 func (r *Replica) waitApplied(ctx context.Context, index uint64) error {

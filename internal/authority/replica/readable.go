@@ -23,14 +23,14 @@ func (r readable) Barrier(ctx context.Context) error {
 	return asked{Replica: r.Replica, ctx: ctx}.barrier()
 }
 func (r readable) KeepingUp() bool                              { return r.keepingUp() }
-func (r readable) Sure() bool                                   { return r.standing.Load().Sure }
-func (r readable) UnderLeader() context.Context                 { return r.standing.Load().ctx }
-func (r readable) AwaitOwn(ctx context.Context, s query.Source) { r.awaitOwn(ctx, s) }
+func (r readable) Sure() bool                                   { return r.raft.Load().Sure }
+func (r readable) UnderLeader() context.Context                 { return r.raft.Load().Ctx }
+func (r readable) AwaitOwn(ctx context.Context, s query.Source) { r.controller.Nodes.AwaitOwn(ctx, s) }
 
 func (r readable) AnswersItself(s query.Source, local bool) bool {
-	return holds(s.State, r.cfg.ID) && (local || r.nodes.own.shunnedUntil.Load() <= r.beats.Load())
+	return r.controller.Nodes.AnswersItself(s, local)
 }
 
 func (r readable) Ask(ctx context.Context, s query.Source, local bool, question func(storage.History) error) error {
-	return r.ask(ctx, s, local, question)
+	return r.controller.Nodes.Ask(ctx, s, local, question)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -43,7 +44,7 @@ func TestNothingIsAnsweredFromAHalfReplayedState(t *testing.T) {
 func TestALeaderActsOnlyOnceItHasAppliedItsPredecessorsEntries(t *testing.T) {
 	r := startAlone(t)
 	look := func(*state.Machine) error { return nil }
-	s := *r.standing.Load()
+	s := *r.raft.Load()
 	if _, err := r.viewAs(&s, look); err != nil {
 		t.Fatal(err)
 	}
@@ -73,7 +74,7 @@ func TestAReplayingLeaderTrimsNothing(t *testing.T) {
 		return r.stored().Events == 10 && serviceTime() > cut+int64(2*wire.TickCap)
 	})
 	beats := r.beats.Load()
-	r.until("retention has had two turns", func() bool { return r.beats.Load() > beats+int64(2*upkeepPause/beat) })
+	r.until("retention has had two turns", func() bool { return r.beats.Load() > beats+int64(2*controller.UpkeepPause/beat) })
 	if first, _ := r.bounds(0); first != 1 {
 		t.Fatalf("it trimmed to %d by a rule that the rest of the log may remove", first)
 	}

@@ -1,5 +1,6 @@
-// Package replica is one server's copy of the service. It applies the log to the state machine, feeds
-// storage nodes the verdicts, takes doors' entries while it leads, and answers their queries.
+// Package replica is one server's copy of the service. It applies the log to the state machine, takes snapshots and
+// backups, takes doors' entries while it leads, and answers their queries. It leaves readers to package query, and
+// storage nodes to package controller.
 package replica
 
 import (
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/blob"
@@ -65,7 +67,6 @@ type Replica struct {
 	node    *consensus.Node
 	storage *storage.Node
 	blobs   *blob.Exchange
-	nodes   storageNodes
 	// incarnation is random, and so tells this process from every other that has had the server's id.
 	incarnation     uint64
 	changingMembers chan struct{} // one slot, so that member requests are acted on in the order of their turns
@@ -78,18 +79,15 @@ type Replica struct {
 	machine *state.Machine // nil until a snapshot is loaded, which a wiped server must first fetch
 	index   uint64         // the last entry applied to machine
 	sample  sample
-	taking  *taking     // nil unless a backup is under way
-	applied wake.Signal // index rose
-	// pulse fires at each beat and when the sets change. news rings when a node has reported.
-	pulse  wake.Signal
-	news   wake.Bell
-	layout atomic.Pointer[pb.Layout]  // the machine's
-	health atomic.Pointer[setsHealth] // nil unless it leads
-	// While keepTrimmed is above zero, this server lets no trimmed event be dropped.
-	keepTrimmed atomic.Int32
-	retention   *retention // nil unless this server leads and there are rules; belongs to tendRetention
+	taking  *taking                   // nil unless a backup is under way
+	applied wake.Signal               // index rose
+	layout  atomic.Pointer[pb.Layout] // the machine's
 
-	readers *query.Readers
+	readers    *query.Readers
+	controller *controller.Controller
+	// whole says that the server's own node has had every event from before this process started.
+	whole    atomic.Bool
+	lastLoss atomic.Pointer[lossAnswer]
 
 	batch             state.Batch   // the apply goroutine's
 	applying          atomic.Bool   // the apply goroutine is at work, and fires applied when it is done
@@ -102,7 +100,7 @@ type Replica struct {
 	leader            leader
 	doors             doors
 	passes            passSecrets
-	standing          atomic.Pointer[standing]
+	raft              atomic.Pointer[controller.RaftView]
 	free              atomic.Uint64 // bytes on the disk, less what accepted appends will take
 	fill              monitor.FillMeter
 	backups           atomic.Uint64 // sent in full
@@ -117,10 +115,10 @@ func Start(cfg Config) (*Replica, error) {
 	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r})
 	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
-	r.standing.Store(r.newStanding(consensus.View{Members: cfg.Seeds}))
+	r.raft.Store(r.newRaftView(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes
 	r.loadPassSecrets()
-	r.space.recheck, r.news = wake.NewBell(), wake.NewBell()
+	r.space.recheck = wake.NewBell()
 
 	var err error
 	r.blobs = blob.New(cfg.Net, cfg.Clock)
@@ -133,11 +131,8 @@ func Start(cfg Config) (*Replica, error) {
 		r.fail(err)
 		return nil, err
 	}
-	r.nodes.own, r.nodes.remote = &storageNode{Host: r.storage, id: cfg.ID, ctx: r.ctx}, map[uint64]*storageNode{}
-	if cfg.wrap != nil {
-		r.nodes.own.Host = cfg.wrap(r.storage)
-	}
-	r.nodes.fed.Store(&[]*storageNode{r.nodes.own})
+	r.controller = controller.New(r.ctx, controller.Config{ID: cfg.ID, Own: r.storage, Hung: r.storage.Hung, Net: cfg.Net, Clock: cfg.Clock,
+		Logger: cfg.Logger, WindowBytes: cfg.Limits.WindowBytes, Wrap: cfg.wrap}, controlled{r})
 	r.checkDisk()
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
 		Net: cfg.Net, Blobs: r.blobs, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log})
@@ -155,19 +150,16 @@ func Start(cfg Config) (*Replica, error) {
 		clock.Every(r.ctx, cfg.Clock, beat, func() {
 			r.beats.Add(1)
 			r.space.recheck.Ring()
-			r.pulse.Fire()
-			r.feedLedgers(true)
+			r.controller.OnBeat()
 			r.dropSilentDoors()
 			r.judgeDoors()
 		})
 	})
 	r.tasks.Go(func() { r.fill.Run(r.ctx, cfg.Clock, r.free.Load) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
-	r.tasks.Go(r.steward)
+	r.controller.Start()
 	r.tasks.Go(r.eraseLogs)
 	r.tasks.Go(r.keepSavingPassSecrets)
-	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, upkeepPause, r.tendRetention) })
-	r.startUpkeep(r.ctx, r.nodes.own)
 	r.watchSpace()
 	r.tasks.Go(func() {
 		<-r.node.Done()
@@ -193,6 +185,7 @@ func (r *Replica) Stop() error {
 	r.fail(nil)
 	err = errors.Join(err, r.storage.Close())
 	r.tasks.Wait()
+	r.controller.Wait()
 	return err
 }
 

@@ -2,14 +2,8 @@ package replica
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/storage/monitor"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // changeSets acts on an operator's request about the sets. It takes turns with changes of the servers, so that
@@ -19,110 +13,47 @@ func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response
 		return a.answerLoss(lossQuestion{a.key, stamp, action == pb.ChangeSetsRequest_ACTION_FIND_LOSS})
 	}
 	changed := new(pb.Response_Set)
-	return &pb.Response{Body: changed}, a.inMemberTurn(stamp, func(ctx context.Context) error {
-		s := a.standing.Load()
-		views, err := a.viewSets(s)
-		if err != nil {
-			return err
-		}
-		command, fresh, err := sets.Plan(views, req)
-		if err != nil {
-			return err
-		}
-		if err := a.checkChange(ctx, views, command, fresh); err != nil {
-			return err
-		}
-		if err := a.submit(ctx, s, &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_ChangeSet{ChangeSet: command}}); err != nil {
-			if ctx.Err() != nil {
-				return a.unavailable("cannot commit to the log: see `driftproof status`")
-			}
-			return err
-		}
-		if views, err = a.viewSets(s); err == nil {
-			changed.Set = sets.Describe(views)[command.GetSet()]
-		}
+	return &pb.Response{Body: changed}, a.inMemberTurn(stamp, func(ctx context.Context) (err error) {
+		changed.Set, err = a.controller.ChangeSets(ctx, a.key, stamp, req)
 		return err
 	})
 }
 
-// checkChange refuses to have a set copied to nodes that it would fill, which would stop their appends.
-func (r *Replica) checkChange(ctx context.Context, views []sets.View, command *pb.SetRequest, fresh []*pb.SetMember) error {
-	var size uint64
-	var removing bool
-	copied := []uint32{command.GetSet()}
-	if set := int(command.GetSet()); set < len(views) && !views[set].OnServers && !views[set].Removed() {
-		size = r.sizeOf(views[set])
-		for _, guest := range views[set].Guests(views) {
-			size, copied = size+r.sizeOf(guest), append(copied, uint32(guest.ID))
+type lossQuestion struct {
+	key, stamp uint64
+	dryRun     bool
+}
+
+type lossAnswer struct {
+	lossQuestion
+	set *pb.StorageSet
+	err error
+}
+
+// answerLoss gives every copy of a request the answer to the first. A survey lasts longer than a client waits at one door,
+// so the first copy's answer is often lost, and so would be that of a new request.
+func (a asked) answerLoss(q lossQuestion) (*pb.Response, error) {
+	answer := func() *lossAnswer {
+		if last := a.lastLoss.Load(); last != nil && last.lossQuestion == q {
+			return last
 		}
-		removing = command.GetAction() == pb.SetRequest_ACTION_REMOVE && views[set].Drained && int(command.GetInto()) < len(views)
-	}
-	for _, node := range fresh {
-		if err := r.checkNewNode(ctx, node, copied, size); err != nil {
-			return err
-		}
-	}
-	if !removing {
 		return nil
 	}
-	kind := "storage node"
-	if command.GetInto() == 0 {
-		kind = "server"
-	}
-	for _, m := range sets.Target(views[command.GetInto()]) {
-		if report := r.storageNode(m).report.Load(); report != nil && report.NodeReport != nil && monitor.Unclaimed(report.NodeReport) < monitor.Reserve+size {
-			return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s %d %s: add space, trim the set's streams, or remove it into another set", kind, m.GetId(), lacksRoom(size))
+	var found *lossAnswer
+	err := a.inMemberTurn(q.stamp, func(context.Context) error {
+		if found = answer(); found == nil {
+			found = &lossAnswer{lossQuestion: q}
+			if found.set, found.err = a.controller.AcceptLoss(a.raft.Load(), q.key, q.dryRun); found.err == nil || pb.CodeOf(found.err) == pb.Code_CODE_REFUSED {
+				a.lastLoss.Store(found)
+			}
 		}
+		return found.err
+	})
+	if pb.CodeOf(err) == pb.Code_CODE_SUPERSEDED {
+		found = answer()
 	}
-	return nil
-}
-
-// sizeOf returns what a copy of a set takes on a disk.
-func (r *Replica) sizeOf(v sets.View) (size uint64) {
-	for _, m := range v.GetMembers() {
-		if report := r.storageNode(m).report.Load(); report != nil {
-			own := report.Of(v.ID)
-			size = max(size, own.GetRunBytes()-own.GetArchivedBytes()+own.GetUnsortedBytes())
-		}
+	if found == nil {
+		return nil, err
 	}
-	return size
-}
-
-func lacksRoom(size uint64) string {
-	return fmt.Sprintf("has no room for the set's %d MiB of events beside its reserve of %d MiB", size>>20, monitor.Reserve>>20)
-}
-
-// checkNewNode refuses a node that could not serve. A set of such nodes would stop its share of all appends.
-func (r *Replica) checkNewNode(ctx context.Context, node *pb.SetMember, copied []uint32, size uint64) error {
-	if slices.ContainsFunc(r.Members(), func(m *pb.Member) bool { return m.GetId() == node.GetId() }) || node.GetId() == 0 {
-		return pb.Errorf(pb.Code_CODE_INVALID, "a storage node needs an id above 0 that no server has, and %d is not that", node.GetId())
-	}
-	asking, cancel := clock.WithTimeout(ctx, r.cfg.Clock, 2*reportTimeout)
-	defer cancel()
-	remote := storage.Dial(r.cfg.Net, r.cfg.Clock, node)
-	defer remote.Close()
-	report, err := remote.Report(asking)
-	var trouble string
-	switch {
-	case ctx.Err() != nil:
-		return r.unavailable("ran out of time while it checked the new storage nodes")
-	case err != nil:
-		trouble = fmt.Sprintf("does not answer at %s (%v): start it with `driftproof storage` first", node.GetPeerAddr(), err)
-	case slices.ContainsFunc(report.GetSets(), func(s *pb.SetReport) bool { return !slices.Contains(copied, s.GetSet()) }):
-		trouble = "still has the files of another set: start it on an empty folder"
-	case monitor.Unclaimed(report) < monitor.Reserve+size:
-		trouble = lacksRoom(size)
-	default:
-		return nil
-	}
-	return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because storage node %d %s", node.GetId(), trouble)
-}
-
-// checkNewServer refuses a server the id of a storage node.
-func (r *Replica) checkNewServer(id uint64) error {
-	views, err := r.viewSets(r.standing.Load())
-	if v := sets.Listing(views, id); v != nil && v.ID != 0 {
-		return pb.Errorf(pb.Code_CODE_INVALID, "the id %d belongs to a storage node of set %d: give the server its own with `driftproof enroll`", id, v.ID)
-	}
-	return err
+	return &pb.Response{Body: &pb.Response_Set{Set: found.set}}, found.err
 }

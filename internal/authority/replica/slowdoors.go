@@ -1,11 +1,15 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/authority/outlier"
+)
 
 // judgeDoors compares gateways with gateways, and followers' doors with each other. The leader's own has no network to cross.
 func (r *Replica) judgeDoors() {
-	s, d := r.standing.Load(), &r.doors
-	var gateways, servers []peerSpeed
+	s, d := r.raft.Load(), &r.doors
+	var gateways, servers []outlier.Speed
 	d.mu.RLock()
 	for _, l := range d.links {
 		group, addr := &gateways, l.gateway
@@ -14,13 +18,13 @@ func (r *Replica) judgeDoors() {
 				group, addr = &servers, m.GetDoorAddr()
 			}
 		}
-		if speed, known := l.trips.speed(addr); known && addr != "" && s.Leading && l.silent.Load() <= tripsKept {
+		if speed, known := l.trips.Speed(addr); known && addr != "" && s.Leading && l.silent.Load() <= outlier.Kept {
 			*group = append(*group, speed)
 		}
 	}
 	were := d.slow
 	d.mu.RUnlock()
-	slow := append(slowAmong(gateways, were), slowAmong(servers, were)...)
+	slow := append(outlier.Slow(gateways, were), outlier.Slow(servers, were)...)
 	if slices.Sort(slow); slices.Equal(slow, were) {
 		return
 	}

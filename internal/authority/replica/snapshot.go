@@ -65,7 +65,7 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
 	}
 	s.logged, s.began = 0, now
 	r.logNeededAfter.Store(r.machine.LogNeededAfter()) // only this goroutine changes the machine
-	if wanted := r.space.freeLog.Swap(false); !wanted && r.standing.Load().Leading {
+	if wanted := r.space.freeLog.Swap(false); !wanted && r.raft.Load().Leading {
 		r.tasks.Go(r.copySnapshot)
 		return
 	}

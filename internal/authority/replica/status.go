@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
@@ -16,16 +18,16 @@ func (r *Replica) Members() []*pb.Member { return r.node.Status().Members }
 
 // status tells a door how this server sees itself. The door merges all the servers' answers.
 func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Response {
-	var health setsHealth
+	var health controller.Health
 	if !req.GetDoorsOnly() {
-		health = r.presentHealth(ctx)
+		health = r.controller.FreshHealth(ctx)
 	}
 	totals, known := r.knownTotals()
 	freshness := pb.TotalsLastKnown
-	switch s := r.standing.Load(); {
+	switch s := r.raft.Load(); {
 	case !known:
 		freshness = pb.TotalsUnknown
-	case s.Leading && s.serving():
+	case s.Leading && s.Serving():
 		freshness = pb.TotalsCurrent
 	}
 	node, stored := r.node.Status(), r.stored()
@@ -37,24 +39,24 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	if r.diskFull() {
 		own.Problem = monitor.LacksReserve
 	}
-	if node.Leading && !health.judged {
-		health.reasons = []string{"the leader has yet to hear from the storage nodes"}
+	if node.Leading && !health.Judged {
+		health.Reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
 	slow := r.describeSlow(node.View)
-	programs := slices.Concat([]*pb.NodeProgram{describeProgram(nodeName(r.cfg.ID, true), r.versions().Program)}, health.programs, r.doors.programs())
+	programs := slices.Concat([]*pb.NodeProgram{controller.DescribeProgram(r.cfg.ID, true, r.versions().Program)}, health.Programs, r.doors.programs())
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
-		Reasons: health.reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
+		Reasons: health.Reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
-		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.sets, Slow: slow,
+		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.Sets, Slow: slow,
 		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs,
 	}}}
 }
 
 // stored sums up the sets on this server's own disk.
 func (r *Replica) stored() (sum monitor.Stored) {
-	s := r.standing.Load()
+	s := r.raft.Load()
 	views, _ := r.viewSets(s) // before the report, so that what is due was due by then
 	report, _ := r.storage.Report(r.ctx)
 	sum = monitor.SumUp(report)
@@ -69,10 +71,10 @@ func (r *Replica) stored() (sum monitor.Stored) {
 // Whole implements door.Voter. A rolling restart goes by it, and must not take the next server while this one lacks events.
 // It does not wait for a set that the server is only joining, nor for events that no peer can give.
 func (r *Replica) Whole() error {
-	if r.nodes.whole.Load() {
+	if r.whole.Load() {
 		return nil
 	}
-	views, err := r.viewSets(r.standing.Load())
+	views, err := r.viewSets(r.raft.Load())
 	if err != nil {
 		return err
 	}
@@ -83,6 +85,23 @@ func (r *Replica) Whole() error {
 			return fmt.Errorf("the server %s", v.Trouble(own, said))
 		}
 	}
-	r.nodes.whole.Store(true)
+	r.whole.Store(true)
 	return nil
+}
+
+// describeSlow names this server if it is slow. The leader also names the slow storage nodes and doors.
+func (r *Replica) describeSlow(v consensus.View) (names []string) {
+	if v.Slow {
+		names = append(names, fmt.Sprint("server ", r.cfg.ID))
+	}
+	if !v.Leading {
+		return names
+	}
+	names = append(names, r.controller.SlowNodes()...)
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	for _, addr := range r.doors.slow {
+		names = append(names, "the door at "+addr)
+	}
+	return names
 }

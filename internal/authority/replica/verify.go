@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -51,7 +52,7 @@ func (r *Replica) beginVerification() {
 	if old := r.verifying.Swap(v); old != nil {
 		old.cancel()
 	}
-	release, snapshot, sources := r.holdTrimmed(), r.machine.BeginSnapshot(), query.AllSources(r.machine)
+	release, snapshot, sources := r.controller.HoldTrimmed(), r.machine.BeginSnapshot(), query.AllSources(r.machine)
 	type streamState struct {
 		token wire.Token
 		first wire.Seq
@@ -60,7 +61,7 @@ func (r *Replica) beginVerification() {
 	snapshot.OnShard = func(token wire.Token, first wire.Seq) { streams = append(streams, streamState{token, first}) }
 	checkpoints := make([]storage.Checkpoint, len(sources))
 	for i, src := range sources {
-		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: archivedRuns(r.machine, src.Set), Stream: func(id wire.ShardID) (wire.Token, wire.Seq) {
+		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: controller.ArchivedRuns(r.machine, src.Set), Stream: func(id wire.ShardID) (wire.Token, wire.Seq) {
 			if int(id) >= len(streams) {
 				return 0, 0
 			}
@@ -106,24 +107,24 @@ func (r *Replica) awaitQuestion(ctx context.Context, v *verification) error {
 
 // digestCopies reads this server's own copies, and at the same time its share of the storage nodes'.
 func (r *Replica) digestCopies(ctx context.Context, sum *pb.Digest, sources []query.Source, checkpoints []storage.Checkpoint) error {
-	read := func(n *storageNode, src query.Source) *pb.CopyDigest {
+	read := func(id uint64, n *controller.Node, src query.Source) *pb.CopyDigest {
 		d, err := n.Set(src.Set).Digest(ctx, src.At, checkpoints[src.Set])
 		if err != nil {
-			return &pb.CopyDigest{Set: uint32(src.Set), Node: n.id, Problem: strings.ToValidUTF8(err.Error(), "?")}
+			return &pb.CopyDigest{Set: uint32(src.Set), Node: id, Problem: strings.ToValidUTF8(err.Error(), "?")}
 		}
-		return &pb.CopyDigest{Set: uint32(src.Set), Node: n.id,
+		return &pb.CopyDigest{Set: uint32(src.Set), Node: id,
 			Digest: &pb.Digest{Index: sum.Index, Archived: d.Archived, Events: d.Events, Stretches: d.Stretches[:], EndedRanges: d.Ended}}
 	}
-	servers := r.standing.Load().Members
+	servers := r.raft.Load().Members
 	own := slices.IndexFunc(servers, func(m *pb.Member) bool { return m.GetId() == r.cfg.ID })
 	var reading sync.WaitGroup
 	var remote []**pb.CopyDigest
 	for _, src := range sources {
 		for i, m := range sets.Nodes(src.State) {
-			if own >= 0 && i%len(servers) == own && !holds(sources[0].State, m.GetId()) {
+			if own >= 0 && i%len(servers) == own && !sets.Holds(sources[0].State, m.GetId()) {
 				result := new(*pb.CopyDigest)
 				remote = append(remote, result)
-				reading.Go(func() { *result = read(r.storageNode(m), src) })
+				reading.Go(func() { *result = read(m.GetId(), r.controller.Nodes.Of(m), src) })
 			}
 		}
 	}
@@ -135,10 +136,10 @@ func (r *Replica) digestCopies(ctx context.Context, sum *pb.Digest, sources []qu
 	}()
 	sum.Stretches = make([]uint64, len(storage.Digest{}.Stretches))
 	for _, src := range sources {
-		if !holds(src.State, r.cfg.ID) {
+		if !sets.Holds(src.State, r.cfg.ID) {
 			continue
 		}
-		c := read(r.nodes.own, src)
+		c := read(r.cfg.ID, r.controller.Nodes.Own(), src)
 		if c.Problem != "" {
 			return errors.New(c.Problem)
 		}

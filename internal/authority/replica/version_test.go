@@ -16,7 +16,7 @@ func TestTheLeaderLogsNothingThatWouldStopTheServers(t *testing.T) {
 	l := r.acquire("s")
 	req := &pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: &pb.StampRequest{}}}
 	req.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))
-	if err := r.enqueue(ownLink, r.standing.Load().Term, wire.CommandsEntry(wire.KindCommands, 0, req)); !errors.Is(err, wire.ErrVersion) {
+	if err := r.enqueue(ownLink, r.raft.Load().Term, wire.CommandsEntry(wire.KindCommands, 0, req)); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("an entry with an unknown field gave %v", err)
 	}
 	if r.renew(l); r.Err() != nil {
@@ -28,7 +28,7 @@ func TestTheLeaderLogsNothingThatWouldStopTheServers(t *testing.T) {
 func TestAServerStopsAtARaiseThatItDoesNotSupport(t *testing.T) {
 	r := startAlone(t)
 	r.acquire("s")
-	_ = r.commitVersion(r.ctx, r.standing.Load(), &pb.ClusterVersion{Version: version.Newest + 1, Release: "v9"}) // it stops before it answers
+	_ = r.commitVersion(r.ctx, r.raft.Load(), &pb.ClusterVersion{Version: version.Newest + 1, Release: "v9"}) // it stops before it answers
 	<-r.Done()
 	if tooNew, ok := errors.AsType[*version.TooNew](r.Err()); !ok || tooNew.Needs != "v9" {
 		t.Errorf("the server stopped with %v", r.Err())

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/driftproof/driftproof/internal/authority/state"
+import (
+	"github.com/driftproof/driftproof/internal/authority/controller"
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/sets"
+)
 
 // view runs f on the state machine, and returns the index that it was at. Whatever answers from the state
 // or acts on it comes this way, so that nothing sees a state that the cluster has left behind: halfway through
@@ -8,11 +12,11 @@ import "github.com/driftproof/driftproof/internal/authority/state"
 //
 // A leader acts for the cluster, so it must also have applied all that earlier leaders committed.
 func (r *Replica) view(f func(*state.Machine) error) (uint64, error) {
-	return r.viewAs(r.standing.Load(), f)
+	return r.viewAs(r.raft.Load(), f)
 }
 
-// viewAs is view for a caller who goes on to act with the standing that it has loaded.
-func (r *Replica) viewAs(s *standing, f func(*state.Machine) error) (uint64, error) {
+// viewAs is view for a caller who goes on to act with the view of Raft that it has loaded.
+func (r *Replica) viewAs(s *controller.RaftView, f func(*state.Machine) error) (uint64, error) {
 	if s.Leading && r.leader.appliedTerm.Load() < s.Term {
 		return 0, r.unavailable("has just become the leader, and is still applying the log")
 	}
@@ -30,4 +34,12 @@ func (r *Replica) viewReplayed(f func(*state.Machine) error) (uint64, error) {
 		return 0, r.unavailable("is still replaying its log")
 	}
 	return r.index, f(r.machine)
+}
+
+func (r *Replica) viewSets(s *controller.RaftView) (views []sets.View, err error) {
+	_, err = r.viewAs(s, func(m *state.Machine) error {
+		views = m.Sets()
+		return nil
+	})
+	return views, err
 }

@@ -25,7 +25,7 @@ func (a asked) vouch(incarnation uint64) error {
 	}
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, verdictTimeout)
 	defer cancel()
-	members := a.standing.Load().Members
+	members := a.raft.Load().Members
 	verdicts := make([]*pb.KeyVerdict, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
@@ -98,32 +98,4 @@ func (r *Replica) streamEnds() (latest uint64, ends []storage.StreamEnd) {
 		ends[id] = storage.StreamEnd{TokenFirst: r.machine.TokenFirst(id), Next: next}
 	}
 	return r.machine.Latest(0).Index, ends
-}
-
-// tellTails lets a node learn which of the events that lost entries trimmed are ones that the log still counts.
-func (r *Replica) tellTails(ctx context.Context, n *storageNode) {
-	clock.Every(ctx, r.cfg.Clock, upkeepPause, func() {
-		r.eachSet(n, func(s *standing, set wire.SetID, _ bool) {
-			if applied, err := r.viewAs(s, func(*state.Machine) error { return nil }); err == nil {
-				_ = n.TellTails(ctx, set, applied, r.streamTail) // or else the node asks again
-			}
-		})
-	})
-}
-
-func (r *Replica) streamTail(id wire.ShardID) (tail storage.StreamTail) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if int(id) >= r.machine.Shards() {
-		return tail
-	}
-	_, tail.Next = r.machine.Bounds(id)
-	if tail.LastAppend = r.machine.LastAppend(id); len(r.machine.Holders(id)) > 1 {
-		for _, index := range r.machine.Moves() {
-			if index < tail.LastAppend {
-				tail.Moved = index
-			}
-		}
-	}
-	return tail
 }

@@ -1,4 +1,4 @@
-package replica
+package controller
 
 import (
 	"cmp"
@@ -62,48 +62,9 @@ type survey struct {
 	sets  [sets.Max]inventory
 }
 
-type lossQuestion struct {
-	key, stamp uint64
-	dryRun     bool
-}
-
-type lossAnswer struct {
-	lossQuestion
-	set *pb.StorageSet
-	err error
-}
-
-// answerLoss gives every copy of a request the answer to the first. A survey lasts longer than a client waits at one door,
-// so the first copy's answer is often lost, and so would be that of a new request.
-func (a asked) answerLoss(q lossQuestion) (*pb.Response, error) {
-	answer := func() *lossAnswer {
-		if last := a.nodes.lastLoss.Load(); last != nil && last.lossQuestion == q {
-			return last
-		}
-		return nil
-	}
-	var found *lossAnswer
-	err := a.inMemberTurn(q.stamp, func(context.Context) error {
-		if found = answer(); found == nil {
-			found = &lossAnswer{lossQuestion: q}
-			if found.set, found.err = a.acceptLoss(a.standing.Load(), q.key, q.dryRun); found.err == nil || pb.CodeOf(found.err) == pb.Code_CODE_REFUSED {
-				a.nodes.lastLoss.Store(found)
-			}
-		}
-		return found.err
-	})
-	if pb.CodeOf(err) == pb.Code_CODE_SUPERSEDED {
-		found = answer()
-	}
-	if found == nil {
-		return nil, err
-	}
-	return &pb.Response{Body: &pb.Response_Set{Set: found.set}}, found.err
-}
-
-// acceptLoss returns the streams that have lost events. With dryRun it changes nothing.
-func (r *Replica) acceptLoss(s *standing, key uint64, dryRun bool) (*pb.StorageSet, error) {
-	ctx := s.ctx // a survey reads every index, and may outlast its request
+// AcceptLoss returns the streams that have lost events. With dryRun it changes nothing.
+func (r *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.StorageSet, error) {
+	ctx := s.Ctx // a survey reads every index, and may outlast its request
 	found, err := r.surveyTwice(ctx, s)
 	if err != nil {
 		return nil, err
@@ -111,10 +72,10 @@ func (r *Replica) acceptLoss(s *standing, key uint64, dryRun bool) (*pb.StorageS
 	answer, trims := new(pb.StorageSet), new(pb.TrimMany)
 	for id := range wire.ShardID(len(found.ends)) {
 		before := max(r.markGap(ctx, found, id), found.holes[id])
-		if before <= r.firstKept(id) {
+		if before <= r.server.FirstKept(id) {
 			continue
 		}
-		name := string(r.appendName(nil, id))
+		name := r.nameOf(id)
 		if answer.LostStreams++; answer.LostStreams <= maxLostNamed {
 			answer.Lost = append(answer.Lost, &pb.MissedEvents{Shard: name, Before: uint64(before)})
 		}
@@ -128,7 +89,7 @@ func (r *Replica) acceptLoss(s *standing, key uint64, dryRun bool) (*pb.StorageS
 	for i := 0; i < len(trims.ShardIds); i += trimBatch {
 		end := min(i+trimBatch, len(trims.ShardIds))
 		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end]}
-		if err := r.submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
+		if err := r.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
 			return nil, err
 		}
 	}
@@ -143,7 +104,7 @@ func (r *Replica) acceptLoss(s *standing, key uint64, dryRun bool) (*pb.StorageS
 		// A server keeps and reports a damaged log entry until the window after the entry's own is sealed.
 		cut := &pb.Request{KeyId: key, Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
 		for range 2 {
-			if err := r.submit(ctx, s, cut); err != nil {
+			if err := r.server.Submit(ctx, s, cut); err != nil {
 				return nil, err
 			}
 		}
@@ -151,13 +112,19 @@ func (r *Replica) acceptLoss(s *standing, key uint64, dryRun bool) (*pb.StorageS
 	return answer, nil
 }
 
-func (r *Replica) holders(id wire.ShardID) []wire.SetID {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.machine.Holders(id)
+func (r *Controller) nameOf(id wire.ShardID) string {
+	m, _ := r.server.RLock()
+	defer r.server.RUnlock()
+	return string(m.AppendName(nil, id))
 }
 
-func (r *Replica) surveyTwice(ctx context.Context, s *standing) (*survey, error) {
+func (r *Controller) holders(id wire.ShardID) []wire.SetID {
+	m, _ := r.server.RLock()
+	defer r.server.RUnlock()
+	return m.Holders(id)
+}
+
+func (r *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, error) {
 	v := new(survey)
 	if err := r.survey(ctx, s, v); err != nil || len(v.lost)+len(v.holes) == 0 {
 		return new(survey), err
@@ -177,10 +144,10 @@ func (r *Replica) surveyTwice(ctx context.Context, s *standing) (*survey, error)
 }
 
 // survey adds what the nodes hold now to v, and works out afresh what is lost. The streams are those of the first call.
-func (r *Replica) survey(ctx context.Context, s *standing, v *survey) error {
+func (r *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	var verdicts [][]*pb.Verdict
 	var archived [][]string
-	if _, err := r.viewAs(s, func(m *state.Machine) error {
+	if _, err := r.server.ViewAs(s, func(m *state.Machine) error {
 		if v.sources == nil {
 			v.ends, v.held, v.freed = make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards()), make([]wire.Seq, m.Shards())
 			for id := range v.ends {
@@ -189,7 +156,7 @@ func (r *Replica) survey(ctx context.Context, s *standing, v *survey) error {
 		}
 		v.sources = query.AllSources(m)
 		for _, src := range v.sources {
-			verdicts, archived = append(verdicts, m.Verdicts(src.Set, 0)), append(archived, archivedRuns(m, src.Set))
+			verdicts, archived = append(verdicts, m.Verdicts(src.Set, 0)), append(archived, ArchivedRuns(m, src.Set))
 		}
 		return nil
 	}); err != nil {
@@ -224,14 +191,14 @@ func (r *Replica) survey(ctx context.Context, s *standing, v *survey) error {
 		}
 	}
 	for id := range wire.ShardID(len(v.ends)) {
-		if whole, _ := v.lastStretch(id); max(whole.first, freed[id]) > r.firstKept(id) {
+		if whole, _ := v.lastStretch(id); max(whole.first, freed[id]) > r.server.FirstKept(id) {
 			v.holes[id] = r.pastStandIn(ctx, v, id, max(whole.first, freed[id]))
 		}
 	}
 	return nil
 }
 
-func (r *Replica) salvager(m *pb.SetMember) storage.Salvager { return r.storageNode(m) }
+func (r *Controller) salvager(m *pb.SetMember) storage.Salvager { return r.Nodes.Of(m) }
 
 func (v *survey) noteFreed(freed []wire.Seq, h storage.Holding) {
 	for _, span := range h.Spans {
@@ -242,13 +209,13 @@ func (v *survey) noteFreed(freed []wire.Seq, h storage.Holding) {
 }
 
 // pastStandIn returns the number after a hole, or the one after that if a node has stored a stand-in there, which looks like an event to a survey.
-func (r *Replica) pastStandIn(ctx context.Context, v *survey, id wire.ShardID, seq wire.Seq) wire.Seq {
+func (r *Controller) pastStandIn(ctx context.Context, v *survey, id wire.ShardID, seq wire.Seq) wire.Seq {
 	if seq == v.ends[id] || len(v.lost) > 0 { // while a piece is lost, a read may only wait
 		return seq
 	}
 	for _, set := range r.holders(id) {
 		src := v.sources[set]
-		if pb.CodeOf(r.ask(ctx, src, false, func(h storage.History) error {
+		if pb.CodeOf(r.Nodes.Ask(ctx, src, false, func(h storage.History) error {
 			return h.Read(ctx, src.At, id, seq, seq+1, src.At.Index, func(storage.Event) bool { return false })
 		})) == pb.Code_CODE_TRIMMED {
 			return seq + 1
@@ -322,7 +289,7 @@ func (v *survey) findLost(src query.Source, runs []run.Extent, bundles map[uint6
 
 // markGap returns the number from which a stream is whole, or 0 if no lost piece can have held any of it. In each set that may
 // have held it, it marks the last lost piece before that event, so that a feed learns of the gap before it goes on.
-func (r *Replica) markGap(ctx context.Context, v *survey, id wire.ShardID) (before wire.Seq) {
+func (r *Controller) markGap(ctx context.Context, v *survey, id wire.ShardID) (before wire.Seq) {
 	whole, index := v.lastStretch(id)
 	if whole.first <= 1 {
 		return 0
@@ -331,7 +298,7 @@ func (r *Replica) markGap(ctx context.Context, v *survey, id wire.ShardID) (befo
 	// If the slot has moved, another set's lost pieces may lie beside the run that has the event.
 	if len(holders) > 1 && whole.in.Through > whole.in.After+1 {
 		src := v.sources[whole.set]
-		_ = r.ask(ctx, src, false, func(h storage.History) error { // or else a feed is told later in that run's time
+		_ = r.Nodes.Ask(ctx, src, false, func(h storage.History) error { // or else a feed is told later in that run's time
 			return h.Read(ctx, storage.At{Index: index, Digest: whole.in.Digest}, id, whole.first, whole.first+1, index, func(e storage.Event) bool {
 				index = e.Index
 				return false

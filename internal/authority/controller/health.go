@@ -1,4 +1,4 @@
-package replica
+package controller
 
 import (
 	"cmp"
@@ -12,21 +12,21 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/monitor"
 )
 
-// setsHealth is what the nodes' reports show.
-type setsHealth struct {
-	judged  bool // or else there were no reports, and it has only what the state says of the sets
-	sets    []*pb.StorageSet
-	full    []uint32 // the sets with no majority that has disk space
-	stopped []uint32 // those, and the others that cannot take their shards' appends
-	reasons []string // about sets, and about nodes that are not servers
-	// programs is set only for a status.
-	programs []*pb.NodeProgram
+// Health is what the nodes' reports show.
+type Health struct {
+	Judged  bool // or else there were no reports, and it has only what the state says of the sets
+	Sets    []*pb.StorageSet
+	Full    []uint32 // the sets with no majority that has disk space
+	Stopped []uint32 // those, and the others that cannot take their shards' appends
+	Reasons []string // about sets, and about nodes that are not servers
+	// Programs is set only for a status.
+	Programs []*pb.NodeProgram
 }
 
-func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]sets.Report) *setsHealth {
-	h := &setsHealth{judged: true, sets: sets.Describe(views)}
+func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]sets.Report) *Health {
+	h := &Health{Judged: true, Sets: sets.Describe(views)}
 	for i, v := range views {
-		set := h.sets[i]
+		set := h.Sets[i]
 		var answering, roomy []*pb.SetMember
 		for j, m := range sets.Nodes(v) {
 			node, report := set.Nodes[j], reports[m.GetId()]
@@ -41,8 +41,8 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 			} else {
 				roomy = append(roomy, m)
 			}
-			if node.Problem != "" && !lists(views[0], m.GetId()) {
-				h.reasons = append(h.reasons, fmt.Sprintf("storage node %d of set %d: %s", m.GetId(), v.ID, node.Problem))
+			if node.Problem != "" && !sets.Lists(views[0], m.GetId()) {
+				h.Reasons = append(h.Reasons, fmt.Sprintf("storage node %d of set %d: %s", m.GetId(), v.ID, node.Problem))
 			}
 		}
 		switch q := sets.QuorumOf(v); {
@@ -51,43 +51,46 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 				set.Problem = sets.Unreadable
 			}
 		case !v.OnServers && !v.Drained && !q.Met(sets.Receipts(roomy)):
-			set.Problem, h.full = sets.NoSpace, append(h.full, uint32(v.ID))
+			set.Problem, h.Full = sets.NoSpace, append(h.Full, uint32(v.ID))
 		case len(v.GetNext()) > 0 || v.OnServers && !sets.SameNodes(v.GetMembers(), voters):
 			set.Problem = v.DescribeChange(reports)
 		default:
 			continue
 		}
 		if sets.Stopped(set) {
-			h.stopped = append(h.stopped, set.GetId())
+			h.Stopped = append(h.Stopped, set.GetId())
 		}
-		h.reasons = append(h.reasons, fmt.Sprintf("set %d: %s", v.ID, set.Problem))
+		h.Reasons = append(h.Reasons, fmt.Sprintf("set %d: %s", v.ID, set.Problem))
 	}
 	return h
 }
 
 // isNewsAfter reports whether doors must be told. old may be nil.
-func (h *setsHealth) isNewsAfter(old *setsHealth) bool {
-	old = cmp.Or(old, new(setsHealth))
-	return !slices.Equal(old.full, h.full) || !slices.Equal(old.stopped, h.stopped)
+func (h *Health) isNewsAfter(old *Health) bool {
+	old = cmp.Or(old, new(Health))
+	return !slices.Equal(old.Full, h.Full) || !slices.Equal(old.Stopped, h.Stopped)
 }
 
-// presentHealth has the leader ask the nodes. Another server describes the sets as its state has them.
-func (r *Replica) presentHealth(ctx context.Context) setsHealth {
-	s := r.standing.Load()
+// LatestHealth returns what the leader's last polls showed. It is nil on any other server.
+func (c *Controller) LatestHealth() *Health { return c.health.Load() }
+
+// FreshHealth has the leader ask the nodes. Another server describes the sets as its state has them.
+func (c *Controller) FreshHealth(ctx context.Context) Health {
+	s := c.server.Raft()
 	if s.Leading {
-		if found, err := r.inquire(ctx); err == nil {
+		if found, err := c.inquire(ctx); err == nil {
 			health := judgeSets(found.views, votersOf(s), found.reports)
-			health.programs = storagePrograms(found.views, found.reports)
+			health.Programs = storagePrograms(found.views, found.reports)
 			return *health
 		}
 	}
-	views, _ := r.viewSets(s) // with no state there are none to tell
-	return setsHealth{sets: sets.Describe(views)}
+	views, _ := c.viewSets(s) // with no state there are none to tell
+	return Health{Sets: sets.Describe(views)}
 }
 
-// report gives the figures that only the leader has, since it polls every node.
-func (h *setsHealth) report(m metrics.Sink) {
-	for _, set := range h.sets {
+// Collect gives the figures that only the leader has, since it polls every node.
+func (h *Health) Collect(m metrics.Sink) {
+	for _, set := range h.Sets {
 		id := fmt.Sprint(set.GetId())
 		whole, bytes := 0, uint64(0)
 		for _, node := range set.GetNodes() {

@@ -1,4 +1,4 @@
-package replica
+package outlier
 
 import (
 	"slices"
@@ -25,16 +25,16 @@ func TestADoorIsSlowOnlyBesideItsPeers(t *testing.T) {
 		{"a little better", [][]time.Duration{{1}, {9}, {1}}, "b", "b"},
 		{"recovered", [][]time.Duration{{1}, {50, 50, 50, 50, 50, 1}, {1}}, "b", ""},
 	} {
-		var group []peerSpeed
+		var group []Speed
 		for i, ms := range c.ms {
-			var door trips
-			for k := range tripsKept {
-				door.add(ms[min(k, len(ms)-1)] * time.Millisecond)
+			var door Trips
+			for k := range Kept {
+				door.Add(ms[min(k, len(ms)-1)] * time.Millisecond)
 			}
-			speed, _ := door.speed(string(rune('a' + i)))
+			speed, _ := door.Speed(string(rune('a' + i)))
 			group = append(group, speed)
 		}
-		slow := slowAmong(group, strings.Split(c.were, ""))
+		slow := Slow(group, strings.Split(c.were, ""))
 		if slices.Sort(slow); strings.Join(slow, "") != c.want {
 			t.Errorf("%s: the slow doors are %q, want %q", c.name, slow, c.want)
 		}

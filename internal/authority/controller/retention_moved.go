@@ -1,4 +1,4 @@
-package replica
+package controller
 
 import (
 	"cmp"
@@ -57,7 +57,7 @@ func (s *sweep) acrossSets() error {
 			}
 			return storage.Limit{}
 		})
-		return s.ask(s.ctx, src, false, func(h storage.History) error {
+		return s.Nodes.Ask(s.ctx, src, false, func(h storage.History) error {
 			own := stretches{} // each node that is asked tells of them all
 			rules.Holds = func(id wire.ShardID, first, end wire.Seq, bytes uint64) error {
 				own[id] = append(own[id], stretch{src.Set, first, end, bytes})
@@ -108,9 +108,9 @@ func (s *sweep) shareLimits(bySet []stretches) []map[wire.ShardID]limitShare {
 		}
 	}
 	for id, list := range all {
-		s.mu.RLock()
-		limit := s.machine.Retention(id).GetMaxBytes()
-		s.mu.RUnlock()
+		m, _ := s.server.RLock()
+		limit := m.Retention(id).GetMaxBytes()
+		s.server.RUnlock()
 		// With none elsewhere, the set has seen to it. A share of 0 would mean no limit, so it has one byte more.
 		if last, elsewhere, found := overflow(list, limit); found && elsewhere > 0 {
 			shares[last.set][id] = limitShare{max(limit-elsewhere, 1), last.end}

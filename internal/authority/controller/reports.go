@@ -1,4 +1,4 @@
-package replica
+package controller
 
 import (
 	"context"
@@ -34,23 +34,24 @@ type findings struct {
 }
 
 // inquire returns the findings of a round that began after the call. A round takes at most reportTimeout.
-func (r *Replica) inquire(ctx context.Context) (findings, error) {
-	q, clk := &r.nodes.inquiries, clock.Steady(r.cfg.Clock)
+func (c *Controller) inquire(ctx context.Context) (findings, error) {
+	q, clk := &c.inquiries, clock.Steady(c.cfg.Clock)
 	q.setUp.Do(func() { q.turn = make(chan struct{}, 1) })
 	before := q.begun.Load()
-	done, err := occupy(ctx, q.turn)
-	if err != nil {
-		return findings{}, err
+	select {
+	case q.turn <- struct{}{}:
+		defer func() { <-q.turn }()
+	case <-ctx.Done():
+		return findings{}, ctx.Err()
 	}
-	defer done()
 	if q.begun.Load() == before {
 		if rest := inquiryGap - clk.Now().Sub(q.at); before > 0 && rest > 0 {
-			_ = clock.Sleep(r.ctx, clk, rest) // at a stop, no node answers
+			_ = clock.Sleep(c.ctx, clk, rest) // at a stop, no node answers
 		}
 		q.begun.Add(1)
 		q.at = clk.Now()
-		if q.found.views, q.err = r.viewSets(r.standing.Load()); q.err == nil {
-			q.found.reports = r.askAll(q.found.views)
+		if q.found.views, q.err = c.viewSets(c.server.Raft()); q.err == nil {
+			q.found.reports = c.askAll(q.found.views)
 			for i, v := range q.found.views {
 				q.found.views[i].Due = v.Latest
 			}
@@ -60,16 +61,16 @@ func (r *Replica) inquire(ctx context.Context) (findings, error) {
 }
 
 // askAll gets a report from each of the sets' nodes. It does not wait again for one that left the last call unanswered.
-func (r *Replica) askAll(views []sets.View) map[uint64]sets.Report {
-	ctx, cancel := clock.WithTimeout(r.ctx, clock.Steady(r.cfg.Clock), reportTimeout)
+func (c *Controller) askAll(views []sets.View) map[uint64]sets.Report {
+	ctx, cancel := clock.WithTimeout(c.ctx, clock.Steady(c.cfg.Clock), reportTimeout)
 	defer cancel()
-	reports, awaited := map[uint64]sets.Report{}, map[*storageNode]*answer{}
+	reports, awaited := map[uint64]sets.Report{}, map[*Node]*answer{}
 	for _, v := range views {
 		for _, m := range sets.Nodes(v) {
 			reports[m.GetId()] = sets.Report{}
-			if n := r.storageNode(m); awaited[n] == nil && !n.timedOut.Load() {
+			if n := c.Nodes.Of(m); awaited[n] == nil && !n.timedOut.Load() {
 				awaited[n] = &answer{final: make(chan struct{})}
-				go r.askUntilCaughtUp(ctx, n, views, awaited[n])
+				go c.askUntilCaughtUp(ctx, n, views, awaited[n])
 			}
 		}
 	}
@@ -92,7 +93,7 @@ type answer struct {
 }
 
 // askUntilCaughtUp asks again while a node's only fault is that the latest bundles have yet to reach its disk.
-func (r *Replica) askUntilCaughtUp(ctx context.Context, n *storageNode, views []sets.View, a *answer) {
+func (c *Controller) askUntilCaughtUp(ctx context.Context, n *Node, views []sets.View, a *answer) {
 	defer close(a.final)
 	for pause := inquiryGap / 4; ; pause = min(2*pause, beat) {
 		report, err := n.Report(ctx)
@@ -100,8 +101,21 @@ func (r *Replica) askUntilCaughtUp(ctx context.Context, n *storageNode, views []
 			return // status says that it does not answer, or goes by its last report
 		}
 		a.latest.Store(report)
-		if !sets.CatchingUp(n.id, views, report) || clock.Sleep(ctx, clock.Steady(r.cfg.Clock), pause) != nil {
+		if !sets.CatchingUp(n.id, views, report) || clock.Sleep(ctx, clock.Steady(c.cfg.Clock), pause) != nil {
 			return
 		}
 	}
+}
+
+// LatestReports returns what the sets' nodes said at the leader's last polls.
+func (c *Controller) LatestReports(views []sets.View) map[uint64]sets.Report {
+	reports := map[uint64]sets.Report{}
+	for _, v := range views {
+		for _, m := range sets.Nodes(v) {
+			if report := c.Nodes.Of(m).report.Load(); report != nil {
+				reports[m.GetId()] = *report
+			}
+		}
+	}
+	return reports
 }

@@ -1,4 +1,4 @@
-package replica
+package controller
 
 import (
 	"context"
@@ -32,8 +32,8 @@ const (
 // retention is a leader's sweeps for one version of the rules. Each set has one by age and one by size, and one more
 // compares the sizes of streams that lie in several sets. None waits for another, and new rules start them all afresh.
 type retention struct {
-	*Replica
-	leading *standing
+	*Controller
+	leading *RaftView
 	ctx     context.Context
 	stop    context.CancelFunc
 	rules   []*pb.RetentionRule
@@ -45,12 +45,12 @@ type retention struct {
 }
 
 // tendRetention starts the sweeps that the rules call for, if this server leads, and ends the others.
-func (r *Replica) tendRetention() {
-	s := r.standing.Load()
+func (c *Controller) tendRetention() {
+	s := c.server.Raft()
 	var rules []*pb.RetentionRule
 	var version uint64
 	var sources []query.Source
-	if _, err := r.viewAs(s, func(m *state.Machine) error {
+	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
 		if sources = query.AllSources(m); s.Leading {
 			rules, version = m.Rules()
 		}
@@ -58,29 +58,29 @@ func (r *Replica) tendRetention() {
 	}); err != nil {
 		return
 	}
-	if t := r.retention; t != nil && (t.ctx.Err() != nil || t.version != version || !slices.Equal(t.rules, rules)) {
+	if t := c.retention; t != nil && (t.ctx.Err() != nil || t.version != version || !slices.Equal(t.rules, rules)) {
 		t.stop()
-		r.retention = nil
+		c.retention = nil
 	}
-	if r.retention == nil && len(rules) > 0 {
-		r.retention = &retention{Replica: r, leading: s, rules: rules, version: version}
-		r.retention.ctx, r.retention.stop = context.WithCancel(s.ctx)
+	if c.retention == nil && len(rules) > 0 {
+		c.retention = &retention{Controller: c, leading: s, rules: rules, version: version}
+		c.retention.ctx, c.retention.stop = context.WithCancel(s.Ctx)
 	}
 	for _, src := range sources {
-		if r.retention == nil || r.retention.failing[src.Set].Load() == 0 {
-			r.clearExpiry(s, src.Set)
+		if c.retention == nil || c.retention.failing[src.Set].Load() == 0 {
+			c.clearExpiry(s, src.Set)
 		}
 	}
-	if r.retention != nil {
-		r.retention.start(len(sources))
+	if c.retention != nil {
+		c.retention.start(len(sources))
 	}
 }
 
-// clearExpiry ends the failures to apply the rules that the nodes which this server feeds report. A node reports its last one until it is next asked.
-func (r *Replica) clearExpiry(s *standing, set wire.SetID) {
-	for _, n := range *r.nodes.fed.Load() {
-		if report := n.report.Load(); n == r.nodes.own || report != nil && report.Of(set).GetProblem() != "" {
-			_ = n.Set(set).Expire(s.ctx, storage.At{}, storage.Retention{})
+// clearExpiry ends the failures to apply the rules that the managed nodes report. A node reports its last one until it is next asked.
+func (c *Controller) clearExpiry(s *RaftView, set wire.SetID) {
+	for _, n := range *c.managed.Load() {
+		if report := n.report.Load(); n == c.Nodes.own || report != nil && report.Of(set).GetProblem() != "" {
+			_ = n.Set(set).Expire(s.Ctx, storage.At{}, storage.Retention{})
 		}
 	}
 }
@@ -123,9 +123,9 @@ func (t *retention) repeat(failing *atomic.Int32, rests bool, do func(*sweep) er
 			began, s := t.cfg.Clock.Now(), &sweep{retention: t, since: since, batch: new(pb.TrimMany)}
 			s.commits, s.ctx = errgroup.WithContext(t.ctx)
 			s.commits.SetLimit(trimsAtOnce)
-			index, err := t.viewAs(t.leading, func(m *state.Machine) error {
+			index, err := t.server.ViewAs(t.leading, func(m *state.Machine) error {
 				s.sources = query.AllSources(m)
-				s.Retention = storage.Retention{Streams: m.Shards(), Now: m.ServiceTime(), Since: sinceTime, First: t.firstKept, Trim: s.trim}
+				s.Retention = storage.Retention{Streams: m.Shards(), Now: m.ServiceTime(), Since: sinceTime, First: t.server.FirstKept, Trim: s.trim}
 				return nil
 			})
 			if err == nil {
@@ -145,7 +145,7 @@ func (t *retention) repeat(failing *atomic.Int32, rests bool, do func(*sweep) er
 			if rest = t.cfg.Clock.Now().Sub(began); rests || failed {
 				rest *= sweepRest
 			}
-			rest = min(max(rest, upkeepPause), maxSweepRest)
+			rest = min(max(rest, UpkeepPause), maxSweepRest)
 		}
 	})
 }
@@ -164,7 +164,7 @@ func (s *sweep) commit() {
 		// A sweep may be long, and an operator who has lifted a rule must not see it go on deleting.
 		s.batch, trims.RulesVersion = new(pb.TrimMany), &s.version
 		s.commits.Go(func() error {
-			return s.submit(s.ctx, s.leading, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
+			return s.server.Submit(s.ctx, s.leading, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
 		})
 	}
 }
@@ -181,9 +181,8 @@ func ageOf(rule *pb.RetentionRule) time.Duration {
 func (s *sweep) limits(set wire.SetID, limit func(*state.Machine, wire.ShardID) storage.Limit) storage.Retention {
 	rules := s.Retention
 	rules.Limit = func(id wire.ShardID) storage.Limit {
-		s.mu.RLock()
-		defer s.mu.RUnlock()
-		m := s.machine
+		m, _ := s.server.RLock()
+		defer s.server.RUnlock()
 		if int(id) >= m.Shards() {
 			return storage.Limit{}
 		}
@@ -199,7 +198,7 @@ func (s *sweep) limits(set wire.SetID, limit func(*state.Machine, wire.ShardID) 
 
 // expire has one of a set's nodes work out the trims.
 func (s *sweep) expire(set wire.SetID, rules storage.Retention) error {
-	return s.ask(s.ctx, s.sources[set], false, func(h storage.History) error { return h.Expire(s.ctx, s.sources[set].At, rules) })
+	return s.Nodes.Ask(s.ctx, s.sources[set], false, func(h storage.History) error { return h.Expire(s.ctx, s.sources[set].At, rules) })
 }
 
 func (s *sweep) byAge(set wire.SetID) error {

@@ -1,4 +1,5 @@
-package replica
+// Package outlier finds the doors or storage nodes that are much slower than their peers, from their round trips.
+package outlier
 
 import (
 	"cmp"
@@ -11,56 +12,60 @@ import (
 // the usual one of its peers, and slowMargin more. Whatever the cause, work then leaves it. When all are slow none
 // stands out, so nothing moves. Servers judge each other in consensus. See journal/slow-doors.md and slow-servers.md.
 const (
-	tripsKept  = 6 // there is one in each beat
+	// Kept is how many trips count. There is one in each beat.
+	Kept       = 6
 	slowFactor = 3
 	slowMargin = 10 * time.Millisecond
 	// Peers that take longer than this have no room for more clients, and moves would only add to their load.
 	busyTrip = 50 * time.Millisecond
 )
 
-// trips are the latest round trips of one node.
-type trips struct {
+// Trips are the latest round trips of one node.
+type Trips struct {
 	mu     sync.Mutex
 	latest []time.Duration
 }
 
-func (t *trips) add(trip time.Duration) {
+// Add takes the latest.
+func (t *Trips) Add(trip time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.latest = append(t.latest, trip); len(t.latest) > tripsKept {
+	if t.latest = append(t.latest, trip); len(t.latest) > Kept {
 		t.latest = slices.Delete(t.latest, 0, 1)
 	}
 }
 
-func (t *trips) clear() {
+// Clear forgets them all.
+func (t *Trips) Clear() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.latest = nil
 }
 
-type peerSpeed struct {
+// Speed sums up a node's trips.
+type Speed struct {
 	addr            string
 	quickest, usual time.Duration
 }
 
-// speed is false until there are enough trips.
-func (t *trips) speed(addr string) (peerSpeed, bool) {
+// Speed returns false until there are enough trips.
+func (t *Trips) Speed(addr string) (Speed, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.latest) < tripsKept {
-		return peerSpeed{}, false
+	if len(t.latest) < Kept {
+		return Speed{}, false
 	}
 	sorted := slices.Sorted(slices.Values(t.latest))
-	return peerSpeed{addr, sorted[0], sorted[tripsKept/2]}, true
+	return Speed{addr, sorted[0], sorted[Kept/2]}, true
 }
 
-// slowAmong returns the slow nodes of a group. They are half of it at most, since the rest must take their work.
+// Slow returns the slow nodes of a group. They are half of it at most, since the rest must take their work.
 // One that was slow stays so until it is well below the bound, so that its work does not follow every swing.
-func slowAmong(group []peerSpeed, were []string) (slow []string) {
+func Slow(group []Speed, were []string) (slow []string) {
 	if len(group) < 2 {
 		return nil
 	}
-	slices.SortFunc(group, func(a, b peerSpeed) int { return cmp.Compare(a.usual, b.usual) })
+	slices.SortFunc(group, func(a, b Speed) int { return cmp.Compare(a.usual, b.usual) })
 	usual := group[(len(group)-2)/2].usual
 	if usual > busyTrip {
 		return nil

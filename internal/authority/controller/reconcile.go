@@ -1,0 +1,153 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const reportTimeout = sets.ReportTimeout
+
+func (c *Controller) run() {
+	for {
+		pulse := c.pulse.Wait()
+		if c.cfg.Hung() {
+			c.Nodes.shun(c.Nodes.own)
+		}
+		c.reconcile(c.server.Raft())
+		select {
+		case <-pulse:
+		case <-c.news:
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+func votersOf(s *RaftView) (voters []*pb.SetMember) {
+	for _, m := range s.Members {
+		if !m.GetLearner() && s.MembersIndex != 0 {
+			voters = append(voters, &pb.SetMember{Id: m.GetId(), PeerAddr: m.GetPeerAddr()})
+		}
+	}
+	return voters
+}
+
+// reconcile is one round of the leader's work: it commits what sets.Decide makes of the latest reports.
+func (c *Controller) reconcile(s *RaftView) {
+	erasure := c.server.Erasure() // first, so that the views have every set that it concerns
+	views, err := c.viewSets(s)
+	if err == nil {
+		c.Nodes.keepOnly(views)
+	}
+	managed, reports := []*Node{c.Nodes.own}, map[uint64]sets.Report{}
+	if err != nil || !s.Leading {
+		c.managed.Store(&managed)
+		c.health.Store(nil)
+		return
+	}
+	for _, v := range views {
+		for _, m := range sets.Nodes(v) {
+			n, isServer := c.Nodes.Of(m), sets.Lists(views[0], m.GetId())
+			if n.watched != s.Term {
+				c.watchNode(s, n, m, isServer)
+			}
+			if !isServer && !slices.Contains(managed, n) {
+				managed = append(managed, n)
+			}
+			if report := n.report.Load(); report != nil {
+				reports[n.id] = *report
+			}
+		}
+	}
+	c.managed.Store(&managed)
+	c.commitKnownVersion(s)
+	c.judgeNodes(views)
+	health := judgeSets(views, votersOf(s), reports)
+	if health.isNewsAfter(c.health.Swap(health)) {
+		c.server.Announce()
+	}
+	if steps := sets.DecideErasure(sets.Decide(views, votersOf(s), reports), erasure, views, s.Members, reports); steps != nil {
+		steps.WindowBytes = uint64(c.cfg.WindowBytes)
+		_ = c.server.Submit(s.Ctx, s, &pb.Request{Body: &pb.Request_SetSteps{SetSteps: steps}}) // or else the next round does
+	}
+}
+
+// watchNode polls a node for as long as this server leads. A server sees to its own node's upkeep.
+func (c *Controller) watchNode(s *RaftView, n *Node, m *pb.SetMember, isServer bool) {
+	n.watched = s.Term
+	n.report.Store(nil)
+	n.timedOut.Store(false)
+	n.speed.trips.Clear()
+	ctx, cancel := context.WithCancel(s.Ctx)
+	stop := context.AfterFunc(n.ctx, cancel)
+	if !isServer {
+		n.ledgers.reset()
+		c.startUpkeep(ctx, n)
+	}
+	c.tasks.Go(func() {
+		defer cancel()
+		defer stop()
+		for ctx.Err() == nil {
+			pulse := c.pulse.Wait()
+			c.poll(ctx, s, n)
+			if report := n.report.Load(); report != nil && !isServer {
+				c.tellVersion(ctx, m, report.NodeReport)
+			}
+			select {
+			case <-pulse:
+			case <-ctx.Done():
+			}
+		}
+	})
+}
+
+func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
+	var report sets.Report
+	var err error
+	if report.AskedAt, err = c.server.ViewAs(s, func(m *state.Machine) error {
+		report.Asked = m.Incarnation(n.id)
+		for set := range wire.SetID(m.SetCount()) {
+			report.Due = append(report.Due, m.Due(set))
+		}
+		return nil
+	}); err != nil {
+		return
+	}
+	ctx, cancel := clock.WithTimeout(leading, c.cfg.Clock, reportTimeout)
+	defer cancel()
+	asked := c.cfg.Clock.Now()
+	report.NodeReport, _ = n.Report(ctx) // status says that it does not answer
+	if leading.Err() == nil {
+		n.speed.note(report.NodeReport, c.cfg.Clock.Now().Sub(asked))
+		n.timedOut.Store(report.NodeReport == nil && ctx.Err() != nil)
+		n.report.Store(&report)
+		c.news.Ring()
+	}
+}
+
+// AwaitLeaving waits until the disk of a server that has been removed is no longer needed.
+func (c *Controller) AwaitLeaving(ctx context.Context, id uint64) error {
+	why := "the others are still copying its events"
+	for ctx.Err() == nil {
+		pulse := c.pulse.Wait()
+		if found, err := c.inquire(ctx); err == nil {
+			if why = sets.StillNeeded(id, found.views, found.reports); why == "" {
+				return nil
+			}
+		} else if ctx.Err() == nil {
+			return err
+		}
+		select {
+		case <-pulse:
+		case <-ctx.Done():
+		}
+	}
+	return c.unavailable(fmt.Sprintf("has removed server %d as a voter, but %s: keep it running, and ask again", id, why))
+}

@@ -1,0 +1,84 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// See journal/rolling-upgrades.md.
+
+// commitKnownVersion has a leader commit a version that it knows of and its state lacks. A new cluster gets its
+// version in this way, and so does one that has lost the end of its log.
+func (c *Controller) commitKnownVersion(s *RaftView) {
+	versions := c.cfg.Net.Versions()
+	if v := uint32(versions.Current()); v > max(c.server.Version(), version.First) {
+		known := &pb.ClusterVersion{Version: v, Release: versions.Program.Release}
+		_ = c.server.Submit(s.Ctx, s, &pb.Request{Body: &pb.Request_SetVersion{SetVersion: known}}) // or else the next round does
+	}
+}
+
+// tellVersion shakes hands with a storage node that has not heard of the cluster's version.
+func (c *Controller) tellVersion(ctx context.Context, node *pb.SetMember, report *pb.NodeReport) {
+	if v := report.GetClusterVersion(); v != 0 && v < uint32(c.cfg.Net.Versions().Current()) {
+		_, _ = c.cfg.Net.Identify(ctx, &pb.Member{Id: node.GetId(), PeerAddr: node.GetPeerAddr()}) // or else the next poll does
+	}
+}
+
+// Identify asks every server and storage node anew what it runs. One that does not answer has the version 0.
+func (c *Controller) Identify(ctx context.Context, s *RaftView) ([]*pb.NodeProgram, error) {
+	views, err := c.viewSets(s)
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.Clone(s.Members)
+	for _, v := range views {
+		for _, m := range sets.Nodes(v) {
+			if !slices.ContainsFunc(nodes, func(n *pb.Member) bool { return n.GetId() == m.GetId() }) {
+				nodes = append(nodes, &pb.Member{Id: m.GetId(), PeerAddr: m.GetPeerAddr()})
+			}
+		}
+	}
+	ctx, cancel := clock.WithTimeout(ctx, c.cfg.Clock, 2*reportTimeout)
+	defer cancel()
+	programs := make([]*pb.NodeProgram, len(nodes))
+	var asking sync.WaitGroup
+	for i, m := range nodes {
+		asking.Go(func() {
+			p, _ := c.cfg.Net.Identify(ctx, m) // one that does not answer supports no version
+			programs[i] = DescribeProgram(m.GetId(), sets.Lists(views[0], m.GetId()) || i < len(s.Members), p)
+		})
+	}
+	asking.Wait()
+	return programs, nil
+}
+
+func nodeName(id uint64, isServer bool) string {
+	if isServer {
+		return fmt.Sprintf("server %d", id)
+	}
+	return fmt.Sprintf("storage node %d", id)
+}
+
+// DescribeProgram says what a server or a storage node runs.
+func DescribeProgram(id uint64, isServer bool, p version.Program) *pb.NodeProgram {
+	return &pb.NodeProgram{Node: nodeName(id, isServer), Release: p.Release, NewestVersion: uint32(p.Newest)}
+}
+
+// storagePrograms says what the storage nodes that have reported run. Each server speaks for itself.
+func storagePrograms(views []sets.View, reports map[uint64]sets.Report) (all []*pb.NodeProgram) {
+	for _, v := range views {
+		for _, m := range sets.Nodes(v) {
+			if report := reports[m.GetId()]; report.NodeReport != nil && !sets.Lists(views[0], m.GetId()) {
+				all = append(all, &pb.NodeProgram{Node: nodeName(m.GetId(), false), Release: report.GetRelease(), NewestVersion: report.GetNewestVersion()})
+			}
+		}
+	}
+	return all
+}
