@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -15,9 +16,10 @@ func TestANodeKeepsSealedWindowsWhoseRunsItLacks(t *testing.T) {
 		short        bool
 	}{
 		{"a burst of small ones", 100, 100, smallWindowBytes, false},
-		{"too many small ones", 300, maxSmallWindows, smallWindowBytes, false},
-		{"large ones", 100, maxSealedWindows, smallWindowBytes + 1, false},
-		{"small ones with no room", 100, maxSealedWindows, smallWindowBytes, true},
+		{"too many small ones", 1100, 1024, 1, false},
+		{"some of a few bundles", 100, 64, 4 << 20, false},
+		{"large ones", 100, maxSealedWindows, 200 << 20, false},
+		{"small ones during an erasure", 100, 100, smallWindowBytes, true},
 	} {
 		w := newWorld(t, 1, 3)
 		for range c.sealed {
@@ -32,6 +34,24 @@ func TestANodeKeepsSealedWindowsWhoseRunsItLacks(t *testing.T) {
 		if kept := c.sealed - Decide(&v).Forget; kept != c.kept {
 			t.Errorf("%s: it keeps %d of %d, want %d", c.name, kept, c.sealed, c.kept)
 		}
+	}
+}
+
+func TestTheOldestHeldWindowsAreCopiedFirstAndThenTheNewestEarlierRuns(t *testing.T) {
+	v := View{Chain: Chain{Cuts: map[uint64]uint64{}, Sealed: 21, Known: 21, Current: true}, Self: 1, Members: []uint64{1, 2, 3}, Peers: []Peer{{ID: 2, Able: true}}}
+	for after := uint64(catalog.Origin); after < v.Sealed; after++ {
+		extent := run.Extent{After: after, Through: after + 1, AfterDigest: after - 1, Digest: after}
+		v.Peers[0].Runs, v.Cuts[extent.Through] = append(v.Peers[0].Runs, catalog.Run{Info: run.Info{Extent: extent}}), extent.Digest
+		if after >= 18 {
+			v.Windows = append(v.Windows, Window{Extent: extent, Indexed: true})
+		}
+	}
+	var copied []uint64
+	for _, task := range Decide(&v).Start {
+		copied = append(copied, task.Run.After)
+	}
+	if want := []uint64{18, 19, 20, 17}; !slices.Equal(copied, want) {
+		t.Errorf("it copies the runs after %v, want %v", copied, want)
 	}
 }
 

@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,10 +22,10 @@ const (
 	maxCopying = 4
 	// A node works toward the runs of so many windows at most, which is more than a set of five has at work.
 	lookAhead = 64
-	// A node that cannot copy the runs of sealed windows keeps only so many of them.
-	maxSealedWindows = 8
-	// Small ones may be sealed by the dozen, faster than their runs can be synced. While there is room, they have a bound of their own.
-	smallWindowBytes, maxSmallWindows = 256 << 10, 256
+	// A node that has yet to copy the runs of sealed windows keeps only so many large ones. Smaller ones may be sealed by the hundred,
+	// faster than their runs can be synced, so they count by their size.
+	maxSealedWindows                   = 8
+	smallWindowBytes, largeWindowBytes = 256 << 10, 32 << 20
 )
 
 // View is all that a decision rests on.
@@ -45,7 +46,7 @@ type View struct {
 	Busy, Resting []Task
 	// Wrong are peers' runs that failed a check, and Checked own ones that have passed one.
 	Wrong, Checked []run.Info
-	// Short says that no sealed window may be kept: the disk is short of space, or an erasure is under way.
+	// Short says that no sealed window may be kept once a run holds it: the disk is short of space, or an erasure is under way.
 	Short bool
 	// Cores is how many the node has.
 	Cores int
@@ -291,8 +292,9 @@ func Before(self uint64, turns []uint64, peers []Peer) (n int) {
 	return n
 }
 
-// fillHoles copies the sealed runs that the node lacks, newest first.
+// fillHoles copies the sealed runs that the node lacks.
 func (p *planner) fillHoles() {
+	var offers []Task
 	for end := p.Sealed; end > catalog.Origin; {
 		if r, ok := p.trusted.Next(end - 1); ok {
 			end = r.After
@@ -302,26 +304,10 @@ func (p *planner) fillHoles() {
 		if earlier := p.trusted.Overlap(catalog.Origin, end); len(earlier) > 0 {
 			start = earlier[len(earlier)-1].Through
 		}
-		p.fill(start, end)
+		offers = append(offers, p.offersFor(start, end)...)
 		end = start
 	}
-}
-
-func (p *planner) fill(after, through uint64) {
-	// Only the end of a hole is a known cut. What the node copies there makes the next one known.
-	var offers []Task
-	for _, o := range p.offers {
-		if o.Run.After < through && after < o.Run.Through && o.Run.Through <= p.Sealed {
-			offers = append(offers, o)
-		}
-	}
-	slices.SortStableFunc(offers, func(a, b Task) int {
-		if a.Run.Through != b.Run.Through {
-			return int(int64(b.Run.Through - a.Run.Through))
-		}
-		return int(p.cost(a) - p.cost(b))
-	})
-	reached := len(offers) > 0 && offers[0].Run.Through >= through
+	slices.SortStableFunc(offers, p.copyOrder)
 	for _, o := range offers {
 		if len(p.Busy)+len(p.Start) >= 2*maxCopying+p.most(Sort) {
 			break
@@ -335,16 +321,41 @@ func (p *planner) fill(after, through uint64) {
 			p.Learned = append(p.Learned, run.Cut{Index: o.Run.Through, Digest: o.Run.Digest})
 		}
 	}
-	if reached {
-		return
+}
+
+// copyOrder begins with the runs of the windows that the node holds. It lets go of those oldest first, so newer ones must
+// not keep pushing in. Earlier history comes newest first, as readers want it.
+func (p *planner) copyOrder(a, b Task) int {
+	held := func(t Task) bool { return len(p.Windows) > 0 && t.Run.Through > p.Windows[0].After }
+	order := cmp.Compare(b.Run.Through, a.Run.Through)
+	if held(a) && held(b) {
+		order = cmp.Or(cmp.Compare(a.Run.After, b.Run.After), order)
+	}
+	if order != 0 {
+		return order
+	}
+	return cmp.Compare(p.cost(a), p.cost(b))
+}
+
+// offersFor returns the copies that would fill some of a hole. If none reaches its end, it turns to other ways.
+func (p *planner) offersFor(after, through uint64) (offers []Task) {
+	for _, o := range p.offers {
+		if o.Run.After < through && after < o.Run.Through && o.Run.Through <= p.Sealed {
+			offers = append(offers, o)
+		}
+	}
+	// Only the end of a hole is a known cut. What the node copies there makes the next one known.
+	if slices.ContainsFunc(offers, func(o Task) bool { return o.Run.Through >= through }) {
+		return offers
 	}
 	for _, w := range p.Windows {
 		if w.Through == through && w.Indexed && w.Waited >= stepIn && len(p.Runs.Overlap(w.After, w.Through)) == 0 {
 			p.start(Task{Kind: Sort, Run: catalog.Run{Info: run.Info{Extent: w.Extent}}})
-			return
+			return offers
 		}
 	}
 	p.giveUp(after, through)
+	return offers
 }
 
 // cost spreads copies over the peers, spares the leader, and takes from a peer that does not keep up only what no other has.
@@ -389,13 +400,10 @@ func (p *planner) forget() {
 	for sealed < len(p.Windows) && p.Windows[sealed].Through <= p.Sealed {
 		sealed++
 	}
-	// The bounds leave room for the windows from oldest on.
-	oldest, counted := sealed, 0
-	for ; oldest > 0 && sealed-oldest < maxSmallWindows; oldest-- {
-		if p.Short || p.Windows[oldest-1].Bytes > smallWindowBytes {
-			counted++
-		}
-		if counted > maxSealedWindows {
+	// The bound leaves room for the windows from oldest on.
+	oldest := sealed
+	for room := int64(maxSealedWindows * largeWindowBytes); oldest > 0; oldest-- {
+		if room -= min(max(p.Windows[oldest-1].Bytes, smallWindowBytes), largeWindowBytes); room < 0 {
 			break
 		}
 	}

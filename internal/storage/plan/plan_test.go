@@ -54,7 +54,7 @@ func (w *world) decide(n *model) Plan {
 	n.Cuts[n.Sealed] = n.Sealed - catalog.Origin
 	for i := n.held; i < len(w.windows); i++ {
 		n.Cuts[w.windows[i].Through] = w.windows[i].Digest
-		n.Windows = append(n.Windows, Window{w.windows[i], true, time.Duration(w.now-w.cutAt[i]) * time.Second / 10, smallWindowBytes + 1})
+		n.Windows = append(n.Windows, Window{w.windows[i], true, time.Duration(w.now-w.cutAt[i]) * time.Second / 10, largeWindowBytes})
 	}
 	p := Decide(&n.View)
 	for _, c := range p.Learned {
