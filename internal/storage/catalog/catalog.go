@@ -38,6 +38,16 @@ type Catalog struct {
 	runs       atomic.Pointer[Runs] // a published slice never changes
 	// retiring are the replaced runs whose files are yet to go. They need installing.
 	retiring Runs
+
+	queueing sync.Mutex
+	queue    []*installation
+}
+
+// installation is a call of Install that waits for its turn. Its outcome needs Catalog.installing.
+type installation struct {
+	drafts   []*Draft
+	replaced Runs
+	err      error
 }
 
 // Open lists the runs, and removes what a crash left behind. It opens only the runs whose installation was cut short.
@@ -185,38 +195,62 @@ func (c *Catalog) Install(drafts ...*Draft) error {
 	return err
 }
 
+// publish renames the drafts of all who wait, and syncs the folder once for them all.
 func (c *Catalog) publish(drafts []*Draft) (replaced Runs, _ error) {
+	own := &installation{drafts: drafts}
+	c.queueing.Lock()
+	c.queue = append(c.queue, own)
+	c.queueing.Unlock()
+
 	c.installing.Lock()
 	defer c.installing.Unlock()
-	extent, old := run.Extent{After: drafts[0].After, Through: drafts[len(drafts)-1].Through}, c.Runs()
-	replaced = old.Overlap(extent.After, extent.Through)
+	c.queueing.Lock()
+	batch := c.queue
+	c.queue = nil
+	c.queueing.Unlock()
+	runs, retiring := c.Runs(), len(c.retiring)
+	for _, in := range batch {
+		runs, in.err = c.rename(runs, in)
+	}
+	if slices.ContainsFunc(batch, func(in *installation) bool { return in.drafts[0].name == "" }) {
+		if err := c.fs.SyncDir(Dir); err != nil {
+			runs, c.retiring = c.Runs(), c.retiring[:retiring]
+			for _, in := range batch {
+				in.replaced, in.err = nil, err
+			}
+		}
+		c.runs.Store(&runs)
+	}
+	return own.replaced, own.err
+}
+
+// rename gives an installation's drafts their names, and returns the runs as they then are.
+func (c *Catalog) rename(old Runs, in *installation) (Runs, error) {
+	drafts := in.drafts
+	extent := run.Extent{After: drafts[0].After, Through: drafts[len(drafts)-1].Through}
+	replaced := old.Overlap(extent.After, extent.Through)
 	for _, r := range replaced {
 		switch {
 		case extent.Covers(r.Extent):
 		case r.Covers(extent):
-			return nil, nil
+			return old, nil
 		default:
-			return nil, errOverlap(r.Info, drafts[0].Info)
+			return old, errOverlap(r.Info, drafts[0].Info)
 		}
 	}
 	// Its file would go with the one that it replaces, and leave neither.
 	if i := slices.IndexFunc(drafts, func(d *Draft) bool { return slices.Contains(c.retiring, d.Run) }); i >= 0 {
-		return nil, fmt.Errorf("an earlier copy of %s is still being removed", drafts[i].Name())
+		return old, fmt.Errorf("an earlier copy of %s is still being removed", drafts[i].Name())
 	}
 	runs := slices.Clone(old[:len(old)-len(old.From(extent.After))])
 	for _, d := range drafts {
 		if err := c.fs.Rename(d.name, path.Join(Dir, d.File())); err != nil {
-			return nil, err
+			return old, err
 		}
 		runs, d.name = append(runs, d.Run), ""
 	}
-	if err := c.fs.SyncDir(Dir); err != nil {
-		return nil, err
-	}
-	runs = append(runs, old.From(extent.Through)...)
-	c.runs.Store(&runs)
-	c.retiring = append(c.retiring, replaced...)
-	return replaced, nil
+	in.replaced, c.retiring = replaced, append(c.retiring, replaced...)
+	return append(runs, old.From(extent.Through)...), nil
 }
 
 // Verify opens a run's local file afresh and checks every checksum in it. It calls pace, if that
