@@ -89,3 +89,32 @@ func TestACloneIsRefusedAndReportedButARestartIsNot(t *testing.T) {
 		}
 	})
 }
+
+// The first process stays up and holds its connections open, which is how one that has lost power looks from outside.
+func TestConnectionsToAProcessAreClosedOnceAnotherAnswersInItsPlace(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, node func(uint64) Config) {
+		one, addr := serve(t, node(1))
+		old, l := New(node(2)), must(net.Listen("tcp", "127.0.0.1:0"))
+		defer old.Close()
+		old.Handle(Raft, func(net.Conn, uint64) {})
+		old.Serve(l)
+		stale := must(one.Dial(t.Context(), at(2, l.Addr().String()), Raft))
+		_, addr3 := serve(t, node(3))
+		other := must(one.Dial(t.Context(), at(3, addr3), Raft))
+
+		_ = l.Close()
+		restarted := New(node(2))
+		defer restarted.Close()
+		restarted.Serve(must(net.Listen("tcp", l.Addr().String())))
+		must(restarted.Dial(t.Context(), at(1, addr), Raft))
+
+		defer time.AfterFunc(30*time.Second, func() {
+			t.Error("the connection to the earlier process is still open")
+			old.Close()
+		}).Stop()
+		if _, err := stale.Read(make([]byte, 1)); err == nil {
+			t.Error("the earlier process sent something")
+		}
+		must(other.Read(make([]byte, 1)))
+	})
+}

@@ -86,7 +86,8 @@ type Network struct {
 
 	mu       sync.Mutex
 	handlers map[Service]func(net.Conn, uint64)
-	open     map[io.Closer]struct{} // nil after Close
+	open     map[io.Closer]answerer // what each dialled connection leads to; nil after Close
+	latest   map[uint64]uint64      // by member, the process that answered the last dial
 	quiet    bool                   // a refusal was logged a moment ago
 }
 
@@ -104,7 +105,7 @@ func New(c Config) *Network {
 	if c.Versions == nil {
 		c.Versions = version.NewTracker(version.This(), version.First, nil)
 	}
-	n := &Network{config: c, process: rand.Uint64(), handlers: map[Service]func(net.Conn, uint64){}, open: map[io.Closer]struct{}{}}
+	n := &Network{config: c, process: rand.Uint64(), handlers: map[Service]func(net.Conn, uint64){}, open: map[io.Closer]answerer{}, latest: map[uint64]uint64{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Handle(identify, func(conn net.Conn, _ uint64) { _ = conn.Close() })
 	return n
@@ -206,7 +207,28 @@ func (n *Network) dialAddr(ctx context.Context, to *pb.Member, svc Service) (net
 		n.noteRefusal(err)
 		return nil, fmt.Errorf("connecting to %s: %w", addr, err)
 	}
+	n.closeEarlier(conn.(tracked).Conn, to.GetId())
 	return conn, nil
+}
+
+// closeEarlier notes where a new connection leads, and closes those to a process that no longer answers for the member.
+// One that lost power closed none of them, so each would cost its next user a timeout.
+func (n *Network) closeEarlier(conn net.Conn, id uint64) {
+	now, _ := n.clones.answerer(id)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if _, open := n.open[conn]; open {
+		n.open[conn] = now
+	}
+	if n.latest[id] == now.process {
+		return
+	}
+	n.latest[id] = now.process
+	for c, far := range n.open {
+		if far.member.GetId() == id && far.member.GetPeerAddr() == now.member.GetPeerAddr() && far.process != now.process {
+			go c.Close() // closing TLS may block for a while
+		}
+	}
 }
 
 func (n *Network) dialSelf(svc Service) (net.Conn, error) {
@@ -287,7 +309,7 @@ func (n *Network) remember(c io.Closer) bool {
 	n.mu.Lock()
 	alive := n.open != nil
 	if alive {
-		n.open[c] = struct{}{}
+		n.open[c] = answerer{}
 	}
 	n.mu.Unlock()
 	if !alive {
