@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"reflect"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/holder"
@@ -72,10 +73,11 @@ type PageOptions struct {
 	MaxEvents int
 	// SkipTrimmed is as for a feed.
 	SkipTrimmed bool
-	// Position, unless it is nil, makes Pages act as PagesFrom.
+	// Position takes a []byte, and makes Pages act as PagesFrom. Its type tells a nil slice, which an empty database
+	// gives and which means the beginning, from no position at all.
 	//
-	// Deprecated: Use PagesFrom. A nil Position from an empty database means the group's position here, and so skips events.
-	Position []byte
+	// Deprecated: Use PagesFrom, whose argument the compiler checks.
+	Position any
 }
 
 // Pages yields the share's events, page by page, from the group's saved position until Draining ends. When the loop's
@@ -84,10 +86,16 @@ type PageOptions struct {
 // A page has no events only if it lists missed ones, or brings the news that the share has caught up.
 // An error is the last thing yielded.
 func (s *Share) Pages(o PageOptions) iter.Seq2[FeedPage, error] {
-	if o.Position != nil {
-		return s.PagesFrom(o.Position, o)
-	}
-	return iterate(func(yield func(FeedPage) bool) error { return s.pages(s.saved, o, yield) })
+	return iterate(func(yield func(FeedPage) bool) error {
+		if o.Position == nil {
+			return s.pages(s.saved, o, yield)
+		}
+		own := reflect.ValueOf(o.Position) // it may have a named type, such as sql.RawBytes
+		if !own.Type().AssignableTo(reflect.TypeFor[[]byte]()) {
+			return invalid(fmt.Errorf("a position is a []byte, and not a %T", o.Position))
+		}
+		return s.pages(own.Bytes(), o, yield)
+	})
 }
 
 // PagesFrom is Pages for a consumer that stores each page's position in one transaction with the page's effects.

@@ -3,6 +3,7 @@ package driftproof_test
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"iter"
@@ -106,12 +107,21 @@ func TestAConsumersOwnEmptyPositionMeansTheBeginning(t *testing.T) {
 	d.write(2)
 	d.want(1, 2)
 	d.write(1)
-	got := must(d.run(func(s *driftproof.Share) iter.Seq2[driftproof.FeedPage, error] {
-		return s.PagesFrom(nil, driftproof.PageOptions{})
-	}))(t)
-	if !slices.Equal(got, []int{1, 2, 3}) {
-		t.Fatalf("a consumer with an empty database got %v", got)
+	type pages = iter.Seq2[driftproof.FeedPage, error]
+	asOption := func(position any) func(*driftproof.Share) pages {
+		return func(s *driftproof.Share) pages { return s.Pages(driftproof.PageOptions{Position: position}) }
 	}
+	for name, from := range map[string]func(*driftproof.Share) pages{
+		"PagesFrom":     func(s *driftproof.Share) pages { return s.PagesFrom(nil, driftproof.PageOptions{}) },
+		"a nil slice":   asOption([]byte(nil)),
+		"a named slice": asOption(sql.RawBytes(nil)),
+	} {
+		if got := must(d.run(from))(t); !slices.Equal(got, []int{1, 2, 3}) {
+			t.Errorf("with %s, a consumer with an empty database got %v", name, got)
+		}
+	}
+	_, err := d.run(asOption("text"))
+	wantError(t, err, driftproof.ErrInvalid)
 }
 
 func TestAGroupSeeks(t *testing.T) {

@@ -34,7 +34,9 @@ A page that would end inside a bundle ends before it. If that leaves nothing, th
 
 - **Trims before a share's first save.** A fresh share took the present as the index before which trims are not missed. It now takes the group's creation.
 - **An own empty position.** Go cannot tell a nil `Position` from none, so `PagesFrom` takes the position as an argument. Removing the field would have found every
-  affected program at compile time, but would also have broken those whose database is never emptied. It is deprecated instead, so programs that do not change still have the fault.
+  affected program at compile time, but would also have broken those whose database is never emptied. It was first only deprecated, so programs that did not change still had the fault.
+  Its type is now `any`: an interface that holds a nil slice is not nil, so `PageOptions{Position: p}` still compiles and means the beginning. A program that passed an empty position
+  to mean the group's now repeats events, and skips none. A program that is not rebuilt cannot be helped: its client sends the group's position, exactly as one with no position of its own does.
 - **Old and new splits in one feed.** The service does not know a plain feed's other shares, so it cannot see a mix. Giving an old position the streams of both splits
   never skips, but then a feed of only old positions gets most events twice. Changing the split at one log index moves streams between shares, and cannot agree with
   both kinds of released position. So the split is now part of what a caller states, like the prefix, and a position of the other kind is refused. These were reasoned, not built.
