@@ -39,7 +39,11 @@ The advice to use a subfolder of the mount was no fix. From inside, an empty mou
 | **Make the cluster's folder at the first start, and remember that in the data folder** | Chosen. The first upload comes at least an hour later, often after a reboot |
 | **Refuse a folder that `/etc/fstab` lists and that has nothing mounted** | Chosen. It covers the first start |
 
-What is left is a share that is not in `/etc/fstab`, and is not mounted from the first start through the first upload.
+That left a share that is not in `/etc/fstab`, and is not mounted from the first start through the first upload. No look at the folder can tell that from a folder on a local disk that is meant as the archive.
+Asking whether it is a mount point does not help, since a container's bind mount of the empty folder is one. But the type of its file system can show that it is a share.
+
+So a lone server now makes the cluster's folder only on a network file system. Anywhere else it keeps its runs, and the status asks for the mount, or for that folder to be made by hand. This is the marker of the first row, with
+the cost limited to lone servers that archive to a local disk and have not yet begun to. The record in the data folder is gone, since making the folder on a share is always safe.
 
 ## A lost object
 

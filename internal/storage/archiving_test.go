@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -104,8 +106,10 @@ func testArchiving(t *testing.T, bucket archive.Bucket) {
 
 func TestArchivingToAFolder(t *testing.T) {
 	t.Parallel()
-	bucket, err := archive.OpenBucket(t.TempDir(), "test")
+	dir := t.TempDir()
+	bucket, err := archive.OpenBucket(dir, "test")
 	must(t, err)
+	must(t, os.Mkdir(filepath.Join(dir, "test"), 0o700))
 	testArchiving(t, bucket)
 }
 

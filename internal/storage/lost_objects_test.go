@@ -68,8 +68,12 @@ type swappable struct{ disk.FS }
 func TestAnArchiveThatIsNotMountedTakesNoFirstUploadAndIsNotLost(t *testing.T) {
 	t.Parallel()
 	share, mountPoint := newMem(9), newMem(8)
-	h, r, path := newHistory(1, 40), new(record), &swappable{share}
-	n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: path, Dir: "cluster"}))
+	h, r, path := newHistory(1, 40), new(record), &swappable{mountPoint}
+	n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: path, Dir: "cluster", Local: func() bool { return path.FS == mountPoint }}))
+	if err := n.tryArchive(r, true); err == nil || !strings.Contains(n.problem(), "mounted") {
+		t.Fatalf("at the first start the problem is %q", n.problem())
+	}
+	path.FS = share
 	must(t, n.tryArchive(r, true))
 	path.FS = mountPoint
 	n.shut()

@@ -11,7 +11,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -51,18 +50,12 @@ func (s *set) find(ctx context.Context, info run.Info) error {
 	return err
 }
 
-// claimedFile is in the folder of a node with no peers, once it has made the cluster's folder in the archive.
-const claimedFile = "archive-claimed"
-
-// claimArchive lets a node with no peers recognise its archive at the first upload, which may come days after the first start.
+// claimArchive has a node with no peers, which can ask nobody whether they see its uploads, make sure of the archive before the first.
 func (s *set) claimArchive(archived catalog.Runs) error {
-	if len(archived) > 0 || len(s.peers()) > 0 || disk.ReadNumber(s.fs, claimedFile) != 0 {
+	if len(archived) > 0 || len(s.peers()) > 0 {
 		return nil
 	}
-	if err := s.node.archive.Claim(); err != nil {
-		return err
-	}
-	return disk.WriteNumber(s.fs, claimedFile, 1)
+	return s.node.archive.Claim()
 }
 
 // checkDestination fails if a run might be uploaded to another place than the cluster's archive.

@@ -7,6 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func hasEvents(r catalog.Run) bool { return r.Events > 0 }
@@ -14,8 +15,7 @@ func hasEvents(r catalog.Run) bool { return r.Events > 0 }
 // An archived run has the name of the local one that it replaces.
 func TestARunThatIsArchivedDuringASweepStillLosesItsTrimmedEvents(t *testing.T) {
 	t.Parallel()
-	bucket, err := archive.OpenBucket(t.TempDir(), "test")
-	must(t, err)
+	bucket := archive.Folder{FS: disk.Dir(t.TempDir()), Dir: "test"}
 	h, r := newHistory(1, 40), new(record)
 	n := newNode(t, h, newMem(1), withBucket(bucket))
 	h.grow(800)

@@ -47,7 +47,8 @@ type Bucket interface {
 // s3://BUCKET/PREFIX?endpoint=URL&region=REGION. It does not try to reach it.
 func OpenBucket(location, cluster string) (Bucket, error) {
 	if !strings.Contains(location, "://") {
-		return Folder{FS: disk.Dir(location), Dir: cluster, mounted: func() error { return checkTables(location, "/etc/fstab", "/proc/self/mounts") }}, nil
+		return Folder{FS: disk.Dir(location), Dir: cluster, Local: func() bool { return !onNetwork(location, mountTable) },
+			mounted: func() error { return checkTables(location, "/etc/fstab", mountTable) }}, nil
 	}
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {

@@ -18,6 +18,8 @@ type Folder struct {
 	FS disk.FS
 	// Dir is the cluster's own folder in it.
 	Dir string
+	// Local, if set, reports whether the folder may now be on this machine's own disks, as the mount point of a missing share is.
+	Local func() bool
 
 	mounted func() error // or nil
 }

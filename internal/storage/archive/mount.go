@@ -6,20 +6,34 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
 // The mount point of a share that is not mounted is an empty folder. It takes uploads and reads them back, and
 // the share hides them when it returns. These checks tell the two apart. See journal/archive-checks.md.
 
-// Claim makes the cluster's own folder in the archive, so that CheckPresent can tell later whether it is the same archive.
+const mountTable = "/proc/self/mounts"
+
+// networkTypes are the file systems that cannot be the machine's own disk.
+var networkTypes = []string{"nfs", "nfs4", "cifs", "smb3", "ceph", "lustre", "fuse.ceph-fuse", "fuse.glusterfs", "fuse.sshfs"}
+
+// Claim sees that the cluster's own folder is in the archive, which CheckPresent demands. It makes that folder only on a share.
+// On a local disk nothing tells an archive from a mount point, so there the operator does.
 func (a *Archive) Claim() error {
 	f, ok := a.bucket.(Folder)
 	if !ok {
 		return nil
 	}
+	if _, err := f.FS.List(f.path(".")); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := f.checkMounted(); err != nil {
 		return err
+	}
+	if f.Local != nil && f.Local() {
+		return fmt.Errorf("the archive's folder is not on a network file system, so it may be a mount point with nothing mounted: "+
+			"mount the share, or if this is the right disk, create the folder %q in it", f.Dir)
 	}
 	return errors.Join(f.FS.MkdirAll(f.path(".")), f.FS.SyncDir("."))
 }
@@ -39,23 +53,39 @@ func (a *Archive) CheckPresent() error {
 
 // checkTables fails if the machine is set up to mount something on a folder, and has not. It passes where the tables cannot be read.
 func checkTables(folder, wanted, mounted string) error {
-	if resolved, err := filepath.EvalSymlinks(folder); err == nil {
-		folder, _ = filepath.Abs(resolved)
-	}
-	isWanted, _ := listsMountPoint(wanted, folder)
-	if isMounted, known := listsMountPoint(mounted, folder); isWanted && known && !isMounted {
+	folder = resolve(folder)
+	wants, _ := readTable(wanted)
+	if mounts, err := readTable(mounted); wants[folder] != "" && err == nil && mounts[folder] == "" {
 		return fmt.Errorf("%s lists the archive's folder, and nothing is mounted there", wanted)
 	}
 	return nil
 }
 
-// listsMountPoint looks in a file of the format of /etc/fstab.
-func listsMountPoint(table, folder string) (listed, known bool) {
+// onNetwork reports whether a table of mounts shows a folder to be on a network file system.
+func onNetwork(folder, mounted string) bool {
+	mounts, _ := readTable(mounted)
+	folder = resolve(folder)
+	for mounts[folder] == "" && folder != filepath.Dir(folder) {
+		folder = filepath.Dir(folder)
+	}
+	return slices.Contains(networkTypes, mounts[folder])
+}
+
+func resolve(folder string) string {
+	if resolved, err := filepath.EvalSymlinks(folder); err == nil {
+		folder, _ = filepath.Abs(resolved)
+	}
+	return folder
+}
+
+// readTable returns the type of file system at each mount point in a file of the format of /etc/fstab. A later line covers an earlier one.
+func readTable(table string) (map[string]string, error) {
 	text, err := os.ReadFile(table)
+	types := map[string]string{}
 	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); len(fields) > 1 && fields[0][0] != '#' && filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")) == folder {
-			return true, true
+		if fields := strings.Fields(line); len(fields) > 2 && fields[0][0] != '#' {
+			types[filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " "))] = fields[2]
 		}
 	}
-	return false, err == nil
+	return types, err
 }

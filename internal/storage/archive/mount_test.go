@@ -27,3 +27,22 @@ func TestAMountPointWithNothingMountedIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANetworkFileSystemCountsAsAShare(t *testing.T) {
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	nfs := func(point string) string { return "nas:/history " + point + " nfs4 rw 0 0\n" }
+	local := "/dev/sdb " + dir + " ext4 rw 0 0\n"
+	for mounted, want := range map[string]bool{"": false, local: false, nfs(dir): true, nfs(filepath.Dir(dir)): true, nfs(dir + "2"): false,
+		nfs(filepath.Dir(dir)) + local: false, "systemd-1 " + dir + " autofs rw 0 0\n" + nfs(dir): true} {
+		table := filepath.Join(t.TempDir(), "mounts")
+		if err := os.WriteFile(table, []byte("/dev/sda / ext4 rw 0 0\n"+mounted), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := onNetwork(dir, table); got != want {
+			t.Errorf("%q gave %v", mounted, got)
+		}
+	}
+}

@@ -32,7 +32,7 @@ func (h *host) layOutHere(secure bool) error {
 		return err
 	}
 	h.closers = append(h.closers, cluster)
-	if err := os.MkdirAll(h.archive(), 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Join(h.archive(), cluster.ID), 0o700); err != nil {
 		return err
 	}
 	h.access = access{CAFile: cluster.CAFile, Key: cluster.Key}
