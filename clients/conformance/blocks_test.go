@@ -45,6 +45,7 @@ func aCursorIsSavedWithNoEvent(w *world) {
 	d.reset()
 	stored.succeeds()
 	d.start(command{Op: "flush", Shard: "dock"}).fails("lost not_stored")
+	// This waits 1.1 lease times, as after any revoke, unless the first client happened to release the shard when its append was fenced.
 	next := w.driver(longLease).acquire("dock")
 	w.equal("the next grant", []any{next.Next, next.Cursor, w.text("dock")}, "[2 c7 [a]]")
 }
