@@ -148,6 +148,9 @@ type Retention struct {
 	MaxAge time.Duration
 	// MaxBytes of 0 means no limit.
 	MaxBytes uint64
+	// Ambiguous is set only in a list, on a rule for "scans*" that release 3835a9c set as "scans". Until the rule is set again
+	// under either name, a stream such as "scans-hr/7" loses only what its next rule would delete too. PutRetention refuses it.
+	Ambiguous bool
 }
 
 // PutRetention sets a rule, or removes it if it has neither limit. A rule may come before its streams,
@@ -160,6 +163,9 @@ func (a Admin) PutRetention(ctx context.Context, r Retention) error {
 	}
 	if r.MaxAge < 0 {
 		return invalid(errors.New("a retention rule's age cannot be negative"))
+	}
+	if r.Ambiguous {
+		return invalid(fmt.Errorf("the rule for %q is ambiguous: choose its name, with or without the last *, and clear Ambiguous", r.Name))
 	}
 	rule := &pb.RetentionRule{Name: r.Name, IsPrefix: r.IsPrefix, MaxAgeMs: uint64(ceilMillis(r.MaxAge)), MaxBytes: r.MaxBytes}
 	if err := a.do(ctx, &pb.Request{Body: &pb.Request_PutRetention{PutRetention: rule}}); err != nil {
@@ -177,7 +183,7 @@ func (a Admin) Retention(ctx context.Context) ([]Retention, error) {
 	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListRetention{ListRetention: &pb.ListRetentionRequest{}}}, 0)
 	var rules []Retention
 	for _, r := range reply.GetRetention().GetRules() {
-		rules = append(rules, Retention{Name: r.Name, IsPrefix: r.IsPrefix, MaxAge: millis(r.MaxAgeMs), MaxBytes: r.MaxBytes})
+		rules = append(rules, Retention{Name: r.Name, IsPrefix: r.IsPrefix, MaxAge: millis(r.MaxAgeMs), MaxBytes: r.MaxBytes, Ambiguous: r.Ambiguous})
 	}
 	return rules, err
 }

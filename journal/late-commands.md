@@ -51,7 +51,16 @@ This cannot see a hang-up that a proxy or a broken network holds back, and it ta
 Release 3835a9c left it at that advice, and a copy that a proxy held back could still bring back a removed rule. Requiring the header everywhere would have broken every documented `curl` call.
 Remembering each command's content cannot tell a late copy from an operator who wants the old rule again. So the door now marks the stamps that it took, and apply refuses a marked command only where a late copy
 cannot be undone: the rule has been decided before, and the command would delete more. A first rule, a repeat, a longer limit and most removals still need no header.
-A late copy can still put back a pool's state or cap. Refusing those would refuse every resume that follows a pause.
+
+That left a late copy free to put back a pool's state or cap, to drain a set again, or to repeat a seek to the present, which skips events. A door cannot tell such a copy from a new command with the same bytes, so one of the two must be refused.
+
+| Option | Why not |
+| --- | --- |
+| Leave it | A pool that was resumed for a cutover stops again, and no answer says so |
+| Refuse only the content that an earlier unstamped command had | One pause and one resume would work. But a command that was given up, and first arrives after the next, would still undo it |
+| **Refuse an unstamped command that would override the last one about its subject** | Chosen |
+
+Creating a pool, repeating that, growing it, and the first pause, seek, skip or change of sets need no header. The rest costs a script one more call, and the refusal names it. The commands and the Go client have always sent stamps since 3835a9c.
 
 ## Half-replayed state
 

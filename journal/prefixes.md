@@ -29,6 +29,21 @@ and an operator can see in the lists which prefixes are wide. A feed's position 
 Rules for `scans` and `scans*` share one place. Otherwise a program that removes its rule for `scans` would leave the inherited one deleting. Replacing the wide rule by the narrow one is refused if the
 other streams would then fall to a rule that deletes sooner.
 
+### A stored rule still deleted `scans-hr/`
+
+Keeping a rule's reach kept the fault for everyone who already had it, until they read the changelog. Nothing in the state tells whether `scans` was meant for `scans-hr/`.
+
+| Option | Why not |
+| --- | --- |
+| Keep the reach | It goes on deleting `scans-hr/` |
+| Narrow it | It hands `scans-hr/` to a wider rule that may be shorter |
+| Refuse to start until the operator has chosen | The command that chooses needs a running cluster |
+| Stop the whole rule until then | The disks fill with `scans/`, about which there is no doubt |
+| **Where the two readings differ, delete only what both would** | Chosen |
+
+Such a rule is marked as ambiguous, which the lists show. For `scans-hr/0` each limit is the longer of the rule's and the next rule's, and with no next rule there is none. Setting the rule again, as `scans` or as `scans*`, ends that.
+The price is that a rule for `dock` which was meant for `dock-1` stops deleting until then. That costs disk space, which can be had back.
+
 ## Groups with no prefix
 
 Refusing to create one would not have closed the existing ones, and would have broken clusters that have no keys. Such a group now lends nothing, and `*` lends everything on purpose.

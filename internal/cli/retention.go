@@ -102,15 +102,18 @@ func (c retentionRemoveCmd) Run(a *app) error {
 type retentionListCmd struct{ format }
 
 type ruleView struct {
-	Name     string `json:"name"`
-	Prefix   bool   `json:"prefix"`
-	MaxAgeMs int64  `json:"max_age_ms,omitempty"`
-	MaxBytes uint64 `json:"max_bytes,omitempty"`
+	Name      string `json:"name"`
+	Prefix    bool   `json:"prefix"`
+	MaxAgeMs  int64  `json:"max_age_ms,omitempty"`
+	MaxBytes  uint64 `json:"max_bytes,omitempty"`
+	Ambiguous bool   `json:"ambiguous,omitempty"`
 }
 
 func (r ruleView) cells() []any {
 	match := "exact"
-	if r.Prefix {
+	if r.Ambiguous {
+		match = "ambiguous"
+	} else if r.Prefix {
 		match = "prefix"
 	}
 	return []any{fmt.Sprintf("%q", r.Name), match, orDash(age(r.MaxAgeMs) * age(time.Millisecond)), orDash(byteSize(r.MaxBytes))}
@@ -123,7 +126,7 @@ func (c retentionListCmd) Run(a *app) error {
 			return err
 		}
 		return list(a.out, c.format, "NAME MATCH MAX_AGE MAX_BYTES", rules, func(r driftproof.Retention) ruleView {
-			return ruleView{r.Name, r.IsPrefix, r.MaxAge.Milliseconds(), r.MaxBytes}
+			return ruleView{r.Name, r.IsPrefix, r.MaxAge.Milliseconds(), r.MaxBytes, r.Ambiguous}
 		})
 	})
 }

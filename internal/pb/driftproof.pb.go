@@ -3770,8 +3770,11 @@ type RetentionRule struct {
 	// The name is a prefix. An exact name wins, then the longest prefix.
 	IsPrefix bool `protobuf:"varint,2,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
 	// In service time.
-	MaxAgeMs      uint64 `protobuf:"varint,3,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	MaxBytes      uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxAgeMs uint64 `protobuf:"varint,3,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	MaxBytes uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Only in a list. Release 3835a9c set this rule as "scans", which may or may not have meant "scans*". In the streams
+	// that only "scans*" covers, it deletes only what their next rule would delete too. Setting it again settles that.
+	Ambiguous     bool `protobuf:"varint,5,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3832,6 +3835,13 @@ func (x *RetentionRule) GetMaxBytes() uint64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *RetentionRule) GetAmbiguous() bool {
+	if x != nil {
+		return x.Ambiguous
+	}
+	return false
 }
 
 type ListRetentionRequest struct {
@@ -4461,7 +4471,7 @@ func (x *ListSetsResponse) GetSets() []*StorageSet {
 	return nil
 }
 
-// ChangeSetsRequest changes nothing if it is sent twice. New nodes must be running.
+// ChangeSetsRequest changes nothing if it is sent twice with one stamp. New nodes must be running.
 type ChangeSetsRequest struct {
 	state  protoimpl.MessageState   `protogen:"open.v1"`
 	Action ChangeSetsRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=driftproof.v1.ChangeSetsRequest_Action" json:"action,omitempty"`
@@ -5788,13 +5798,14 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\";\n" +
 	"\vTrimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"{\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\x99\x01\n" +
 	"\rRetentionRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x03 \x01(\x04R\bmaxAgeMs\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\x16\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12\x1c\n" +
+	"\tambiguous\x18\x05 \x01(\bR\tambiguous\"\x16\n" +
 	"\x14ListRetentionRequest\"K\n" +
 	"\x15ListRetentionResponse\x122\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1c.driftproof.v1.RetentionRuleR\x05rules\"~\n" +

@@ -13,20 +13,21 @@ import (
 )
 
 // ChangeSets checks an operator's request about the sets, commits it, and describes the set that it concerns.
-func (c *Controller) ChangeSets(ctx context.Context, key, stamp uint64, req *pb.ChangeSetsRequest) (*pb.StorageSet, error) {
+func (c *Controller) ChangeSets(ctx context.Context, req *pb.Request) (*pb.StorageSet, error) {
 	s := c.server.Raft()
 	views, err := c.viewSets(s)
 	if err != nil {
 		return nil, err
 	}
-	command, fresh, err := sets.Plan(views, req)
+	command, fresh, err := sets.Plan(views, req.GetChangeSets())
 	if err != nil {
 		return nil, err
 	}
 	if err := c.checkChange(ctx, views, command, fresh); err != nil {
 		return nil, err
 	}
-	if err := c.server.Submit(ctx, s, &pb.Request{KeyId: key, Stamp: stamp, Body: &pb.Request_ChangeSet{ChangeSet: command}}); err != nil {
+	entry := &pb.Request{KeyId: req.GetKeyId(), Stamp: req.GetStamp(), StampedByDoor: req.GetStampedByDoor(), Body: &pb.Request_ChangeSet{ChangeSet: command}}
+	if err := c.server.Submit(ctx, s, entry); err != nil {
 		if ctx.Err() != nil {
 			err = c.unavailable("cannot commit to the log: see `driftproof status`")
 		}

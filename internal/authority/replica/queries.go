@@ -109,7 +109,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 	case *pb.Request_CheckAdmin:
 		return a.verdict()
 	case *pb.Request_ChangeSets:
-		return a.changeSets(req.GetStamp(), body.ChangeSets)
+		return a.changeSets(req)
 	case *pb.Request_RaiseVersion:
 		return &pb.Response{}, a.raiseVersion(req.GetStamp(), body.RaiseVersion.GetVersion())
 	case *pb.Request_Member:

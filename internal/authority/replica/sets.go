@@ -8,13 +8,14 @@ import (
 
 // changeSets acts on an operator's request about the sets. It takes turns with changes of the servers, so that
 // the two cannot give out one id.
-func (a asked) changeSets(stamp uint64, req *pb.ChangeSetsRequest) (*pb.Response, error) {
+func (a asked) changeSets(r *pb.Request) (*pb.Response, error) {
+	stamp, req := r.GetStamp(), r.GetChangeSets()
 	if action := req.GetAction(); action == pb.ChangeSetsRequest_ACTION_FIND_LOSS || action == pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS {
 		return a.answerLoss(lossQuestion{a.key, stamp, action == pb.ChangeSetsRequest_ACTION_FIND_LOSS})
 	}
 	changed := new(pb.Response_Set)
 	return &pb.Response{Body: changed}, a.inMemberTurn(stamp, func(ctx context.Context) (err error) {
-		changed.Set, err = a.controller.ChangeSets(ctx, a.key, stamp, req)
+		changed.Set, err = a.controller.ChangeSets(ctx, r)
 		return err
 	})
 }

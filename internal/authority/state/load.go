@@ -50,8 +50,8 @@ func (m *Machine) loadMessages(d *decoder, n counts) {
 	}
 	m.rules = readMessages[pb.RetentionRule](d, n.rules)
 	for _, r := range m.rules {
-		if r.GetIsPrefix() {
-			r.Name = d.prefix(r.GetName())
+		if r.GetIsPrefix() && d.version < 3 {
+			inherit(r)
 		}
 	}
 	m.archive = readMessages[pb.ArchivedRun](d, n.runs)

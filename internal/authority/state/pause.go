@@ -47,6 +47,11 @@ func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
 }
 
+func (m *Machine) changesState(key uint64, r *pb.SetPoolStateRequest) bool {
+	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetName())
+	return err == nil && p.dealt().state != r.GetState()
+}
+
 // dismissWaiters refuses the acquires that wait for shards of a pool that now deals them.
 func (m *Machine) dismissWaiters(p *pool) {
 	var queued []wire.ShardID

@@ -42,7 +42,7 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 	if p.group != nil {
 		m.setGroupPrefix(p.group, spec.GetGroup().GetPrefix())
 	}
-	p.dealt().delay = cmp.Or(time.Duration(spec.GetRebalanceDelayMs())*time.Millisecond, defaultRebalanceDelay)
+	p.dealt().delay = delayOf(spec)
 	m.resize(p, spec.GetShards(), spec.GetMaxPerWorker())
 	if p.inner != nil {
 		m.resize(p.inner, spec.GetPartitions(), spec.GetMaxPerWorker()/p.block)
@@ -51,6 +51,21 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 		}
 	}
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
+}
+
+func delayOf(spec *pb.PoolSpec) time.Duration {
+	return cmp.Or(time.Duration(spec.GetRebalanceDelayMs())*time.Millisecond, defaultRebalanceDelay)
+}
+
+// changesSettings says whether a spec would change more of an existing pool than its size, which only grows.
+func (m *Machine) changesSettings(key uint64, spec *pb.PoolSpec) bool {
+	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, spec.GetName())
+	if err != nil {
+		return false
+	}
+	lent := spec.GetGroup().GetPrefix()
+	return p.dealt().delay != delayOf(spec) || p.maxPerWorker != spec.GetMaxPerWorker() ||
+		p.group != nil && m.prefixOf(lent).Stem == "" && p.group.Prefix != lent
 }
 
 // createPool adds a pool that has no shards yet, unless there is a plan to adopt some.

@@ -24,6 +24,23 @@ func (d *decoder) prefix(text string) string {
 	return text
 }
 
+// inherit rewrites a rule for a prefix from before version 3. Nothing tells whether its "scans" was meant for "scans-hr/7" too.
+// Either guess could delete events that nobody asked to delete, so such a stream keeps whatever either would keep.
+func inherit(r *pb.RetentionRule) {
+	wide := prefix.Partial(r.GetName())
+	r.Name, r.Ambiguous = wide.String(), prefix.Parse(wide.Stem).Whole
+}
+
+// deletedByBoth returns a rule that deletes only what both of two would, or nil if that keeps everything. The second may be nil.
+func deletedByBoth(a, b *pb.RetentionRule) *pb.RetentionRule {
+	longer := func(x, y uint64) uint64 { return max(x, y) * uint64(one(x != 0 && y != 0)) }
+	both := &pb.RetentionRule{Name: a.GetName(), IsPrefix: true, MaxAgeMs: longer(a.GetMaxAgeMs(), b.GetMaxAgeMs()), MaxBytes: longer(a.GetMaxBytes(), b.GetMaxBytes())}
+	if isRemoval(both) {
+		return nil
+	}
+	return both
+}
+
 func checkPrefix(p prefix.Prefix) error {
 	if p.Stem == "" {
 		return nil

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
@@ -57,7 +58,10 @@ func (m *Machine) ruleCommand(r *pb.Request) adminCommand {
 	rule := &pb.RetentionRule{Name: put.GetName(), IsPrefix: put.GetIsPrefix(), MaxAgeMs: put.GetMaxAgeMs(), MaxBytes: put.GetMaxBytes()}
 	kind := "rule/false"
 	if rule.IsPrefix {
-		kind, rule.Name = "rule/true", m.prefixOf(rule.Name).String()
+		if kind = "rule/true"; m.version < 3 {
+			inherit(rule)
+		}
+		rule.Name = scopeOf(rule).String()
 	}
 	return adminCommand{kind: kind, name: stemOf(rule),
 		run: func() (*pb.Response, error) {
@@ -94,8 +98,7 @@ func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate b
 	case remove && !found, proto.Equal(rule, old):
 		return nil
 	case mayBeLate && m.deletesMore(old, rule):
-		return pb.Errorf(pb.Code_CODE_REFUSED, "this would delete more than the last command about %q does, and with no stamp it could be a late copy of an earlier one: "+
-			"call Stamp, and send its number in the Driftproof-Stamp header", rule.GetName())
+		return needsStamp(fmt.Sprintf("this would delete more than the last command about %q does", rule.GetName()))
 	case remove:
 		m.rules = slices.Delete(m.rules, i, i+1)
 	case !found && len(m.rules) >= maxRules:
@@ -134,7 +137,7 @@ func (rb *ruleBook) deletesMore(old, rule *pb.RetentionRule) bool {
 	if old == nil || !scopeOf(old).Includes(scopeOf(rule)) {
 		return keepsLess(rule, wider) || old != nil && keepsLess(rule, old)
 	}
-	return keepsLess(rule, old)
+	return keepsLess(rule, old) || old.GetAmbiguous() && !scopeOf(rule).Whole
 }
 
 // ruleAround returns the rule that a rule's streams would have without it, or nil.
@@ -166,7 +169,9 @@ func (rb *ruleBook) prefixRule(name []byte, longest int) *pb.RetentionRule {
 	for rules := rb.rules[rb.exactRules():]; longest >= 0; {
 		r := lastRuleUpTo(rules, name[:longest])
 		scope := scopeOf(r)
-		if r == nil || prefix.Covers(scope, name) {
+		if r.GetAmbiguous() && prefix.Covers(scope, name) && !prefix.Covers(prefix.Parse(scope.Stem), name) {
+			return deletedByBoth(r, rb.prefixRule(name, len(scope.Stem)-1))
+		} else if r == nil || prefix.Covers(scope, name) {
 			return r
 		}
 		shared := 0

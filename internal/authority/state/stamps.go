@@ -62,6 +62,12 @@ func superseded() error {
 		"if it is still wanted, send it with a new stamp")
 }
 
+// needsStamp refuses a command whose stamp the door took. That stamp says when the command arrived, and not when it was sent.
+func needsStamp(why string) error {
+	return pb.Errorf(pb.Code_CODE_REFUSED, "%s, and with no stamp it could be a late copy of an earlier one: "+
+		"call Stamp, and send its number in the Driftproof-Stamp header", why)
+}
+
 func (m *Machine) takeStamp(key uint64) (*pb.Response, error) {
 	if _, err := m.useKey(key, pb.Role_ROLE_ADMIN); err != nil {
 		return nil, err
@@ -82,6 +88,8 @@ type adminCommand struct {
 	// repeatable says that running the command again after it was accepted never changes anything. Only
 	// its refusal is remembered then, so that a late copy cannot do what its caller was told was refused.
 	repeatable bool
+	// overrides, if set, says whether the command would replace what an earlier one about its subject has decided.
+	overrides func() bool
 }
 
 // inOrder runs an administrative command unless it is late or a repeat. Those of entry version 1 have no stamp.
@@ -99,6 +107,8 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 		return c.confirm()
 	case stamp <= last.GetDecided():
 		return nil, superseded()
+	case r.GetStampedByDoor() && last.GetDecided() != 0 && c.overrides != nil && c.overrides():
+		return nil, needsStamp("this would override the last such command")
 	}
 	response, err := c.run()
 	switch {
@@ -118,20 +128,24 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 		c = m.ruleCommand(r)
 	case *pb.Request_PutPool:
 		c = adminCommand{kind: "pool", name: b.PutPool.GetName(),
-			run:     func() (*pb.Response, error) { return m.putPool(key, b.PutPool) },
-			confirm: func() (*pb.Response, error) { return m.confirmPool(key, b.PutPool) }}
+			run:       func() (*pb.Response, error) { return m.putPool(key, b.PutPool) },
+			confirm:   func() (*pb.Response, error) { return m.confirmPool(key, b.PutPool) },
+			overrides: func() bool { return m.changesSettings(key, b.PutPool) }}
 	case *pb.Request_SetPoolState:
 		c = adminCommand{kind: "pool-state", name: b.SetPoolState.GetName(),
-			run:     func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, true) },
-			confirm: func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, false) }}
+			run:       func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, true) },
+			confirm:   func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, false) },
+			overrides: func() bool { return m.changesState(key, b.SetPoolState) }}
 	case *pb.Request_Seek:
 		c = adminCommand{kind: "seek", name: b.Seek.GetName(),
-			run:     func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, true) },
-			confirm: func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, false) }}
+			run:       func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, true) },
+			confirm:   func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, false) },
+			overrides: func() bool { return m.seek(key, b.Seek, false) == nil }}
 	case *pb.Request_Skip:
 		c = adminCommand{kind: "skip", name: skipSubject(b.Skip),
-			run:     func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, true) },
-			confirm: func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, false) }}
+			run:       func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, true) },
+			confirm:   func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, false) },
+			overrides: func() bool { return m.skip(key, b.Skip, false) == nil }}
 	case *pb.Request_Trim:
 		c = adminCommand{kind: "trim", name: b.Trim.GetShard(), repeatable: true,
 			run: func() (*pb.Response, error) { return m.trimByName(key, b.Trim) }}
@@ -143,7 +157,9 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 			run: func() (*pb.Response, error) { return m.createKey(key, b.CreateKey) }}
 	case *pb.Request_ChangeSet:
 		// A later command need not undo an earlier one, so one that comes late is not confirmed, and its caller sends it again.
-		c = adminCommand{kind: "sets", name: "", run: func() (*pb.Response, error) { return nil, m.changeSet(key, b.ChangeSet) }}
+		c = adminCommand{kind: "sets", name: "",
+			run:       func() (*pb.Response, error) { return nil, m.changeSet(key, b.ChangeSet) },
+			overrides: func() bool { return m.Authorize(key, pb.Role_ROLE_ADMIN, "") == nil }}
 	case *pb.Request_RevokeKey:
 		c = adminCommand{kind: "revoke-key", name: b.RevokeKey.GetId(), repeatable: true,
 			run: func() (*pb.Response, error) { return nil, m.revokeKey(key, b.RevokeKey.GetId()) }}

@@ -94,7 +94,7 @@ func TestReleasedPrefixesKeepTheirReach(t *testing.T) {
 		check(t, admin.PutGroup(deadline(t), driftproof.Group{Name: "billing", Prefix: "scans", Shares: 1})) // as a program does at each start
 		rules, err := admin.Retention(deadline(t))
 		group, missing := admin.Pool(deadline(t), "billing")
-		if errors.Join(err, missing) != nil || len(rules) != 1 || rules[0].Name != "scans*" || group.Group.Prefix != "scans*" {
+		if errors.Join(err, missing) != nil || len(rules) != 1 || rules[0].Name != "scans*" || !rules[0].Ambiguous || group.Group.Prefix != "scans*" {
 			t.Errorf("the rules are %+v (%v), and the group is %+v (%v)", rules, err, group.Group, missing)
 		}
 		config.Key = grownScansKey

@@ -63,3 +63,31 @@ func TestUnstampedCopyDoesNotBringBackARule(t *testing.T) {
 		t.Errorf("the rules are %+v (%v)", rules, err)
 	}
 }
+
+func TestUnstampedCopyDoesNotUndoACommandAboutAPool(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	admin := c.client().Admin()
+	commands := [][2]string{
+		{"PutPool", `{"name":"billing","shards":2,"maxPerWorker":1,"group":{"prefix":"scans"}}`},
+		{"SetPoolState", `{"name":"billing","state":"POOL_STATE_PAUSED"}`},
+		{"Seek", `{"name":"billing","now":{}}`},
+	}
+	for _, command := range commands {
+		if code, text := c.http(c.Servers[0], apiCall+command[0], command[1]); code != http.StatusOK {
+			t.Fatalf("%s gave %d: %s", command[0], code, text)
+		}
+	}
+	if err := errors.Join(admin.PutGroup(deadline(t), driftproof.Group{Name: "billing", Prefix: "scans", Shares: 2}), admin.ResumePool(deadline(t), "billing"),
+		admin.ResumeSet(deadline(t), 0)); err != nil {
+		t.Fatal(err)
+	}
+	for _, command := range append(commands, [2]string{"ChangeSets", `{"action":"ACTION_RESUME","set":0}`}) {
+		if code, text := c.http(c.Servers[0], apiCall+command[0], command[1]); code == http.StatusOK || !strings.Contains(text, "Driftproof-Stamp") {
+			t.Errorf("a late %s gave %d: %s", command[0], code, text)
+		}
+	}
+	if pool, err := admin.Pool(deadline(t), "billing"); err != nil || pool.MaxPerWorker != 0 || pool.State != driftproof.PoolActive {
+		t.Errorf("the group is %+v (%v)", pool, err)
+	}
+}
