@@ -55,6 +55,19 @@ func Open(info Info, index io.ReaderAt) (*Reader, error) {
 	return r, nil
 }
 
+// Identify returns what the name of the run in a file would say, if the file ends like a run.
+func Identify(file []byte) (Info, bool) {
+	for _, size := range []int{footerSize + chainedFields, footerSize} {
+		var f footer
+		if len(file) >= size {
+			if sum, err := f.parse(file[len(file)-size:]); err == nil {
+				return Info{f.Extent, f.Events, int64(len(file)), sum}, true
+			}
+		}
+	}
+	return Info{}, false
+}
+
 // Cuts returns the places at which the run's parts met, in order. A run of version 1 does not know them.
 func (r *Reader) Cuts() []Cut { return r.cuts }
 

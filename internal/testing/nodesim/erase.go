@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/testing/remains"
 )
@@ -53,7 +54,7 @@ func (w *world) eraseAndSearch(d dice, c *driftproof.Client) {
 		for _, name := range mem.Files() {
 			file, _ := disk.ReadFile(mem, name) // what cannot be read is lost
 			compressed := 0
-			if path.Ext(name) == ".run" {
+			if _, isRun := run.Identify(file); isRun || path.Ext(name) == ".run" { // a spare is a run under another name
 				compressed = len(file)
 			}
 			w.ledger.checkErased(name+" of "+owner, remains.Unpack(name, file), compressed, trimmed)

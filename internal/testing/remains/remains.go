@@ -1,4 +1,4 @@
-// Package remains lets tests look for what is left of events in a node's files. It trusts no index and no name,
+// Package remains lets tests look for what is left of events in a node's files. It trusts no index,
 // except to decompress a run, so it also sees bytes that the node has forgotten.
 package remains
 
@@ -14,12 +14,7 @@ import (
 // Unpack returns a file's bytes, followed by the events of any run or stored bundles in it, decompressed.
 func Unpack(name string, file []byte) []byte {
 	all := bytes.Clone(file)
-	base := []byte(path.Base(name))
-	if _, rest, ok := bytes.Cut(base, []byte("-")); ok && bytes.HasPrefix(base, []byte("set")) {
-		base = rest
-	}
-	stem, _, _ := bytes.Cut(base, []byte("."))
-	if info, ok := run.ParseName(string(stem)); ok {
+	if info, ok := run.Identify(file); ok {
 		return appendRun(all, info, bytes.NewReader(file))
 	}
 	if path.Base(path.Dir(name)) == "bundles" {
@@ -31,7 +26,7 @@ func Unpack(name string, file []byte) []byte {
 func appendRun(dst []byte, info run.Info, file *bytes.Reader) []byte {
 	r, err := run.Open(info, file)
 	if err != nil {
-		return dst // an archived run's index, or a broken upload
+		return dst // an archived run's index
 	}
 	spans := r.Seek(file, 0, 0)
 	defer spans.Close()
