@@ -86,6 +86,16 @@ func (s *set) demand() uint64 {
 	return max(e.GetDisks(), min(max(s.erasure.ended.Load(), s.erasure.ending.Load()), e.GetIndex()))
 }
 
+// awaitsErasure reports whether a run may hold events that this disk is being rid of, or has been. Other jobs leave it
+// alone, since their trims may be older or held back, and what they wrote would outlast the purge.
+func (s *set) awaitsErasure(r catalog.Run) bool {
+	index, ended := s.demand(), s.erasure.ended.Load()
+	if r.Archived {
+		ended = s.layout.Load().state.GetErasure().GetDone()
+	}
+	return ended < index && !s.erasure.isClean(index, r.Info)
+}
+
 // erasing reports whether the latest erasure has yet to end on this disk. It needs s.mu.
 func (s *set) erasing() bool {
 	index := s.state.GetErasure().GetIndex()
@@ -163,7 +173,7 @@ func (t *trimmedStreams) first(id wire.ShardID) wire.Seq {
 
 // cleanRun rewrites a run if it has any trimmed event. What it writes is clean, whatever is trimmed meanwhile.
 func (r round) cleanRun(index uint64, in catalog.Run, trims *trimmedStreams) error {
-	c := r.claim(catalog.Runs{in})
+	c := r.claimToErase(catalog.Runs{in})
 	if c == nil {
 		return nil // the next round sees to what comes of it
 	}

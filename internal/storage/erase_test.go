@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io"
+	"path"
 	"slices"
 	"testing"
 
@@ -38,15 +39,15 @@ func (n *node) eraseDisk() {
 }
 
 // dirtyRuns counts the runs from before the erasure that hold a trimmed event.
-func (n *node) dirtyRuns() int {
-	return n.countRuns(func(r catalog.Run) bool {
-		h, err := n.catalog.Hold(r)
-		must(n.t, err)
-		defer h.Release()
-		dirty, err := h.HoldsTrimmed(n.history.first)
-		must(n.t, err)
-		return dirty && r.After < n.voter.erasure.GetIndex()
-	})
+func (n *node) dirtyRuns() int { return n.countRuns(n.isDirty) }
+
+func (n *node) isDirty(r catalog.Run) bool {
+	h, err := n.catalog.Hold(r)
+	must(n.t, err)
+	defer h.Release()
+	dirty, err := h.HoldsTrimmed(n.history.first)
+	must(n.t, err)
+	return dirty && r.After < n.voter.erasure.GetIndex()
 }
 
 func TestAnErasureEndsOnlyWithTheTrimsThatItIsFor(t *testing.T) {
@@ -206,5 +207,47 @@ func TestABundleThatAPeerSendsAfterAnErasureIsNotStored(t *testing.T) {
 	}
 	if err := <-stored; !errors.Is(err, bundlelog.ErrErased) {
 		t.Errorf("storing it gave %v", err)
+	}
+}
+
+func TestNoOtherJobBringsErasedEventsBackFromTheArchive(t *testing.T) {
+	t.Parallel()
+	h, r := newHistory(6, 40), new(record)
+	n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: newMem(9)}))
+	h.grow(500)
+	n.settle()
+	must(t, n.tryArchive(r, true))
+	h.trimSome()
+	var earlier []wire.Seq
+	for id := range h.streams {
+		earlier = append(earlier, h.first(wire.ShardID(id)))
+	}
+	last := h.lastTrim()
+	h.trimAll()
+	h.grow(100)
+	n.beginErasure()
+	n.eraseDisk()
+
+	must(t, n.tidy(Trims{First: func(id wire.ShardID) wire.Seq { return earlier[id] }, Last: last, Lead: true}, JobReclaim))
+	if dirty := n.countRuns(func(r catalog.Run) bool { return !r.Archived && n.isDirty(r) }); dirty > 0 {
+		t.Errorf("%d runs on the disk have events that were trimmed before the erasure", dirty)
+	}
+}
+
+func TestAnErasureRemovesADraftThatCouldNotBeDiscarded(t *testing.T) {
+	t.Parallel()
+	h, mem := newHistory(7, 40), newMem(1)
+	n := newNode(t, h, mem, small)
+	h.grow(200)
+	n.beginErasure()
+	const left = catalog.Dir + "/999999.tmp"
+	must(t, disk.Replace(mem, left, func(io.Writer) error { return nil }))
+	inUse, err := n.catalog.Draft(func(io.Writer) (catalog.Run, error) { return catalog.Run{}, nil })
+	must(t, err)
+	defer inUse.Discard()
+	n.eraseDisk()
+	drafts := slices.DeleteFunc(runFiles(mem), func(name string) bool { return path.Ext(name) != ".tmp" })
+	if len(drafts) == 0 || slices.Contains(drafts, left) {
+		t.Errorf("the drafts are %v, of which only %s should have gone", drafts, left)
 	}
 }

@@ -86,9 +86,19 @@ func (r round) settled() catalog.Runs {
 	return runs[:len(runs)-len(runs.From(r.through))]
 }
 
-// claim reserves consecutive runs for one job. It returns nil if another job has any of them.
+// claim reserves consecutive runs for one job. It returns nil if another job has any of them, or if only the erasure may rewrite one.
 func (s *set) claim(parts catalog.Runs) *claim {
-	if c := (&claim{ending: s.erasure.ending.Load()}); s.widen(c, parts) {
+	c := s.claimToErase(parts)
+	if c != nil && slices.ContainsFunc(parts, s.awaitsErasure) {
+		s.release(c)
+		return nil
+	}
+	return c
+}
+
+// claimToErase is claim for the job that drops every event that was trimmed before the erasure.
+func (s *set) claimToErase(parts catalog.Runs) *claim {
+	if c := new(claim); s.widen(c, parts) {
 		return c
 	}
 	return nil
@@ -103,7 +113,7 @@ func (s *set) widen(c *claim, parts catalog.Runs) bool {
 		return false
 	}
 	if c.Extent, c.bytes = extent, parts.Bytes(); !slices.Contains(s.claims, c) {
-		s.claims = append(s.claims, c)
+		c.ending, s.claims = s.erasure.ending.Load(), append(s.claims, c)
 	}
 	return true
 }

@@ -21,7 +21,7 @@ const maxEntries = 1 << 28
 func Open(fs disk.FS, opts Options) (*Log, error) {
 	opts.MaxSegment = min(cmp.Or(opts.MaxSegment, 64<<20), maxSectors*sectorSize)
 	opts.MinSegment = min(cmp.Or(opts.MinSegment, 1<<20), opts.MaxSegment)
-	l := &Log{fs: fs, opts: opts, terms: startingAfter(0, 0), segments: map[uint32]*segment{}}
+	l := &Log{fs: fs, drafts: disk.NewDrafts(fs, SnapshotDir), opts: opts, terms: startingAfter(0, 0), segments: map[uint32]*segment{}}
 	if err := l.recover(); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}

@@ -26,7 +26,7 @@ func (l *Log) Rewrite(ctx context.Context) error {
 		err = errors.Join(err, ctx.Err())
 	}
 	if err == nil {
-		err = errors.Join(l.disown(old), l.removeOldSnapshots())
+		err = errors.Join(l.disown(old), l.removeOldSnapshots(ctx))
 	}
 	if err != nil {
 		return err
@@ -44,7 +44,11 @@ func (l *Log) Rewrite(ctx context.Context) error {
 }
 
 // removeOldSnapshots makes sure of what Install leaves to chance, since the next Open would do it too.
-func (l *Log) removeOldSnapshots() error {
+// It first waits for the snapshots that are being written, since one that a peer sends may be old.
+func (l *Log) removeOldSnapshots(ctx context.Context) error {
+	if err := errors.Join(l.drafts.Wait(ctx), l.drafts.Sweep()); err != nil {
+		return err
+	}
 	l.installing.Lock()
 	defer l.installing.Unlock()
 	return disk.RemoveAll(l.fs, SnapshotDir, func(name string) bool {

@@ -2,11 +2,14 @@ package wal
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -98,5 +101,51 @@ func TestTheLastWriteStaysUntilTheNextSegmentHasOne(t *testing.T) {
 	mem.SetFull(false)
 	if got := open(t, mem, tiny).State(); got.Lost || got.Term != want.Term || got.Vote != want.Vote {
 		t.Errorf("the state is %+v", got)
+	}
+}
+
+// keeping fails to remove files while it is told to.
+type keeping struct {
+	disk.FS
+	on bool
+}
+
+func (k *keeping) Remove(name string) error {
+	if k.on {
+		return syscall.EIO
+	}
+	return k.FS.Remove(name)
+}
+
+func TestRewritingOutlastsAnOldSnapshotFromAPeer(t *testing.T) {
+	synctest.Test(t, testOldSnapshotFromAPeer)
+}
+
+func testOldSnapshotFromAPeer(t *testing.T) {
+	peer, mem := open(t, newDisk(1), tiny), newDisk(2)
+	check(t, saveSnapshot(peer, 1, 1))
+	file, closer, err := peer.OpenSnapshotFile()
+	check(t, err)
+	defer closer.Close()
+	fs := &keeping{FS: mem}
+	l := open(t, fs, tiny)
+	old, err := l.ReceiveSnapshot(file)
+	check(t, err)
+	check(t, saveSnapshot(l, 20, fill(t, l, 20)[19].Term))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	if err := l.Rewrite(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("with an old snapshot on its way, rewriting gave %v", err)
+	}
+	fs.on = true
+	if old.Discard() == nil {
+		t.Fatal("the removal did not fail")
+	}
+	fs.on = false
+	check(t, l.Rewrite(t.Context()))
+	mem.Crash()
+	if left, _ := mem.List(SnapshotDir); len(left) != 1 {
+		t.Errorf("the snapshots are %v", left)
 	}
 }

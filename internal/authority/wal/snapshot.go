@@ -165,14 +165,11 @@ type Received struct {
 }
 
 func (l *Log) stage(write func(io.Writer) (Snapshot, error)) (*Received, error) {
-	l.mu.Lock()
-	l.temporaries++
-	r := &Received{log: l, temporary: fmt.Sprintf("%s/%d.tmp", SnapshotDir, l.temporaries)}
-	l.mu.Unlock()
-	file, err := l.fs.Create(r.temporary)
+	name, file, err := l.drafts.Create()
 	if err != nil {
 		return nil, err
 	}
+	r := &Received{log: l, temporary: name}
 	if r.Snapshot, err = write(&disk.Writer{File: file}); err == nil {
 		err = file.Sync()
 	}
@@ -183,7 +180,7 @@ func (l *Log) stage(write func(io.Writer) (Snapshot, error)) (*Received, error) 
 }
 
 // Discard removes the file.
-func (r *Received) Discard() error { return r.log.fs.Remove(r.temporary) }
+func (r *Received) Discard() error { return r.log.drafts.Remove(r.temporary) }
 
 // Install makes this the newest snapshot, atomically, and removes the one before. If the log has a
 // newer one, it discards this one instead, unless that one is damaged and the log goes back as far as
@@ -200,7 +197,7 @@ func (r *Received) Install() error {
 	if err := l.Err(); err != nil || r.Index < old.Index && !mends {
 		return errors.Join(err, r.Discard())
 	}
-	if err := l.fs.Rename(r.temporary, r.name()); err != nil {
+	if err := l.drafts.Rename(r.temporary, r.name()); err != nil {
 		return errors.Join(err, r.Discard())
 	}
 	if err := l.fs.SyncDir(SnapshotDir); err != nil {

@@ -86,8 +86,9 @@ type Options struct {
 // Log is the log and the snapshot in one folder. It is safe for concurrent use, and readers never
 // wait for a write to reach the disk.
 type Log struct {
-	fs   disk.FS
-	opts Options
+	fs     disk.FS
+	drafts *disk.Drafts // of snapshots
+	opts   Options
 
 	// The locks are taken in this order. Only mu is never held over I/O.
 	writing     sync.Mutex
@@ -120,7 +121,6 @@ type Log struct {
 	usualWrite     int      // bytes, smoothed
 	snapshot       Snapshot
 	snapshotDamage *Damage
-	temporaries    int
 	err            error
 }
 

@@ -31,7 +31,7 @@ const (
 type Catalog struct {
 	fs     disk.FS
 	logger *slog.Logger
-	drafts atomic.Uint64
+	drafts *disk.Drafts
 	open   handles
 
 	installing sync.Mutex
@@ -63,7 +63,7 @@ func Open(fsys disk.FS, logger *slog.Logger) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalog{fs: fsys, logger: logger, open: newHandles()}
+	c := &Catalog{fs: fsys, logger: logger, drafts: disk.NewDrafts(fsys, Dir), open: newHandles()}
 	var found, runs Runs
 	for _, name := range names {
 		if r, ok := ParseFile(name); ok {
@@ -114,11 +114,11 @@ type Draft struct {
 
 // Draft writes a run's file. The function returns which run it wrote.
 func (c *Catalog) Draft(write func(io.Writer) (Run, error)) (*Draft, error) {
-	d := &Draft{catalog: c, name: c.draftName()}
-	f, err := c.fs.Create(d.name)
+	name, f, err := c.drafts.Create()
 	if err != nil {
 		return nil, err
 	}
+	d := &Draft{catalog: c, name: name}
 	if d.Run, err = write(&disk.Writer{File: f}); err == nil {
 		err = f.Sync()
 	}
@@ -129,25 +129,22 @@ func (c *Catalog) Draft(write func(io.Writer) (Run, error)) (*Draft, error) {
 	return d, nil
 }
 
-func (c *Catalog) draftName() string { return path.Join(Dir, fmt.Sprint(c.drafts.Add(1), draftExt)) }
-
 // Scratch makes a file that is removed when it is closed, or else by the next Open.
 func (c *Catalog) Scratch() (run.Scratch, error) {
-	name := c.draftName()
-	f, err := c.fs.Create(name)
+	name, f, err := c.drafts.Create()
 	if err != nil {
 		return nil, err
 	}
-	return scratch{f, c.fs, name}, nil
+	return scratch{f, c.drafts, name}, nil
 }
 
 type scratch struct {
 	disk.File
-	fs   disk.FS
-	name string
+	drafts *disk.Drafts
+	name   string
 }
 
-func (s scratch) Close() error { return errors.Join(s.File.Close(), s.fs.Remove(s.name)) }
+func (s scratch) Close() error { return errors.Join(s.File.Close(), s.drafts.Remove(s.name)) }
 
 // Verify checks every checksum in the draft's file.
 func (d *Draft) Verify(ctx context.Context) error {
@@ -157,10 +154,10 @@ func (d *Draft) Verify(ctx context.Context) error {
 // Hold opens the draft's file. The caller releases it.
 func (d *Draft) Hold() (*Handle, error) { return d.catalog.openFile(d.Run, d.name, nil) }
 
-// Discard removes the draft, unless it was installed. If that fails, the next Open does it.
+// Discard removes the draft, unless it was installed. If that fails, the next Open or Sweep does it.
 func (d *Draft) Discard() {
 	if d.name != "" {
-		_ = d.catalog.fs.Remove(d.name)
+		_ = d.catalog.drafts.Remove(d.name)
 	}
 }
 
@@ -244,7 +241,7 @@ func (c *Catalog) rename(old Runs, in *installation) (Runs, error) {
 	}
 	runs := slices.Clone(old[:len(old)-len(old.From(extent.After))])
 	for _, d := range drafts {
-		if err := c.fs.Rename(d.name, path.Join(Dir, d.File())); err != nil {
+		if err := c.drafts.Rename(d.name, path.Join(Dir, d.File())); err != nil {
 			return old, err
 		}
 		runs, d.name = append(runs, d.Run), ""

@@ -68,7 +68,7 @@ func (c *Catalog) withdraw(r Run, parts []*Draft, takeAway func(name string) err
 	}
 	runs = slices.Delete(runs, i, i+1)
 	for n, d := range parts {
-		if err := errors.Join(c.fs.Rename(d.name, path.Join(Dir, d.File())), c.fs.SyncDir(Dir)); err != nil {
+		if err := errors.Join(c.drafts.Rename(d.name, path.Join(Dir, d.File())), c.fs.SyncDir(Dir)); err != nil {
 			return err
 		}
 		runs, d.name = slices.Insert(runs, i+n, d.Run), ""

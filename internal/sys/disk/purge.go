@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // PurgeSpares returns once no file of a Recycler has any bytes of a file that was removed before the call.
@@ -22,25 +21,43 @@ func PurgeSpares(fsys FS, pause func() error) error {
 		return nil
 	}
 	// The pools go on listing them, and Create makes a new file in place of one that is gone.
-	isSpare := func(name string) bool { return strings.Trim(name, "0123456789") == "" }
-	if err := RemoveAll(r.FS, SpareDir, isSpare); err != nil {
+	if err := RemoveAll(r.FS, SpareDir, isNumber); err != nil {
 		return err
 	}
-	finished := func(u *usage) bool { return u.handles == 0 || path.Ext(u.name) != ".tmp" }
 	r.mu.Lock()
-	open := slices.Collect(maps.Values(r.opened))
+	names := slices.Sorted(maps.Keys(r.stale))
 	r.mu.Unlock()
-	for {
-		r.mu.Lock()
-		open = slices.DeleteFunc(open, finished)
-		r.mu.Unlock()
-		if len(open) == 0 {
-			return nil
+	for _, name := range names {
+		for r.isBeingOverwritten(name) {
+			if err := pause(); err != nil {
+				return err
+			}
 		}
-		if err := pause(); err != nil {
+		if err := r.dropIfStale(name); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (r *Recycler) isBeingOverwritten(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.stale[name] && r.opened[name] != nil
+}
+
+// dropIfStale durably removes a spare that could not be opened, or cut to its new size. Its writer has had that error.
+func (r *Recycler) dropIfStale(name string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.stale[name] {
+		return nil
+	}
+	err := RemoveAll(r.FS, path.Dir(name), func(base string) bool { return base == path.Base(name) })
+	if err == nil {
+		delete(r.stale, name)
+	}
+	return err
 }
 
 // RemoveAll durably removes the files in a folder whose base names match. The folder need not exist.

@@ -26,15 +26,17 @@ const (
 // Freeing blocks and taking fresh ones makes the disk stall the log's syncs for 10 ms at a time,
 // and overwriting does not. A file that has another hard link is only ever unlinked.
 //
-// It is for files that are written once from their start, under a temporary name. A created file
-// has its true size on the disk only after Close.
+// It is for files that are written once from their start, under a temporary name, and closed before they are
+// renamed. A created file has its true size on the disk only after Close.
 type Recycler struct {
 	FS
 
 	mu     sync.Mutex
 	pools  map[string]*pool // by folder
 	opened map[string]*usage
-	count  int
+	// stale are the names of former spares that may still hold old bytes. Such a file never becomes a spare again.
+	stale map[string]bool
+	count int
 }
 
 type pool struct {
@@ -58,7 +60,7 @@ type usage struct {
 
 // Recycle returns a Recycler for these folders of fs. It removes the spares of an earlier run.
 func Recycle(fs FS, dirs ...string) (*Recycler, error) {
-	r := &Recycler{FS: fs, pools: map[string]*pool{}, opened: map[string]*usage{}}
+	r := &Recycler{FS: fs, pools: map[string]*pool{}, opened: map[string]*usage{}, stale: map[string]bool{}}
 	for _, dir := range dirs {
 		r.pools[dir] = new(pool)
 	}
@@ -81,14 +83,24 @@ func (r *Recycler) Create(name string) (File, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(p.ready) == 0 {
-		return r.track(name, r.FS.Create)
+		return r.track(name, r.fresh)
 	}
 	s := p.ready[0]
 	p.ready, p.bytes = slices.Delete(p.ready, 0, 1), p.bytes-s.size
 	if err := r.rename(s.name, name); err != nil {
-		return r.track(name, r.FS.Create)
+		return r.track(name, r.fresh)
 	}
+	r.stale[name] = true
 	return r.track(name, r.reuse)
+}
+
+// fresh makes a new file. It needs r.mu.
+func (r *Recycler) fresh(name string) (File, error) {
+	f, err := r.FS.Create(name)
+	if err == nil {
+		delete(r.stale, name)
+	}
+	return f, err
 }
 
 // reuse opens a spare to be written over. One that has gained a link gives way to a new file.
@@ -98,12 +110,16 @@ func (r *Recycler) reuse(name string) (File, error) {
 		return nil, err
 	}
 	if !Shared(f) {
-		return &reused{File: f}, nil
+		return &reused{File: f, cleaned: func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			delete(r.stale, name)
+		}}, nil
 	}
 	if err := f.Close(); err != nil {
 		return nil, err
 	}
-	return r.FS.Create(name)
+	return r.fresh(name)
 }
 
 // Open implements FS.
@@ -225,7 +241,7 @@ func (r *Recycler) setAside(name string, p *pool) (moved bool, _ error) {
 	r.mu.Lock()
 	r.count++
 	u := r.opened[name]
-	moved = u != nil && r.rename(name, path.Join(SpareDir, fmt.Sprint(r.count))) == nil
+	moved = u != nil && !r.stale[name] && r.rename(name, path.Join(SpareDir, fmt.Sprint(r.count))) == nil
 	r.mu.Unlock()
 	if !moved {
 		return false, nil
@@ -276,6 +292,8 @@ func (f *tracked) Close() error {
 // reused is a spare being written over. It hides the old bytes beyond what has been written.
 type reused struct {
 	File
+	cleaned func() // called once the old bytes are gone for good
+
 	mu   sync.Mutex
 	size int64
 }
@@ -316,5 +334,9 @@ func (f *reused) Truncate(size int64) error {
 
 func (f *reused) Close() error {
 	size, _ := f.Size()
-	return errors.Join(shrink(f.File, size), f.Sync(), f.File.Close())
+	err := errors.Join(shrink(f.File, size), f.Sync(), f.File.Close())
+	if err == nil {
+		f.cleaned()
+	}
+	return err
 }
