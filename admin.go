@@ -7,9 +7,13 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/net/security"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/retention"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // Admin groups the calls of operators. Each waits out failovers until its context ends, and may
@@ -253,7 +257,7 @@ func (a Admin) CreateKey(ctx context.Context, k Key) (key Key, secret string, er
 func (a Admin) firstKey(ctx context.Context, secret string) (Key, bool) {
 	config := a.client.config
 	config.Key, config.Cluster = secret, a.client.Cluster()
-	client, err := dialWithClock(ctx, config, a.client.clock)
+	client, err := Dial(clock.NewContext(ctx, a.client.clock), config)
 	if err != nil {
 		return Key{}, false
 	}
@@ -309,4 +313,199 @@ func ceilMillis(d time.Duration) int64 {
 		return d.Milliseconds() + 1
 	}
 	return d.Milliseconds()
+}
+
+// command sends an administrative command. Every copy that reaches a door carries a stamp that was
+// taken during this call, so none can undo a command that begins after the call has returned.
+func (a Admin) command(ctx context.Context, r *pb.Request) (*pb.Response, error) {
+	for {
+		reply, err := a.client.call(ctx, wire.StampRequestFor(r), 0)
+		if err != nil {
+			return nil, err
+		}
+		stamped := proto.CloneOf(r)
+		stamped.Stamp = reply.GetStamp().GetStamp()
+		if reply, err = a.client.call(ctx, stamped, 0); pb.CodeOf(err) != pb.Code_CODE_SUPERSEDED {
+			return reply, err
+		}
+	}
+}
+
+// PoolState says whether a pool or a consumer group is dealt.
+type PoolState string
+
+// The states.
+const (
+	PoolActive  PoolState = "active"
+	PoolPaused  PoolState = "paused"
+	PoolRetired PoolState = "retired"
+)
+
+var poolStates = map[pb.PoolState]PoolState{
+	pb.PoolState_POOL_STATE_ACTIVE: PoolActive, pb.PoolState_POOL_STATE_PAUSED: PoolPaused, pb.PoolState_POOL_STATE_RETIRED: PoolRetired,
+}
+
+// PausePool has a pool recall its shards and deal no more. Its workers stay, and wait. It does not wait for the shards
+// to come back: PoolInfo.Held counts them. Meanwhile they can be acquired by name, to import events or to set a cursor.
+func (a Admin) PausePool(ctx context.Context, name string) error {
+	return a.setPoolState(ctx, name, pb.PoolState_POOL_STATE_PAUSED)
+}
+
+// ResumePool has a paused or retired pool deal again. A shard that is held by name is dealt once it has been released.
+func (a Admin) ResumePool(ctx context.Context, name string) error {
+	return a.setPoolState(ctx, name, pb.PoolState_POOL_STATE_ACTIVE)
+}
+
+// RetirePool is PausePool for a pool that is no longer wanted. No worker can join it, and the status page and the
+// metrics leave it out. Its streams are kept, and can be read.
+func (a Admin) RetirePool(ctx context.Context, name string) error {
+	return a.setPoolState(ctx, name, pb.PoolState_POOL_STATE_RETIRED)
+}
+
+func (a Admin) setPoolState(ctx context.Context, name string, state pb.PoolState) error {
+	if err := checkNames(name); err != nil {
+		return err
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_SetPoolState{SetPoolState: &pb.SetPoolStateRequest{Name: name, State: state}}})
+}
+
+// SeekOptions says where Seek moves to. Set exactly one field.
+type SeekOptions struct {
+	// Start is the oldest kept event. A block or another shard is left with no cursor.
+	Start bool
+	// Since, for a group or a share, is the first event labelled with this time or a later one.
+	Since time.Time
+	// Now, for a group or a share, leaves out all events so far.
+	Now bool
+	// Cursor, for a block or another shard, is a position in its source.
+	Cursor []byte
+}
+
+// Seek sets where the next holder begins, and revokes the present one. The name is that of a consumer group,
+// a share ("billing/3"), a block ("scans/block/3") or another shard. It does not move a consumer that uses PagesFrom.
+func (a Admin) Seek(ctx context.Context, name string, o SeekOptions) error {
+	var to []*pb.SeekRequest
+	if o.Start {
+		to = append(to, &pb.SeekRequest{Name: name, To: &pb.SeekRequest_Start{Start: &pb.Done{}}})
+	}
+	if !o.Since.IsZero() {
+		to = append(to, &pb.SeekRequest{Name: name, To: &pb.SeekRequest_SinceUnixMs{SinceUnixMs: o.Since.UnixMilli()}})
+	}
+	if o.Now {
+		to = append(to, &pb.SeekRequest{Name: name, To: &pb.SeekRequest_Now{Now: &pb.Done{}}})
+	}
+	if len(o.Cursor) > 0 {
+		to = append(to, &pb.SeekRequest{Name: name, To: &pb.SeekRequest_Cursor{Cursor: o.Cursor}})
+	}
+	if len(to) != 1 {
+		return invalid(errors.New("a seek takes exactly one of Start, Since, Now and Cursor"))
+	}
+	if err := checkNames(name); err != nil {
+		return err
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Seek{Seek: to[0]}})
+}
+
+// SkipEvent has a consumer group's pages leave out one event, and list it in FeedPage.Missed. The event stays in its stream.
+// A group remembers the latest 256 such events, until a Seek of the whole group.
+func (a Admin) SkipEvent(ctx context.Context, group, shard string, seq Seq) error {
+	if err := checkNames(shard); err != nil {
+		return err
+	}
+	return a.skip(ctx, &pb.SkipRequest{Group: group, What: &pb.SkipRequest_Event_{Event: &pb.SkipRequest_Event{Shard: shard, Seq: uint64(seq)}}})
+}
+
+// SkipTrimmed lets a consumer group go on past the events that have been trimmed so far, as if its consumers had set
+// PageOptions.SkipTrimmed. With always, later trims do not stop it either, until a call without.
+func (a Admin) SkipTrimmed(ctx context.Context, group string, always bool) error {
+	trimmed := pb.SkipRequest_TRIMMED_SO_FAR
+	if always {
+		trimmed = pb.SkipRequest_TRIMMED_ALWAYS
+	}
+	return a.skip(ctx, &pb.SkipRequest{Group: group, What: &pb.SkipRequest_Trimmed_{Trimmed: trimmed}})
+}
+
+func (a Admin) skip(ctx context.Context, r *pb.SkipRequest) error {
+	if err := checkNames(r.GetGroup()); err != nil {
+		return err
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Skip{Skip: r}})
+}
+
+// Peek returns the first event after a share's saved position, or nil if the share has caught up. It moves nothing.
+// If trimmed events stop the share, the error is a *TrimmedError. It takes a key that may join the group.
+func (a Admin) Peek(ctx context.Context, group string, share int) (*Event, error) {
+	if !fitsUint32(share) {
+		return nil, invalid(fmt.Errorf("there is no share %d: shares count from 0", share))
+	}
+	info, err := a.client.Describe(ctx, fmt.Sprintf("%s/%d", group, share))
+	if err != nil {
+		return nil, err
+	}
+	for page, err := range a.client.feed(ctx, &pb.FeedRequest{Group: group, Part: uint32(share), Position: info.Cursor, Limit: 1}, false, false, nil) {
+		if err != nil {
+			return nil, err
+		} else if len(page.Events) > 0 {
+			return &page.Events[0], nil
+		}
+	}
+	return nil, nil
+}
+
+const erasurePoll = 250 * time.Millisecond
+
+// Erasure is the progress of an erasure, which removes trimmed events from every disk and from the archive.
+type Erasure struct {
+	// Index is the log index at which it was asked for. It covers every event trimmed before then.
+	Index uint64
+	// Done says that they are gone.
+	Done bool
+	// Waiting says what the cluster is waiting for, unless it is done.
+	Waiting []string
+}
+
+// Erase removes all events trimmed so far from every disk and from the archive, and returns when they are gone.
+// That takes every node, so it waits for one that is down until that returns or is removed. Appends go on meanwhile,
+// and the erasure goes on if ctx ends. Backups are not touched.
+func (a Admin) Erase(ctx context.Context) error {
+	e, err := a.BeginErasure(ctx)
+	if err != nil {
+		return err
+	}
+	return a.AwaitErasure(ctx, e.Index, nil)
+}
+
+// BeginErasure is Erase without the wait. It starts any unfinished erasure afresh.
+func (a Admin) BeginErasure(ctx context.Context) (Erasure, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Erase{Erase: &pb.EraseRequest{}}}, 0)
+	return Erasure{Index: reply.GetErasure().GetIndex()}, err
+}
+
+// Erasure describes the latest erasure. Its Index is 0 if there never was one.
+func (a Admin) Erasure(ctx context.Context) (Erasure, error) {
+	e, err := a.getErasure(ctx)
+	return Erasure{e.GetIndex(), e.GetIndex() != 0 && e.GetDone() == e.GetIndex(), e.GetWaiting()}, err
+}
+
+// AwaitErasure returns when the erasure of an index is done. It calls waiting, unless that is nil, with each answer until then.
+func (a Admin) AwaitErasure(ctx context.Context, index uint64, waiting func([]string)) error {
+	for {
+		e, err := a.getErasure(ctx)
+		switch {
+		case err != nil || e.GetDone() >= index:
+			return err
+		case e.GetIndex() < index:
+			return errors.New("driftproof: the cluster knows of no such erasure, as can happen after a vouch or a restore: erase again")
+		case waiting != nil:
+			waiting(e.GetWaiting())
+		}
+		if err := clock.Sleep(ctx, a.client.clock, erasurePoll); err != nil {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (a Admin) getErasure(ctx context.Context) (*pb.Erasure, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_GetErasure{GetErasure: &pb.GetErasureRequest{}}}, 0)
+	return reply.GetErasure(), err
 }

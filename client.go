@@ -1,21 +1,33 @@
+// Package driftproof is the Go client of Driftproof: fenced leases on shards, and appends that are
+// stored once and in order, even when a shard changes owner.
+//
+// [Dial] connects. [Client.Work] runs a handler for each shard that a pool deals to this worker,
+// and [Client.Acquire] takes one shard by name. Either gives a [Lease], under which
+// [Lease.Append] stores events and returns their number. [Client.Read] and [Client.Feed] read
+// them back.
+//
+// The client renews, retries, resends and changes server by itself. An error from an append is
+// final, and matches either [ErrNotStored] or [ErrOutcomeUnknown].
+//
+// A process with too many leases for a goroutine each uses [Client.NewSession] with [Hooks].
+//
+// Every type is safe for concurrent use.
 package driftproof
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/client/driver"
 	"github.com/driftproof/driftproof/internal/client/holder"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
-	closePatience = 5 * time.Second
 	// maxCalls is how many reads and operator's calls are sent at a time. Long polls are counted apart,
 	// so that any number of follows leaves room for other calls. Together they fit what a door takes.
 	maxCalls, maxPolls = 16384, 98304
@@ -35,16 +47,10 @@ type Client struct {
 	beginClosing context.CancelFunc
 	workers      sync.WaitGroup // the calls of Work
 
-	// mu guards the core, and the changing fields of this client and its sessions and leases.
-	// Take it with lock.
-	mu         sync.Mutex
-	core       *holder.Core
-	connection connection
-	// These call Advance: see holder.Core.Wakes.
-	watchAlarm, alarm alarm
-	// burstAt is the monotonic time at which an append last read the boot clock.
-	burstAt clock.Instant
-	hooks   hookQueue
+	// The driver's lock guards the core, and the changing fields of this client and its sessions and leases.
+	driver *driver.Driver
+	core   *holder.Core
+	hooks  hookQueue
 	// session is the default one, or nil.
 	session *Session
 }
@@ -58,11 +64,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return dialWithClock(ctx, config, clk)
-}
-
-func dialWithClock(ctx context.Context, config Config, clk clock.Clock) (*Client, error) {
-	config, err := config.withDefaults()
+	config, err = config.withDefaults()
 	if err != nil {
 		return nil, err
 	}
@@ -79,14 +81,14 @@ func dialWithClock(ctx context.Context, config Config, clk clock.Clock) (*Client
 		return nil, public(err)
 	}
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
-	c.core = holder.New(host{c}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	c.watchAlarm.Alarm = clock.NewQuietAlarm(clk, func() { c.wake(&c.watchAlarm) })
-	c.alarm.Alarm = clock.NewAlarm(clk, func() { c.wake(&c.alarm) })
-	c.lock()
-	defer c.unlock()
-	c.adopt(conn)
+	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
+	c.core = c.driver.Core
+	c.driver.Start(conn)
 	return c, nil
 }
+
+func (c *Client) lock()   { c.driver.Lock() }
+func (c *Client) unlock() { c.driver.Unlock() }
 
 // Cluster returns the cluster's id.
 func (c *Client) Cluster() string { return c.finder.Cluster() }
@@ -95,10 +97,7 @@ func (c *Client) Cluster() string { return c.finder.Cluster() }
 func (c *Client) Door() string {
 	c.lock()
 	defer c.unlock()
-	if c.connection.conn == nil {
-		return ""
-	}
-	return c.connection.conn.Addr
+	return c.driver.Door()
 }
 
 // Shutdown hands every shard on and disconnects. It drains each call of Work and waits for its
@@ -132,7 +131,7 @@ func (c *Client) Shutdown(ctx context.Context) error {
 
 	c.lock()
 	defer c.unlock()
-	c.abort(ErrClosed)
+	c.driver.Abort(ErrClosed)
 	if err != nil {
 		return fmt.Errorf("closed before every shard was handed on: %w", err)
 	}
@@ -154,7 +153,7 @@ func (c *Client) awaitSettled(ctx context.Context) error {
 
 // Close is Shutdown with 5 s to do it in.
 func (c *Client) Close() error {
-	ctx, cancel := clock.WithTimeout(context.Background(), c.clock, closePatience)
+	ctx, cancel := clock.WithTimeout(context.Background(), c.clock, driver.CloseTimeout)
 	defer cancel()
 	return c.Shutdown(ctx)
 }
@@ -219,13 +218,13 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	slots := c.calls
+	places := c.calls
 	if waitMs > 0 {
-		slots = c.polls
+		places = c.polls
 	}
 	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
+	case places <- struct{}{}:
+		defer func() { <-places }()
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
@@ -247,8 +246,8 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 	switch {
 	case call.Setback() != nil:
 		return nil, fmt.Errorf("%w: %w", context.Cause(ctx), public(call.Setback()))
-	case c.connection.search != "":
-		return nil, c.withObstacles(fmt.Errorf("%w: %w: %s", context.Cause(ctx), ErrUnavailable, c.connection.search))
+	case c.driver.Searching() != "":
+		return nil, c.withObstacles(fmt.Errorf("%w: %w: %s", context.Cause(ctx), ErrUnavailable, c.driver.Searching()))
 	}
 	return nil, context.Cause(ctx)
 }
@@ -256,7 +255,7 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 // withObstacles adds to the error of a wait what keeps the client from the other doors, such as a
 // certificate that fails its check. The lock is held.
 func (c *Client) withObstacles(err error) error {
-	if err == nil || c.connection.search == "" {
+	if err == nil || c.driver.Searching() == "" {
 		return err
 	}
 	if obstacles := c.finder.Obstacles(); obstacles != "" {

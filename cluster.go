@@ -2,9 +2,14 @@ package driftproof
 
 import (
 	"context"
+	"errors"
+	"math"
+	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/client/verify"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // Member is a server of the cluster.
@@ -131,4 +136,231 @@ func (a Admin) Vouch(ctx context.Context, id uint64) error {
 
 func (a Admin) member(ctx context.Context, action pb.MemberRequest_Action, m *pb.Member) error {
 	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: action, Member: m}}})
+}
+
+// StorageNode is a process that `driftproof storage` runs. In set 0, and in a set that was removed into it, it is a server.
+type StorageNode struct {
+	// No server and no other storage node has the ID.
+	ID       uint64
+	PeerAddr string
+}
+
+// StorageNodeStatus says how one of a set's nodes is doing. Without a leader, only the Role is known.
+type StorageNodeStatus struct {
+	StorageNode
+	// Role is member, joining or leaving.
+	Role string
+	// Problem says why the node is not a whole and working copy. It is empty if it is.
+	Problem                                  string
+	DiskFreeBytes, SealedBytes, SealedEvents uint64
+}
+
+// SetState says whether a set takes new appends, and whether its nodes are still needed.
+type SetState string
+
+const (
+	// SetActive takes a share of new appends.
+	SetActive SetState = pb.SetActive
+	// SetDrained takes none, and still holds its events.
+	SetDrained SetState = pb.SetDrained
+	// SetRemoving is having its events copied by the nodes of the set HeldBy.
+	SetRemoving SetState = pb.SetRemoving
+	// SetRemoved is held by those nodes, which have all copied it. Its own nodes can be stopped for good.
+	SetRemoved SetState = pb.SetRemoved
+)
+
+// StorageSet is 3 or 5 nodes that each hold a copy of some shards' events. Set 0 is the servers themselves.
+type StorageSet struct {
+	ID    int
+	State SetState
+	// HeldBy is the set whose nodes hold the events, or are to. It is ID until the set is removed.
+	HeldBy int
+	// Slots is how many of the 256 slots, among which the shards are spread, send their appends to the set.
+	Slots int
+	Nodes []StorageNodeStatus
+	// Problem says why the set takes no appends, or what a change of its members is waiting for. It is empty if the set is well.
+	Problem string
+}
+
+func setOf(s *pb.StorageSet) StorageSet {
+	set := StorageSet{ID: int(s.GetId()), State: SetState(s.GetState()), HeldBy: int(s.GetHeldBy()), Slots: int(s.GetSlots()), Problem: s.GetProblem()}
+	for _, n := range s.GetNodes() {
+		set.Nodes = append(set.Nodes, StorageNodeStatus{
+			StorageNode: StorageNode{ID: n.GetNode().GetId(), PeerAddr: n.GetNode().GetPeerAddr()}, Role: n.GetRole(), Problem: n.GetProblem(),
+			DiskFreeBytes: n.GetDiskFreeBytes(), SealedBytes: n.GetSealedBytes(), SealedEvents: n.GetSealedEvents(),
+		})
+	}
+	return set
+}
+
+// Sets describes every storage set, in the order of their ids. Like Status it needs no quorum, and a leader asks every node anew.
+func (a Admin) Sets(ctx context.Context) ([]StorageSet, error) {
+	status, err := a.Status(ctx)
+	if err == nil && len(status.Sets) == 0 {
+		err = &refusal{ErrUnavailable, pb.ErrSetsUnknown.GetMessage()}
+	}
+	return status.Sets, err
+}
+
+// AddSet makes a set of 3 or 5 storage nodes, gives it an even share of new appends, and returns its id.
+// No stored event moves. It fails with ErrRefused unless all the nodes are running. Calling it twice changes nothing.
+func (a Admin) AddSet(ctx context.Context, nodes ...StorageNode) (int, error) {
+	return a.changeSets(ctx, &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_ADD}, nodes...)
+}
+
+// ReplaceStorageNode puts a running node in the place of another, which may be dead, and returns their set's id.
+// The new node then copies the set's events. The old one can be stopped once Sets no longer lists it, and shows no problem with the others.
+func (a Admin) ReplaceStorageNode(ctx context.Context, old uint64, node StorageNode) (int, error) {
+	return a.changeSets(ctx, &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_REPLACE_NODE, OldNode: old}, node)
+}
+
+// DrainSet sends a set's new appends to the other sets. It keeps the events that it has, and serves reads of them.
+func (a Admin) DrainSet(ctx context.Context, set int) error {
+	return a.changeWholeSet(ctx, pb.ChangeSetsRequest_ACTION_DRAIN, set)
+}
+
+// ResumeSet gives a drained set a share of new appends again.
+func (a Admin) ResumeSet(ctx context.Context, set int) error {
+	return a.changeWholeSet(ctx, pb.ChangeSetsRequest_ACTION_RESUME, set)
+}
+
+// RemoveSet has the servers begin to copy a drained set's events. Keep its nodes running until Sets shows SetRemoved.
+func (a Admin) RemoveSet(ctx context.Context, set int) error {
+	return a.RemoveSetInto(ctx, set, 0)
+}
+
+// RemoveSetInto is RemoveSet with another set's nodes in the place of the servers.
+func (a Admin) RemoveSetInto(ctx context.Context, set, into int) error {
+	if !fitsUint32(set) || !fitsUint32(into) {
+		return errSetID
+	}
+	_, err := a.changeSets(ctx, &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_REMOVE, Set: new(uint32(set)), Into: uint32(into)})
+	return err
+}
+
+var errSetID = invalid(errors.New("a set's id is negative or too large"))
+
+// CancelSetChange ends the replacement or removal that is under way in a set, if any. The set keeps the nodes that it had.
+func (a Admin) CancelSetChange(ctx context.Context, set int) error {
+	return a.changeWholeSet(ctx, pb.ChangeSetsRequest_ACTION_CANCEL, set)
+}
+
+func (a Admin) changeWholeSet(ctx context.Context, action pb.ChangeSetsRequest_Action, set int) error {
+	if !fitsUint32(set) {
+		return errSetID
+	}
+	_, err := a.changeSets(ctx, &pb.ChangeSetsRequest{Action: action, Set: new(uint32(set))})
+	return err
+}
+
+func (a Admin) changeSets(ctx context.Context, req *pb.ChangeSetsRequest, nodes ...StorageNode) (int, error) {
+	for _, n := range nodes {
+		if err := checkNames(n.PeerAddr); err != nil {
+			return 0, err
+		}
+		req.Nodes = append(req.Nodes, &pb.StorageNode{Id: n.ID, PeerAddr: n.PeerAddr})
+	}
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: req}})
+	return int(reply.GetSet().GetId()), err
+}
+
+// Loss lists the streams with events that are gone from every disk of their set.
+type Loss struct {
+	// Streams counts them. Lost has the first 1,000, each with the number from which it is whole.
+	Streams int
+	Lost    []Missed
+}
+
+// FindLoss says what AcceptLoss would give up, and changes nothing. It fails with ErrRefused unless every node of every set answers.
+func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
+	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_FIND_LOSS)
+}
+
+// AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. A stream has no gaps,
+// so it trims each stream through its last lost event: that deletes the earlier ones too. If it fails, call it again.
+func (a Admin) AcceptLoss(ctx context.Context) (Loss, error) {
+	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS)
+}
+
+func (a Admin) loss(ctx context.Context, action pb.ChangeSetsRequest_Action) (Loss, error) {
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: &pb.ChangeSetsRequest{Action: action}}})
+	loss := Loss{Streams: int(reply.GetSet().GetLostStreams())}
+	for _, m := range reply.GetSet().GetLost() {
+		loss.Lost = append(loss.Lost, Missed{Shard: m.GetShard(), Before: Seq(m.GetBefore())})
+	}
+	return loss, err
+}
+
+// NodeProgram says which release a node runs.
+type NodeProgram struct {
+	// Node is such as "server 1", "storage node 6" or "gateway gw1:7400".
+	Node    string
+	Release string
+	// NewestVersion is the highest version of the cluster that the release supports.
+	NewestVersion int
+}
+
+// RaiseVersion ends an upgrade: the cluster begins to use the formats and features of the given version. No node
+// can then go back to a release that does not support it. It fails with ErrRefused unless every server and storage
+// node answers, and they and the gateways all support the version. Calling it twice changes nothing.
+func (a Admin) RaiseVersion(ctx context.Context, version int) error {
+	return a.do(ctx, &pb.Request{Body: &pb.Request_RaiseVersion{RaiseVersion: &pb.RaiseVersionRequest{Version: uint32(min(max(version, 0), math.MaxInt32))}}})
+}
+
+// digestTimeout is how long Verify waits for a sign of life from a server.
+const digestTimeout = 10 * time.Second
+
+// Verification compares the servers and the storage nodes at one log position.
+type Verification struct {
+	Index uint64
+	// Events is how many events one copy of every set has. Those in object storage are not among them.
+	Events uint64
+	// Servers and StorageNodes are the ids of those that were compared.
+	Servers, StorageNodes []uint64
+	// Problems names each node that differs from the others, or could not be compared. With none, all agree.
+	Problems []string
+}
+
+// Verify has every server read its state, and every node all the history on its disk, and compares the
+// results. Appends go on meanwhile. It takes about a second for each two million events.
+func (a Admin) Verify(ctx context.Context) (Verification, error) {
+	status, err := a.Status(ctx)
+	if err != nil {
+		return Verification{}, err
+	}
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Verify{Verify: &pb.VerifyRequest{}}}, 0)
+	if err != nil {
+		return Verification{}, err
+	}
+	index, servers := reply.GetDigest().GetIndex(), make([]verify.Server, len(status.Members))
+	var asking sync.WaitGroup
+	for i, m := range status.Members {
+		asking.Go(func() {
+			digest, err := a.digest(ctx, m.ID, index)
+			servers[i] = verify.Server{ID: m.ID, Digest: digest, Err: err}
+		})
+	}
+	asking.Wait()
+	if ctx.Err() != nil {
+		return Verification{}, context.Cause(ctx)
+	}
+	var expected []verify.Copy
+	for _, set := range status.Sets {
+		for _, n := range set.Nodes {
+			expected = append(expected, verify.Copy{Set: set.ID, Node: n.ID})
+		}
+	}
+	v := verify.Compare(servers, expected)
+	return Verification{Index: index, Events: v.Events, Servers: v.Servers, StorageNodes: v.StorageNodes, Problems: v.Problems}, nil
+}
+
+func (a Admin) digest(ctx context.Context, server, index uint64) (*pb.Digest, error) {
+	for {
+		asking, cancel := clock.WithTimeout(ctx, a.client.clock, digestTimeout)
+		reply, err := a.client.call(asking, &pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{Server: server, Index: index}}}, 1000)
+		cancel()
+		if err != nil || !reply.GetDigest().GetPending() {
+			return reply.GetDigest(), err
+		}
+	}
 }

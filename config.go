@@ -129,6 +129,16 @@ func (c Config) access() (a dial.Access, err error) {
 	return a, nil
 }
 
+// datagramDialer returns nil if only Dialer is set, since plain UDP would go around the caller's proxy or tunnel.
+func (c Config) datagramDialer() func(context.Context, string) (net.Conn, error) {
+	if c.DatagramDialer != nil || c.Dialer != nil {
+		return c.DatagramDialer
+	}
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "udp", addr)
+	}
+}
+
 func (c Config) withDefaults() (Config, error) {
 	if !c.IgnoreEnv {
 		if err := c.readEnv(); err != nil {

@@ -1,5 +1,9 @@
 package driftproof
 
+import (
+	"github.com/driftproof/driftproof/internal/client/holder"
+)
+
 // Hooks are told what happens in a session, so that its leases need no goroutine each. Any may be nil.
 //
 // The hooks of one Client run one at a time, in order, and never inside a call that the
@@ -39,4 +43,137 @@ type Result struct {
 	Count int
 	// Err is nil if the events were stored, or else an *AppendError.
 	Err error
+}
+
+// host is the client as its driver sees it. It implements driver.Owner: it wakes those who wait, and queues hooks.
+type host struct{ *Client }
+
+func (h host) Stopping() { h.beginClosing() }
+
+func (h host) NewLease(s *holder.Session) *holder.Lease {
+	l := &Lease{session: s.Owner.(*Session)}
+	l.core.Owner = l
+	return &l.core
+}
+
+func (h host) Answered(a holder.Answer) {
+	l := a.Lease.Owner.(*Lease)
+	err := l.answered(a)
+	if l.session.hooks.Appended != nil {
+		h.hooks.queue = append(h.hooks.queue, hookCall{result: Result{Lease: l, Tag: a.Tag, Seq: Seq(a.Seq), Count: int(a.Count), Err: err}})
+	}
+}
+
+func (h host) Happened(e holder.Event) {
+	s := e.Session.Owner.(*Session)
+	switch e.Kind {
+	case holder.Opened:
+		close(s.opened)
+	case holder.Suspended:
+		s.leasesChanged()
+		h.hooks.add(s.hooks.Suspended)
+	case holder.Resumed:
+		s.leasesChanged()
+		h.hooks.add(s.hooks.Resumed)
+	case holder.Writable:
+		s.writable.Fire()
+		h.hooks.add(s.hooks.Writable)
+	case holder.Ended:
+		h.hooks.add(func() {
+			if s.hooks.Ended != nil {
+				s.hooks.Ended(public(e.Err))
+			}
+			close(s.done)
+		})
+	case holder.Granted:
+		l := e.Lease.Owner.(*Lease)
+		if e.Want != nil && e.Want.Owner != nil {
+			e.Want.Owner.(wanted).answer(l, nil)
+		}
+		h.hooks.addFor(l, s.hooks.Granted)
+	case holder.Refused:
+		if w, waited := e.Want.Owner.(wanted); waited {
+			w.answer(nil, e.Err)
+		} else if refused := s.hooks.Refused; refused != nil {
+			h.hooks.add(func() { refused(e.Want.Shard, public(e.Err)) })
+		}
+	default:
+		h.leaseEvent(e.Kind, e.Lease.Owner.(*Lease))
+	}
+}
+
+func (h host) leaseEvent(kind holder.Kind, l *Lease) {
+	hooks := &l.session.hooks
+	if kind == holder.Recalled {
+		l.drain(ErrRecalled)
+		h.hooks.addFor(l, hooks.Recalled)
+		return
+	}
+	l.phaseChanged()
+	switch kind {
+	case holder.Released:
+		h.hooks.addFor(l, hooks.Released)
+	case holder.Lost:
+		h.hooks.addFor(l, hooks.Lost)
+	}
+}
+
+// hookCall is one of three things, so that neither a grant nor an append costs a closure.
+type hookCall struct {
+	plain    func()
+	forLease func(*Lease)
+	result   Result
+}
+
+// hookQueue holds the hooks that are due. The goroutine that reads runs them before it reads on,
+// so a slow hook pushes back on the connection.
+type hookQueue struct {
+	queue, spare []hookCall
+	running      bool
+}
+
+func (q *hookQueue) add(hook func()) {
+	if hook != nil {
+		q.queue = append(q.queue, hookCall{plain: hook})
+	}
+}
+
+func (q *hookQueue) addFor(l *Lease, hook func(*Lease)) {
+	if hook != nil {
+		q.queue = append(q.queue, hookCall{forLease: hook, result: Result{Lease: l}})
+	}
+}
+
+func (h host) ClaimHooks() bool {
+	q := &h.hooks
+	if q.running || len(q.queue) == 0 {
+		return false
+	}
+	q.running = true
+	return true
+}
+
+func (h host) RunHooks() {
+	q, mu := &h.hooks, &h.driver.Mu
+	mu.Lock()
+	for len(q.queue) > 0 {
+		due := q.queue
+		q.queue, q.spare = q.spare, nil
+		mu.Unlock()
+		for i := range due {
+			switch call := &due[i]; {
+			case call.plain != nil:
+				call.plain()
+			case call.forLease != nil:
+				call.forLease(call.result.Lease)
+			default:
+				call.result.Lease.session.hooks.Appended(call.result)
+			}
+		}
+		clear(due)
+		mu.Lock()
+		q.spare = due[:0]
+	}
+	q.running = false
+	mu.Unlock()
 }

@@ -148,7 +148,7 @@ func (w *worker) giveUpIfCutOff(running context.Context) {
 		switch {
 		case open && newest.Err() != nil:
 			open = false // the cluster said so within this lease, and may yet answer the appends
-		case open && lapsed && c.connection.conn != nil && c.core.Door() == holder.DoorWell:
+		case open && lapsed && c.driver.Door() != "" && c.core.Door() == holder.DoorWell:
 			open = false // a closing session does not renew, so a slow close looks like an outage, but the door has a leader
 		case lapsed:
 			for _, s := range w.sessions {

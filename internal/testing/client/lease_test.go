@@ -1,4 +1,4 @@
-package driftproof_test
+package client_test
 
 import (
 	"bytes"
@@ -306,7 +306,7 @@ func TestHeldIgnoresTheWallClock(t *testing.T) {
 	longLease(&config)
 	var network driftprooftest.Network
 	network.Attach(&config)
-	c := must(driftproof.DialWithClock(ctx, config, must(clock.OpenShim(path))(t)))(t)
+	c := must(driftproof.Dial(clock.NewContext(ctx, must(clock.OpenShim(path))(t)), config))(t)
 	defer c.Close()
 	lease := must(c.Acquire(ctx, "a"))(t)
 	network.Cut() // so that no renewal can hide a suspension

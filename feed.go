@@ -3,6 +3,7 @@ package driftproof
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -13,6 +14,61 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
+
+// FeedOptions says which streams a feed delivers, and from where.
+type FeedOptions struct {
+	// Prefix selects streams by name. Empty selects all.
+	Prefix string
+	// Position resumes after the FeedPage that it came from, and is refused with another Prefix, Share
+	// or Shares. Without one, the feed starts at the oldest event that is kept, or with FromNow at the newest.
+	Position []byte
+	FromNow  bool
+	// Share, from 0, takes one of Shares equal parts of the streams, for consumers that work in
+	// parallel. A stream always belongs to the same share. Zero Shares means one.
+	Share, Shares int
+	// BlockSplit splits the streams among the shares as the first release did. That release's positions are refused without
+	// it, and all others with it, because shares that are split in different ways skip streams. Give all shares the same value.
+	BlockSplit bool
+	// Follow waits for new events instead of stopping once the feed has caught up.
+	Follow bool
+	// SkipTrimmed goes on past events that were deleted before the feed reached them, and lists them
+	// in FeedPage.Missed. Without it, the feed then ends with a *TrimmedError. Events that were
+	// gone before the feed began do not count, but one that starts at the oldest while retention is deleting needs it.
+	SkipTrimmed bool
+}
+
+// Missed says that a feed passed over deleted or skipped events of a stream, all with numbers below Before.
+type Missed struct {
+	Shard  string
+	Before Seq
+}
+
+// FeedPage is one step of a feed. It may hold no events and still move the position.
+type FeedPage struct {
+	// Events of one stream come in order, with no gap or repeat, within and across pages.
+	Events []Event
+	// Missed has the only exceptions, and is empty unless SkipTrimmed is set or an operator has let a group skip events.
+	Missed []Missed
+	// Position is valid on any server. Save it once the page's events are handled.
+	Position []byte
+	// CaughtUp says that the page reached every append confirmed before it was asked for, and does not end inside a batch.
+	CaughtUp bool
+	// Lag is how far Position is behind.
+	Lag time.Duration
+}
+
+// Feed yields the events of many streams, page by page. An error is the last thing yielded.
+func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, error] {
+	err := checkPrefix(o.Prefix)
+	if err == nil && (!fitsUint32(o.Share, o.Shares) || o.Share >= max(o.Shares, 1)) {
+		err = invalid(fmt.Errorf("there is no share %d of %d: shares count from 0", o.Share, o.Shares))
+	}
+	if err != nil {
+		return iterate(func(func(FeedPage) bool) error { return err })
+	}
+	return c.feed(ctx, &pb.FeedRequest{Prefix: o.Prefix, Position: o.Position, FromNow: o.FromNow && len(o.Position) == 0,
+		Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), BlockSplit: o.BlockSplit}, o.Follow, o.SkipTrimmed, nil)
+}
 
 // quickPage is the longest that the loop's body may take for the next page to be fetched meanwhile. The service sizes a share's
 // page by how soon it was asked for, and counts any time below one tick as a tick. So within this time, asking early changes nothing.

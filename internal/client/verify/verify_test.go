@@ -1,4 +1,4 @@
-package driftproof
+package verify
 
 import (
 	"slices"
@@ -8,20 +8,18 @@ import (
 )
 
 func TestVerifyNamesTheCopyThatDiffersFromMost(t *testing.T) {
-	var status Status
+	var servers []Server
 	var digests []*pb.Digest
 	for id := uint64(1); id <= 3; id++ {
-		status.Members = append(status.Members, MemberStatus{Member: Member{ID: id}})
 		digests = append(digests, &pb.Digest{Copies: []*pb.CopyDigest{
 			{Node: id, Digest: &pb.Digest{Index: 9, Events: 5, Stretches: []uint64{1}}},
 			{Set: 1, Node: 10 + id, Digest: &pb.Digest{Index: 9, Events: 7, Stretches: []uint64{2}}},
 		}})
+		servers = append(servers, Server{ID: id, Digest: digests[id-1]})
 	}
-	status.Sets = []StorageSet{{ID: 1, Nodes: []StorageNodeStatus{{StorageNode: StorageNode{ID: 14}}}}}
 	digests[0].Copies[1].Digest = &pb.Digest{Index: 9, Events: 6, Stretches: []uint64{3}}
 	digests[1].State = []byte("other")
-	var v Verification
-	v.compare(status, digests, make([]error, 3))
+	v := Compare(servers, []Copy{{Set: 1, Node: 14}})
 	want := []string{
 		"server 2 differs from [1 3] in its state",
 		"storage node 14 of set 1 could not be compared: no server read it",

@@ -1,4 +1,4 @@
-package driftproof_test
+package client_test
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package driftproof_test
+package client_test
 
 import (
 	"bytes"
@@ -128,7 +128,7 @@ func TestAWorkerRecoversByItself(t *testing.T) {
 			shortLease(&config)
 			quiet(&config)
 			f.network.Attach(&config)
-			c := must(driftproof.DialWithClock(ctx, config, must(clock.OpenShim(path))(t)))(t)
+			c := must(driftproof.Dial(clock.NewContext(ctx, must(clock.OpenShim(path))(t)), config))(t)
 			defer c.Close()
 			admin := cluster.Client()
 			putPool(ctx, t, admin, 4)

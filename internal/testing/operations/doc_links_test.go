@@ -1,4 +1,4 @@
-package driftproof_test
+package operations
 
 import (
 	"io/fs"
@@ -40,12 +40,13 @@ func leadsSomewhere(page, link string) bool {
 }
 
 func TestNoLinkInTheDocsIsDead(t *testing.T) {
+	const root = "../../.."
 	links := 0
-	err := filepath.WalkDir(".", func(page string, d fs.DirEntry, err error) error {
+	err := filepath.WalkDir(root, func(page string, d fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
-		case d.IsDir() && page != "." && (strings.HasPrefix(d.Name(), ".") || d.Name() == "node_modules"):
+		case d.IsDir() && page != root && (strings.HasPrefix(d.Name(), ".") || d.Name() == "node_modules"):
 			return fs.SkipDir
 		case filepath.Ext(page) != ".md":
 			return nil

@@ -1,4 +1,0 @@
-package driftproof
-
-// DialWithClock lets a test give one client a faulty clock.
-var DialWithClock = dialWithClock

@@ -1,0 +1,26 @@
+package driver
+
+import (
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// takePass lets late renewals go as datagrams from now on. The lock is held.
+func (d *Driver) takePass(pass *pb.Pass) {
+	if pass == nil || d.cfg.DialDatagrams == nil {
+		return
+	}
+	if d.connection.datagrams == nil {
+		d.connection.datagrams = datagram.NewSender(datagram.Config{Dial: d.cfg.DialDatagrams, Doors: d.cfg.Finder.Known, Answered: d.onDatagram, Clock: d.cfg.Clock})
+	}
+	if d.connection.datagrams.SetPass(pass) {
+		d.Core.UseDatagrams(d.connection.datagrams.Send)
+	}
+}
+
+// onDatagram leaves hooks to another goroutine, so that a slow one holds up no renewal.
+func (d *Driver) onDatagram(about datagram.Renewal, response *pb.Response) {
+	d.Lock()
+	defer d.Unlock()
+	d.Core.Datagram(about.Secret, about.Number, response)
+}

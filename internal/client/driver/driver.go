@@ -1,0 +1,323 @@
+// Package driver joins the Go client's pure core, package holder, to the clock and the network.
+//
+// Whoever has an input for the core takes the lock, which reads the clock. Unlocking starts whatever the core
+// now needs: a timer, a search for another door, or hooks. So an idle client has one goroutine, which reads.
+package driver
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const (
+	// Appends within this time share a reading of the boot clock.
+	burst = 20 * time.Microsecond
+	// CloseTimeout is how long a client that closes takes at most.
+	CloseTimeout = 5 * time.Second
+)
+
+// Owner is the client that a driver works for. Its methods are called with the lock held, except for RunHooks.
+type Owner interface {
+	// These are as in holder.Host.
+	NewLease(*holder.Session) *holder.Lease
+	Answered(holder.Answer)
+	Happened(holder.Event)
+	// ClaimHooks reports whether hooks are due and nobody is running them. RunHooks then follows.
+	ClaimHooks() bool
+	RunHooks()
+	// Stopping is called when the driver stops for good.
+	Stopping()
+}
+
+// Config sets up a driver.
+type Config struct {
+	Clock  clock.Clock
+	Finder *dial.Finder
+	// DialDatagrams is nil if renewals must use only the connection.
+	DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
+	Logger        *slog.Logger
+}
+
+// Driver runs one client's core.
+type Driver struct {
+	cfg   Config
+	owner Owner
+
+	// Mu guards all that follows, and whatever the owner likes. To use the core, take it with Lock.
+	Mu         sync.Mutex
+	Core       *holder.Core
+	connection connection
+	// These call Advance: see holder.Core.Wakes.
+	watchAlarm, alarm alarm
+	// burstAt is the monotonic time at which an append last read the boot clock.
+	burstAt clock.Instant
+}
+
+// New returns a driver with no connection yet.
+func New(cfg Config, owner Owner) *Driver {
+	d := &Driver{cfg: cfg, owner: owner}
+	d.Core = holder.New(host{d, owner}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	d.watchAlarm.Alarm = clock.NewQuietAlarm(cfg.Clock, func() { d.wake(&d.watchAlarm) })
+	d.alarm.Alarm = clock.NewAlarm(cfg.Clock, func() { d.wake(&d.alarm) })
+	return d
+}
+
+// Start gives the driver its first connection.
+func (d *Driver) Start(conn *dial.Conn) {
+	d.Lock()
+	defer d.Unlock()
+	d.adopt(conn)
+}
+
+// Door returns the address of the present connection, or "" if there is none. The lock is held.
+func (d *Driver) Door() string {
+	if d.connection.conn == nil {
+		return ""
+	}
+	return d.connection.conn.Addr
+}
+
+// Searching says why the driver is looking for another door, or returns "". The lock is held.
+func (d *Driver) Searching() dial.Reason { return d.connection.search }
+
+// MayWrite says that the holder of the lock can spare the time to write to the socket when it unlocks.
+func (d *Driver) MayWrite() { d.connection.mayWrite = true }
+
+// connection is the client's way to the cluster: the present door, or the search for another.
+type connection struct {
+	conn  *dial.Conn  // nil while there is none
+	addr  string      // of the latest connection
+	leave dial.Reason // what the door's latest Welcome amounts to
+	// datagrams is nil until a door gives a pass, and if the client cannot send any.
+	datagrams *datagram.Sender
+
+	// These last until the lock is given up.
+	mayWrite bool         // the caller can spare the time for a write
+	staged   *wire.Outbox // to be flushed then, or nil
+
+	search     dial.Reason // of the search that is under way, or ""
+	stopSearch context.CancelFunc
+}
+
+// Lock takes the lock, and tells the core the time.
+func (d *Driver) Lock() {
+	d.Mu.Lock()
+	d.Core.Advance(d.cfg.Clock.Boot())
+}
+
+// LockToAppend is Lock, except that appends in a burst share one reading of the boot clock, which
+// costs a system call. It only delays a suspension by less than a write to the socket can take
+// anyway. Whether an append is stored depends on no clock, and Held never comes this way.
+func (d *Driver) LockToAppend() {
+	d.Mu.Lock()
+	if now := d.cfg.Clock.Now(); now.Sub(d.burstAt) >= burst {
+		d.burstAt = now
+		d.Core.Advance(d.cfg.Clock.Boot())
+	}
+}
+
+// Unlock leaves hooks to another goroutine, since the caller may hold a lock that they take.
+func (d *Driver) Unlock() {
+	if d.release() {
+		go d.owner.RunHooks()
+	}
+}
+
+// unlockAndRunHooks is for the client's own goroutines.
+func (d *Driver) unlockAndRunHooks() {
+	if d.release() {
+		d.owner.RunHooks()
+	}
+}
+
+// release gives up the lock, and says whether the caller must have the hooks run.
+func (d *Driver) release() bool {
+	watch, rest := d.Core.Wakes()
+	d.watchAlarm.follow(d.Core, watch)
+	d.alarm.follow(d.Core, rest)
+	if why := d.reasonToMove(); why != d.connection.search {
+		d.search(why)
+	}
+	run, staged := d.owner.ClaimHooks(), d.connection.staged
+	d.connection.mayWrite, d.connection.staged = false, nil
+	d.Mu.Unlock()
+	if staged != nil {
+		staged.Flush()
+	}
+	return run
+}
+
+type alarm struct {
+	clock.Alarm // zero once the client has stopped
+	due         holder.Due
+}
+
+func (a *alarm) follow(core *holder.Core, due holder.Due) {
+	switch {
+	case due == a.due || a.Alarm == clock.Alarm{}:
+	case due.Set:
+		a.Set(core.Until(due.At))
+	default:
+		a.Stop()
+	}
+	a.due = due
+}
+
+func (a *alarm) close() {
+	if a.Alarm != (clock.Alarm{}) {
+		a.Close()
+		a.Alarm = clock.Alarm{}
+	}
+}
+
+func (d *Driver) wake(by *alarm) {
+	d.Mu.Lock()
+	d.connection.mayWrite, by.due = true, holder.Due{}
+	d.Core.Advance(d.cfg.Clock.Boot())
+	d.unlockAndRunHooks()
+}
+
+func (d *Driver) reasonToMove() dial.Reason {
+	switch {
+	case d.Core.Err() != nil:
+		return ""
+	case d.connection.conn == nil:
+		return dial.Dead
+	case d.Core.Door() == holder.DoorSilent:
+		return dial.Silent
+	case d.Core.Door() == holder.DoorCutOff:
+		return dial.CutOff
+	}
+	return d.connection.leave
+}
+
+// search replaces the search that is under way with one for this reason, or with none.
+func (d *Driver) search(why dial.Reason) {
+	if d.connection.search != "" {
+		d.connection.stopSearch()
+	}
+	if d.connection.search = why; why == "" {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	d.connection.stopSearch = cancel
+	from := d.connection.addr
+	go func() {
+		conn, err := d.cfg.Finder.Another(ctx, from, why)
+		d.Lock()
+		stillWanted := ctx.Err() == nil && d.reasonToMove() == why
+		switch {
+		case stillWanted && err != nil:
+			d.Abort(err)
+		case stillWanted:
+			d.search("")
+			d.adopt(conn)
+		case conn != nil:
+			conn.Close()
+		}
+		d.unlockAndRunHooks()
+		if stillWanted && err == nil {
+			d.cfg.Logger.Debug("driftproof: moved to another door", "from", from, "to", conn.Addr, "why", why)
+		}
+	}()
+}
+
+func (d *Driver) adopt(conn *dial.Conn) {
+	d.disconnect()
+	d.connection.conn, d.connection.addr, d.connection.leave = conn, conn.Addr, d.cfg.Finder.Adopt(conn)
+	d.Core.Place(conn.SlotSets())
+	d.Core.Connected()
+	go d.receive(conn)
+}
+
+func (d *Driver) disconnect() {
+	if d.connection.conn != nil {
+		d.connection.conn.Close()
+		d.connection.conn = nil
+		d.Core.Disconnected()
+	}
+}
+
+// Abort stops the client for good. The lock is held.
+func (d *Driver) Abort(cause error) {
+	d.owner.Stopping()
+	d.Core.Abort(cause)
+	if d.connection.datagrams != nil {
+		d.connection.datagrams.Close()
+	}
+	d.watchAlarm.close()
+	d.alarm.close()
+	if conn := d.connection.conn; conn != nil {
+		d.connection.conn = nil
+		conn.Out.Close() // a session's close may still be queued
+		d.cfg.Clock.AfterFunc(CloseTimeout, conn.Close)
+	}
+}
+
+// noteCarrying tells the core of frames that are on their way, once in a beat at most.
+func (d *Driver) noteCarrying(conn *dial.Conn) {
+	var told clock.Instant
+	conn.OnPartial(func() {
+		if now := d.cfg.Clock.Now(); now.Sub(told) >= wire.Beat {
+			told = now
+			d.Lock()
+			if d.connection.conn == conn {
+				d.Core.Carrying()
+			}
+			d.unlockAndRunHooks()
+		}
+	})
+}
+
+func (d *Driver) receive(conn *dial.Conn) {
+	d.noteCarrying(conn)
+	for current := true; current; {
+		t, body, err := conn.Next()
+		var id uint64
+		var reply *pb.Response
+		if err == nil && t == wire.TypeReply {
+			id, reply, err = parseReply(body) // a page of events takes a while, so not under the lock
+		}
+
+		d.Lock()
+		switch current = d.connection.conn == conn; {
+		case !current || err != nil:
+		case reply != nil:
+			d.takePass(reply.GetPass())
+			d.Core.Reply(id, reply)
+		case t == wire.TypeWelcome:
+			welcome := &pb.Welcome{}
+			if err = wire.ParseMessage(body, welcome); err == nil {
+				d.connection.leave = d.cfg.Finder.Learn(welcome)
+				d.Core.Place(welcome.GetSlotSets())
+			}
+		default:
+			err = d.Core.Frame(t, body)
+		}
+		if current && err != nil {
+			current = false
+			d.disconnect()
+		}
+		d.unlockAndRunHooks()
+	}
+}
+
+func parseReply(body []byte) (uint64, *pb.Response, error) {
+	id, body, err := wire.SplitID(body)
+	if err != nil {
+		return 0, nil, err
+	}
+	reply := &pb.Response{}
+	return id, reply, wire.ParseMessage(body, reply)
+}

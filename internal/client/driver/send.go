@@ -1,0 +1,38 @@
+package driver
+
+import (
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// host is what the core calls, under the lock. The driver takes what is to be sent, and the owner all else.
+type host struct {
+	*Driver
+	Owner
+}
+
+// SendAppend leaves the write to a goroutine, so that a burst shares one. But a caller who can
+// spare the time writes a lone append itself, which is quicker than waking a thread.
+func (h host) SendAppend(item []byte) {
+	out, add := h.connection.conn.Out, func(b []byte) []byte { return append(b, item...) }
+	if !h.connection.mayWrite || h.Core.InFlight() > len(item) {
+		out.Extend(wire.TypeAppends, add)
+		return
+	}
+	out.StageMore(wire.TypeAppends, add)
+	h.connection.staged = out
+}
+
+func (h host) SendRequest(id uint64, r *pb.Request) {
+	out := h.connection.conn.Out
+	if !h.connection.mayWrite {
+		out.SendCall(wire.TypeRequest, id, r)
+		return
+	}
+	out.Stage(wire.TypeRequest, func(b []byte) []byte { return wire.AppendMessage(wire.AppendID(b, id), r) })
+	h.connection.staged = out
+}
+
+func (h host) SendProbe() { h.connection.conn.Probe() }
+
+func (h host) Unreachable() bool { return h.connection.conn.Unreachable() }
