@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -13,14 +14,27 @@ import (
 // needs runs whose numbers only go up. So trimmed events are left to the latest run that names them, where a feed that has
 // not passed them will still meet them. See journal/holes-in-backups.md.
 
-// copyRun writes a run as a cluster needs it. Call it for a set's runs from the last to the first. starts has the
-// number with which each stream goes on in the later ones, and copyRun lowers it.
+// copyRun writes a run as a cluster needs it. It takes what fit takes.
 func (b *Backup) copyRun(dst io.Writer, i int, starts []wire.Seq) (run.Info, error) {
-	f := &fitted{backup: b, through: b.runs[i].Through, ends: map[wire.ShardID]wire.Seq{}}
+	f, err := b.fit(i, starts)
+	if err != nil {
+		return run.Info{}, err
+	}
+	defer f.Close()
+	if stored := b.runs[i]; !f.holdsTrimmed && len(f.ends)+len(f.holes) == 0 {
+		_, err = io.CopyBuffer(dst, io.NewSectionReader(stored.file, 0, stored.Bytes), make([]byte, bufferSize))
+		return stored.Info, err
+	}
+	return run.Write(context.Background(), dst, run.Contents{Header: f.run.Header(), Spans: f, Ended: f.run.Ended(), Cuts: f.run.Cuts(), First: b.firstKept})
+}
+
+// fit opens a run as a cluster needs it. Call it for a set's runs from the last to the first. starts has the
+// number with which each stream goes on in the later ones, and fit lowers it.
+func (b *Backup) fit(i int, starts []wire.Seq) (_ *fitted, err error) {
+	f := &fitted{backup: b, ends: map[wire.ShardID]wire.Seq{}}
 	var last run.Span
 	var end wire.Seq
-	holdsTrimmed := false
-	r, err := b.walk(i, func(span run.Span) {
+	f.run, err = b.runs[i].walk(func(span run.Span) {
 		if last.End == 0 || span.Shard != last.Shard {
 			if end = 0; int(span.Shard) < len(starts) {
 				end = starts[span.Shard]
@@ -30,33 +44,30 @@ func (b *Backup) copyRun(dst io.Writer, i int, starts []wire.Seq) (run.Info, err
 		if last = span; span.End > end {
 			f.ends[span.Shard] = end
 		}
-		holdsTrimmed = holdsTrimmed || !span.Trimmed && span.First < b.firstKept(span.Shard)
+		f.holdsTrimmed = f.holdsTrimmed || !span.Trimmed && span.First < b.firstKept(span.Shard)
 	})
 	if err != nil {
-		return run.Info{}, err
+		return nil, err
 	}
 	for _, h := range b.Holes {
 		if h.run == i {
 			f.holes = append(f.holes, h)
 		}
 	}
-	if !holdsTrimmed && len(f.ends)+len(f.holes) == 0 {
-		_, err = io.CopyBuffer(dst, io.NewSectionReader(b.file(i), 0, b.runs[i].Bytes), make([]byte, bufferSize))
-		return b.runs[i], err
-	}
-	f.Cursor = r.Seek(b.file(i), 0, 0)
-	defer f.Close()
-	return run.Write(context.Background(), dst, run.Contents{Header: r.Header(), Spans: f, Ended: r.Ended(), Cuts: r.Cuts(), First: b.firstKept})
+	f.Cursor = f.run.Seek(b.runs[i].file, 0, 0)
+	return f, nil
 }
 
 // fitted is a cursor over a run whose trimmed events are cut off at given ends. It adds a trimmed span for each hole,
 // so that a feed reports the hole.
 type fitted struct {
 	run.Cursor
-	backup  *Backup
-	through uint64
-	ends    map[wire.ShardID]wire.Seq
-	holes   []Hole
+	backup *Backup
+	run    *run.Reader
+	ends   map[wire.ShardID]wire.Seq
+	holes  []Hole
+	// holdsTrimmed says that the run has events which the state has trimmed.
+	holdsTrimmed bool
 
 	span run.Span
 	// waiting says that the inner cursor is on a span that is yet to be given out, and done that it has no more.
@@ -91,7 +102,7 @@ func (f *fitted) takeHole() bool {
 	if len(f.holes) == 0 {
 		return false
 	}
-	h, index := f.holes[0], f.through
+	h, index := f.holes[0], f.run.Header().Through
 	if next := f.Cursor.Span(); !f.done {
 		if next.Shard < h.Shard || next.Shard == h.Shard && next.First < h.End {
 			return false
@@ -104,4 +115,20 @@ func (f *fitted) takeHole() bool {
 	}
 	f.span, f.holes = run.Span{Shard: h.Shard, First: h.First, End: h.End, LastIndex: index, Trimmed: true}, f.holes[1:]
 	return true
+}
+
+// mergeRuns writes so many consecutive runs of a set as one, without their trimmed events.
+func (b *Backup) mergeRuns(ctx context.Context, dst io.Writer, first, count int) (run.Info, error) {
+	cursors, readers, starts := make([]run.Cursor, count), make([]*run.Reader, count), b.nexts()
+	for i := range slices.Backward(cursors) {
+		f, err := b.fit(first+i, starts)
+		if err != nil {
+			return run.Info{}, err
+		}
+		defer f.Close()
+		cursors[i], readers[i] = f, f.run
+	}
+	c := run.Merged(readers, cursors, b.runs[first].Level+1)
+	c.First = b.firstKept
+	return run.Write(ctx, dst, c)
 }

@@ -25,7 +25,7 @@ var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 // backupOf returns a backup of a cluster with the given floor.
 func backupOf(t *testing.T, cluster string, floor wire.Token, taken time.Time) *Backup {
 	t.Helper()
-	b := &Backup{contents: contents{Manifest: Manifest{Cluster: cluster, Time: taken}}, State: state.New(nil)}
+	b := &Backup{Manifest: Manifest{Cluster: cluster, Time: taken}, State: state.New(nil)}
 	if err := b.State.Restored(floor); err != nil {
 		t.Fatal(err)
 	}

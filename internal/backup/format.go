@@ -1,7 +1,8 @@
 // Package backup writes and reads backups. A backup is the state machine at one log index, where every
-// set is cut, and all the runs through that index, set after set. It needs nothing else, not even object storage.
+// set is cut, and all the runs through that index. It needs nothing else, not even the cluster's archive.
 //
-// It is one stream: the magic, a version u8, and records. A record is its kind u8, its size u64
+// A server sends it as one stream, which is kept as a file, or taken apart into a Repository.
+// The stream is the magic, a version u8, and records. A record is its kind u8, its size u64
 // (little-endian) and its bytes. They come in the order
 //
 //	manifest | state... | (piece... | run name)... | end
@@ -9,12 +10,14 @@
 // and the end holds the SHA-256 of every byte before it, its own kind and size included. A run's pieces
 // have one size, except that the last may be shorter. Its name comes after them, since a run that is
 // written anew, without its trimmed events, has none until then. If its source fails first, a void record
-// takes the name's place, and those pieces count for nothing.
+// takes the name's place, and those pieces count for nothing. All sets send at once, each its oldest run first.
+// A set record says which set the following records belong to, which at first is set 0.
 //
 // Each event that the state keeps is in some run, or lies below the end of a trimmed span. A trimmed span may
 // overlap its stream's other spans, and reach past the stream's end.
 //
-// Version 2 could lack the trimmed spans that reach past the end. In version 1 each run is one piece, and follows its name.
+// Version 2 has one set after another, with no set records, and could lack the trimmed spans that reach past the end.
+// In version 1 each run is one piece, and follows its name.
 package backup
 
 import (
@@ -28,9 +31,11 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
@@ -54,13 +59,7 @@ const (
 	kindPiece
 	kindEnd
 	kindVoid
-)
-
-// A server's door gives out a backup in answer to a POST to Path. If it fails after the first
-// byte, the stream has no end record, and the trailer ErrorTrailer says why.
-const (
-	Path         = "/backup"
-	ErrorTrailer = "Driftproof-Error"
+	kindSet // u8
 )
 
 // ErrDamaged is wrapped by every error about a backup's bytes.
@@ -79,14 +78,20 @@ type Manifest struct {
 	Shards int       `json:"shards"`
 	// Events counts all that the cluster ever stored, trimmed ones too.
 	Events uint64 `json:"events"`
+	Sets   int    `json:"sets,omitempty"`
+	// Erasure is the log index of the latest erasure, if there has been one.
+	Erasure uint64 `json:"erasure,omitempty"`
+	// FanIn is how many runs the cluster merges into one.
+	FanIn int `json:"fan_in,omitempty"`
 }
 
 // Writer writes a backup: first the state, through Write, then each run, and then Finish.
 type Writer struct {
+	mu     sync.Mutex    // guards the rest while runs are written
 	buffer *bufio.Writer // remembers its first error
 	sum    hash.Hash
 	out    io.Writer // both
-	piece  []byte    // the bytes of a run that have yet to go out
+	set    wire.SetID
 }
 
 // NewWriter begins a backup.
@@ -115,26 +120,38 @@ func (w *Writer) record(k kind, body []byte) error {
 // Write adds the next bytes of the state.
 func (w *Writer) Write(state []byte) (int, error) { return len(state), w.record(kindState, state) }
 
-// Run adds a run. write writes all of its bytes, and returns what they were. If it fails, the backup
-// goes on as if it had not been called.
-func (w *Writer) Run(write func(io.Writer) (run.Info, error)) error {
-	info, err := write((*pieceWriter)(w))
-	if len(w.piece) > 0 {
-		_ = w.record(kindPiece, w.piece)
+// Run adds a set's next run. write writes all of its bytes, and returns what they were. If it fails, the backup
+// goes on as if it had not been called. Calls for different sets may overlap.
+func (w *Writer) Run(set wire.SetID, write func(io.Writer) (run.Info, error)) error {
+	pieces := &pieceWriter{to: w, set: set}
+	info, err := write(pieces)
+	if err != nil {
+		return cmp.Or(pieces.record(kindVoid, nil), err)
 	}
-	if w.piece = w.piece[:0]; err != nil {
-		return cmp.Or(w.record(kindVoid, nil), err)
-	}
-	return w.record(kindRunName, []byte(info.Name()))
+	return cmp.Or(pieces.record(kindPiece, pieces.piece), pieces.record(kindRunName, []byte(info.Name())))
 }
 
 // pieceWriter cuts a run into pieces. It always keeps the last one back.
-type pieceWriter Writer
+type pieceWriter struct {
+	to    *Writer
+	set   wire.SetID
+	piece []byte
+}
+
+func (w *pieceWriter) record(k kind, body []byte) error {
+	w.to.mu.Lock()
+	defer w.to.mu.Unlock()
+	if w.to.set != w.set {
+		w.to.set = w.set
+		_ = w.to.record(kindSet, []byte{byte(w.set)})
+	}
+	return w.to.record(k, body)
+}
 
 func (w *pieceWriter) Write(b []byte) (int, error) {
 	for rest := b; len(rest) > 0; {
 		if len(w.piece) == pieceSize {
-			if err := (*Writer)(w).record(kindPiece, w.piece); err != nil {
+			if err := w.record(kindPiece, w.piece); err != nil {
 				return 0, err
 			}
 			w.piece = w.piece[:0]
@@ -152,144 +169,120 @@ func (w *Writer) Finish() error {
 	return w.buffer.Flush()
 }
 
-// place is where a record's bytes are.
-type place struct{ offset, size int64 }
-
-// pieces is where a run's bytes are: size of them, in consecutive records of step bytes each, from offset on.
-type pieces struct{ offset, size, step int64 }
-
-// add takes in the next piece, and reports whether it is where it should be.
-func (p *pieces) add(at place) bool {
-	if p.size == 0 {
-		*p = pieces{at.offset, at.size, at.size}
-		return at.size > 0
-	}
-	fits := p.size%p.step == 0 && at.offset == p.locate(p.size) && at.size <= p.step
-	p.size += at.size
-	return fits
+// record is a record that a scan has met.
+type record struct {
+	kind
+	set          wire.SetID
+	offset, size int64
+	// body has the bytes of a state record or a piece, which need not be read.
+	body io.Reader
+	run  run.Info // that a name names
 }
 
-// locate turns an offset in the run into one in the backup.
-func (p pieces) locate(offset int64) int64 { return p.offset + offset + offset/p.step*recordHeader }
-
-// runFile reads a run from its pieces.
-type runFile struct {
-	src io.ReaderAt
-	pieces
-}
-
-func (f runFile) ReadAt(b []byte, offset int64) (n int, err error) {
-	for n < len(b) && err == nil {
-		at := offset + int64(n)
-		if at < 0 || at >= f.size {
-			return n, io.EOF
-		}
-		var read int
-		read, err = f.src.ReadAt(b[n:][:min(int64(len(b)-n), f.step-at%f.step, f.size-at)], f.locate(at))
-		n += read
-	}
-	return n, err
-}
-
-// contents is what a scan found.
-type contents struct {
+// scanner reads a backup's stream, and sums what it reads.
+type scanner struct {
 	Manifest
-	version   byte
-	state     []place
-	runs      []run.Info
-	runPlaces []pieces
+	version byte
+
+	src    *bufio.Reader
+	sum    hash.Hash
+	offset int64
 }
 
 // Check reads a backup to its end and checks its checksum.
 func Check(src io.Reader) (Manifest, error) {
-	c, err := scan(src)
-	return c.Manifest, err
+	s, err := newScanner(src)
+	if err != nil {
+		return Manifest{}, err
+	}
+	return s.Manifest, s.scan(func(record) error { return nil })
 }
 
-func scan(src io.Reader) (c contents, err error) {
-	s := scanner{src: bufio.NewReaderSize(src, bufferSize), sum: sha256.New()}
-	start := s.read(int64(len(magic) + 1))
+// newScanner reads as far as the manifest's end.
+func newScanner(src io.Reader) (*scanner, error) {
+	s := &scanner{src: bufio.NewReaderSize(src, bufferSize), sum: sha256.New()}
+	start, err := s.read(int64(len(magic) + 1))
+	if err != nil {
+		return nil, err
+	}
+	if s.version = start[len(magic)]; string(start[:len(magic)]) != magic {
+		return nil, errors.New("this is not a Driftproof backup")
+	} else if s.version < 1 || s.version > version {
+		return nil, fmt.Errorf("%w %d: this program reads versions 1 to %d of the backup format", wire.ErrVersion, s.version, version)
+	}
+	r, text, err := s.next()
+	if err == nil && (r.kind != kindManifest || json.Unmarshal(text, &s.Manifest) != nil) {
+		err = damaged("its manifest cannot be read")
+	}
+	return s, err
+}
+
+// Read is for bytes that must be there.
+func (s *scanner) Read(b []byte) (int, error) {
+	n, err := s.src.Read(b)
+	s.sum.Write(b[:n])
+	if s.offset += int64(n); errors.Is(err, io.EOF) {
+		err = damaged("it is cut short, after %d bytes", s.offset)
+	}
+	return n, err
+}
+
+func (s *scanner) read(size int64) ([]byte, error) {
+	b := make([]byte, size)
+	_, err := io.ReadFull(s, b)
+	return b, err
+}
+
+// next reads a record's header, and its bytes too unless they may be many. It checks an end record's sum.
+func (s *scanner) next() (r record, small []byte, _ error) {
+	head, err := s.read(recordHeader)
+	if err != nil {
+		return r, nil, err
+	}
+	r = record{kind: kind(head[0]), offset: s.offset, size: int64(binary.LittleEndian.Uint64(head[1:]))}
 	switch {
-	case s.err != nil:
-		return c, s.err
-	case string(start[:len(magic)]) != magic:
-		return c, errors.New("this is not a Driftproof backup")
-	case start[len(magic)] < 1 || start[len(magic)] > version:
-		return c, fmt.Errorf("%w %d: this program reads versions 1 to %d of the backup format", wire.ErrVersion, start[len(magic)], version)
+	case r.size >= 0 && (r.kind == kindState || r.kind == kindPiece):
+		r.body = io.LimitReader(s, r.size)
+		return r, nil, nil
+	case r.kind < kindManifest || r.kind > kindSet || r.size < 0 || r.size > maxSmall:
+		return r, nil, damaged("the record at offset %d makes no sense", r.offset-recordHeader)
 	}
-	c.version = start[len(magic)]
-	for previous := kind(0); ; {
-		head := s.read(recordHeader)
-		if s.err != nil {
-			return c, s.err
+	sum := s.sum.Sum(nil)
+	if small, err = s.read(r.size); err == nil && r.kind == kindEnd && !bytes.Equal(small, sum) {
+		err = damaged("its checksum does not match")
+	}
+	return r, small, err
+}
+
+// scan visits each state record, piece, name and void record, and succeeds only if the stream is whole.
+func (s *scanner) scan(visit func(record) error) error {
+	for set := wire.SetID(0); ; {
+		r, small, err := s.next()
+		ok := true
+		switch r.set = set; {
+		case err != nil:
+			return err
+		case r.kind == kindEnd:
+			return s.end()
+		case r.kind == kindSet && len(small) == 1 && small[0] < sets.Max:
+			set = wire.SetID(small[0])
+			continue
+		case r.kind == kindRunName:
+			r.run, ok = run.ParseName(string(small))
 		}
-		k, at := kind(head[0]), place{s.offset, int64(binary.LittleEndian.Uint64(head[1:]))}
-		if k < kindManifest || k > kindVoid || at.size < 0 || at.size > maxSmall && k != kindState && k != kindPiece {
-			return c, damaged("the record at offset %d makes no sense", at.offset-recordHeader)
+		if !ok || r.kind == kindSet || r.kind == kindManifest {
+			return damaged("the record at offset %d makes no sense", r.offset-recordHeader)
 		}
-		switch k {
-		case kindManifest:
-			if text := s.read(at.size); s.err == nil && json.Unmarshal(text, &c.Manifest) != nil {
-				return c, damaged("its manifest cannot be read")
-			}
-		case kindState:
-			s.pass(io.Discard, at.size)
-			c.state = append(c.state, at)
-		case kindRunName:
-			info, ok := run.ParseName(string(s.read(at.size)))
-			if s.err == nil && !ok {
-				return c, damaged("there is no run's name at offset %d", at.offset)
-			}
-			c.runs = append(c.runs, info)
-		case kindPiece:
-			if previous != kindPiece {
-				c.runPlaces = append(c.runPlaces, pieces{})
-			}
-			if s.pass(io.Discard, at.size); s.err == nil && !c.runPlaces[len(c.runPlaces)-1].add(at) {
-				return c, damaged("the piece of a run at offset %d has the wrong size", at.offset)
-			}
-		case kindVoid:
-			if s.pass(io.Discard, at.size); previous == kindPiece {
-				c.runPlaces = c.runPlaces[:len(c.runPlaces)-1]
-			}
-		case kindEnd:
-			return c, s.end(at.size)
+		if err = visit(r); err == nil && r.body != nil {
+			_, err = io.Copy(io.Discard, r.body)
 		}
-		previous = k
+		if err != nil {
+			return err
+		}
 	}
 }
 
-// scanner sums what it reads, and does nothing after its first error.
-type scanner struct {
-	src    *bufio.Reader
-	sum    hash.Hash
-	offset int64
-	err    error
-}
-
-func (s *scanner) pass(dst io.Writer, size int64) {
-	if s.err != nil {
-		return
-	}
-	n, err := io.CopyN(io.MultiWriter(s.sum, dst), s.src, size)
-	if s.offset, s.err = s.offset+n, err; errors.Is(err, io.EOF) {
-		s.err = damaged("it is cut short, after %d bytes", s.offset)
-	}
-}
-
-func (s *scanner) read(size int64) []byte {
-	var b bytes.Buffer
-	s.pass(&b, size)
-	return b.Bytes()
-}
-
-func (s *scanner) end(size int64) error {
-	want := s.sum.Sum(nil)
-	if got := s.read(size); s.err != nil {
-		return s.err
-	} else if !bytes.Equal(got, want) {
-		return damaged("its checksum does not match")
-	}
+func (s *scanner) end() error {
 	switch _, err := s.src.ReadByte(); {
 	case err == nil:
 		return damaged("more bytes follow its end")

@@ -43,8 +43,8 @@ func (b *Backup) AcceptLoss() {
 
 // eachKept visits the events that the runs hold and the state has not trimmed.
 func (b *Backup) eachKept(visit func(wire.ShardID, stretch)) error {
-	for i := range b.runs {
-		if _, err := b.walk(i, func(span run.Span) {
+	for i, stored := range b.runs {
+		if _, err := stored.walk(func(span run.Span) {
 			if first := b.firstKept(span.Shard); !span.Trimmed && span.End > first {
 				visit(span.Shard, stretch{max(span.First, first), span.End, i})
 			}
@@ -96,7 +96,7 @@ func (b *Backup) findHoles() error {
 func (b *Backup) lastHole(id wire.ShardID, held []stretch) (last Hole, _ error) {
 	slices.SortFunc(held, func(x, y stretch) int { return cmp.Compare(x.first, y.first) })
 	reach, next := b.bounds(id)
-	lastOfSet0 := slices.IndexFunc(b.runs, func(r run.Info) bool { return r.Through == b.Index })
+	lastOfSet0 := slices.IndexFunc(b.runs, func(r storedRun) bool { return r.Through == b.Index })
 	for _, s := range append(held, stretch{next, next, lastOfSet0}) {
 		if s.first < reach {
 			return last, damaged("it holds event %d of stream %d twice, or past the stream's end", reach-1, id)

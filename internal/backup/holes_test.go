@@ -48,15 +48,17 @@ func (l *spanList) Events() (events []run.Event, _ error) {
 func withRuns(t *testing.T, v byte, runs []string) *bytes.Reader {
 	kept, err := os.ReadFile("../testing/operations/testdata/v2.backup")
 	must(t, err)
-	c, err := scan(bytes.NewReader(kept))
+	c, err := newScanner(bytes.NewReader(kept))
 	must(t, err)
 	var file bytes.Buffer
 	w, err := NewWriter(&file, c.Manifest)
 	must(t, err)
-	for _, at := range c.state {
-		_, err = w.Write(kept[at.offset:][:at.size])
-		must(t, err)
-	}
+	must(t, c.scan(func(r record) (err error) {
+		if r.kind == kindState {
+			_, err = io.Copy(w, r.body)
+		}
+		return err
+	}))
 	for i, text := range runs {
 		extent := run.Extent{After: uint64(i + 1), Through: uint64(i + 2), Digest: 1}
 		if i == len(runs)-1 {
@@ -70,7 +72,7 @@ func withRuns(t *testing.T, v byte, runs []string) *bytes.Reader {
 			s.End++
 			spans.spans = append(spans.spans, s)
 		}
-		must(t, w.Run(func(dst io.Writer) (run.Info, error) {
+		must(t, w.Run(0, func(dst io.Writer) (run.Info, error) {
 			return run.Write(t.Context(), dst, run.Contents{Header: run.Header{Extent: extent}, Spans: spans, Ended: func(func(wire.Range, error) bool) {}})
 		}))
 	}
@@ -84,7 +86,7 @@ func withRuns(t *testing.T, v byte, runs []string) *bytes.Reader {
 // unpacked returns the runs that a restore writes, in the notation of withRuns.
 func unpacked(t *testing.T, b *Backup) (runs []string) {
 	folder := disk.NewMem(rand.New(rand.NewPCG(1, 1)))
-	must(t, b.Unpack(folder))
+	must(t, b.Unpack(folder, 1))
 	for _, name := range slices.Sorted(slices.Values(folder.Files())) {
 		info, _ := catalog.ParseFile(strings.TrimPrefix(name, catalog.Dir+"/"))
 		data, err := disk.ReadFile(folder, name)
@@ -128,7 +130,7 @@ func TestARestoreFitsTheRunsToEachOtherAndToTheState(t *testing.T) {
 				t.Fatalf("the holes are %v: %v", b.Holes, err)
 			}
 			if c.refused {
-				if b.Unpack(disk.Dir(t.TempDir())) == nil {
+				if b.Unpack(disk.Dir(t.TempDir()), 1) == nil {
 					t.Error("it was unpacked with its holes")
 				}
 				b.AcceptLoss()

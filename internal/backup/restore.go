@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -19,79 +21,102 @@ import (
 
 // Backup is a backup that has been checked in full.
 type Backup struct {
-	contents
+	Manifest
 	// State becomes a new cluster's through Renew.
 	State *state.Machine
 	// Holes has the last hole of each stream that lacks events which the state keeps, by stream.
 	Holes []Hole
 
-	src  io.ReaderAt
-	sets []wire.SetID // of each run
+	// runs has one set's after another, each oldest first.
+	runs []storedRun
+	// earlier, unless nil, has each stream's next number in an earlier backup, whose runs are left out of runs.
+	earlier []wire.Seq
+	// serversDrained says that set 0 took no appends, which Renew changes.
+	serversDrained bool
 	// accepted says that the streams have been trimmed through their holes.
 	accepted bool
+	// deferred, unless empty, is the ID by which each node is to fetch its own runs.
+	deferred string
 }
 
-// Open checks the backup's checksum, loads its state, checks every run, and looks for holes. It writes nothing.
-func Open(ctx context.Context, src io.ReaderAt) (*Backup, error) {
-	c, err := scan(interruptible{ctx, io.NewSectionReader(src, 0, math.MaxInt64)})
-	if err != nil {
-		return nil, err
-	}
-	b := &Backup{contents: c, src: src}
-	var parts []io.Reader
-	for _, at := range c.state {
-		parts = append(parts, io.NewSectionReader(src, at.offset, at.size))
-	}
-	if b.State, err = state.Load(io.MultiReader(parts...)); err != nil {
-		return nil, fmt.Errorf("reading the backup's state: %w", err)
-	}
-	if len(c.runs) != len(c.runPlaces) || b.State.Stats().Index != c.Index {
-		return nil, damaged("its parts do not belong together")
-	}
+// storedRun is one of a backup's runs.
+type storedRun struct {
+	run.Info
+	set  wire.SetID
+	file io.ReaderAt
+}
+
+// runsAtOnce are checked or stored at the same time.
+const runsAtOnce = 4
+
+// check reads all of every run, and looks for holes.
+func (b *Backup) check(ctx context.Context) error {
 	set, reach := wire.SetID(0), uint64(state.Origin)
-	for i, info := range c.runs {
-		if reach == c.Index && int(set)+1 < b.State.SetCount() {
+	for i := range b.runs {
+		if reach == b.Index && int(set)+1 < b.State.SetCount() {
 			set, reach = set+1, state.Origin
 		}
-		if info.After != reach || info.Bytes != c.runPlaces[i].size {
-			break
+		if b.runs[i].After != reach || b.runs[i].set != set {
+			return damaged("the history of set %d has a gap after log index %d", set, reach)
 		}
-		if err := b.checkRun(ctx, i); err != nil {
-			return nil, fmt.Errorf("reading the backup's history: %w", err)
-		}
-		reach, b.sets = info.Through, append(b.sets, set)
+		reach = b.runs[i].Through
 	}
-	if reach != c.Index || int(set)+1 < b.State.SetCount() || len(b.sets) < len(c.runs) {
-		return nil, damaged("the history of set %d ends at log index %d, and its state is at %d", set, reach, c.Index)
+	if reach != b.Index || int(set)+1 < b.State.SetCount() {
+		return damaged("the history of set %d ends at log index %d, and its state is at %d", set, reach, b.Index)
 	}
-	if err := b.findHoles(); err != nil {
-		return nil, err
+	if err := b.verifyRuns(ctx); err != nil {
+		return err
 	}
-	if c.version < 3 { // its holes are events that were trimmed while it was taken
-		b.AcceptLoss()
-	}
-	return b, nil
+	return b.checkEvents()
 }
 
-// checkRun also trims the state as far as the run is trimmed. A node may have rewritten a run while the backup was
+func (b *Backup) verifyRuns(ctx context.Context) error {
+	checks, checking := errgroup.WithContext(ctx)
+	checks.SetLimit(runsAtOnce)
+	for _, stored := range b.runs {
+		checks.Go(func() error { return stored.verify(checking) })
+	}
+	if err := checks.Wait(); err != nil {
+		return fmt.Errorf("reading the backup's history: %w", err)
+	}
+	return nil
+}
+
+// checkEvents reads only the runs' indexes.
+func (b *Backup) checkEvents() error {
+	if err := b.trimAsRuns(); err != nil {
+		return err
+	}
+	return b.findHoles()
+}
+
+// trimAsRuns trims the state as far as the runs are trimmed. A node may have rewritten a run while the backup was
 // being taken, without events that were trimmed meanwhile.
-func (b *Backup) checkRun(ctx context.Context, i int) error {
-	r, err := b.walk(i, func(span run.Span) {
-		if next := b.next(span.Shard); span.Trimmed && span.First < next {
-			b.State.RestoreTrim(span.Shard, min(span.End, next))
+func (b *Backup) trimAsRuns() error {
+	for _, stored := range b.runs {
+		if _, err := stored.walk(func(span run.Span) {
+			if next := b.next(span.Shard); span.Trimmed && span.First < next {
+				b.State.RestoreTrim(span.Shard, min(span.End, next))
+			}
+		}); err != nil {
+			return err
 		}
-	})
+	}
+	return nil
+}
+
+// verify checks every checksum of a run.
+func (s storedRun) verify(ctx context.Context) error {
+	r, err := run.Open(s.Info, s.file)
 	if err != nil {
 		return err
 	}
-	return r.Verify(ctx, b.file(i))
+	return r.Verify(ctx, s.file)
 }
 
-func (b *Backup) file(i int) io.ReaderAt { return runFile{b.src, b.runPlaces[i]} }
-
 // walk opens a run, and visits each span in its index.
-func (b *Backup) walk(i int, visit func(run.Span)) (*run.Reader, error) {
-	r, err := run.Open(b.runs[i], b.file(i))
+func (s storedRun) walk(visit func(run.Span)) (*run.Reader, error) {
+	r, err := run.Open(s.Info, s.file)
 	if err != nil {
 		return nil, err
 	}
@@ -103,19 +128,43 @@ func (b *Backup) walk(i int, visit func(run.Span)) (*run.Reader, error) {
 	return r, spans.Err()
 }
 
-// Unpack puts the runs in a data folder. Each folder gets files of its own, since a server reuses the files that it drops.
-func (b *Backup) Unpack(folder disk.FS) error {
+// Place gives the backup's sets to the new cluster's sets of storage nodes. Call it after Renew.
+// Without it, the servers hold them all.
+func (b *Backup) Place(nodes [][]*pb.SetMember) error {
+	sizes := make([]int64, b.State.SetCount())
+	for _, r := range b.runs {
+		sizes[r.set] += r.Bytes
+	}
+	return b.State.RestoreOnto(nodes, sizes, b.serversDrained)
+}
+
+// Unpack puts in a node's data folder the runs that it is to hold, or after OpenDeferred the order to fetch them.
+// Each folder gets files of its own, since a node reuses the files that it drops.
+func (b *Backup) Unpack(folder disk.FS, node uint64) error {
 	if err := b.Whole(); err != nil {
 		return err
 	}
-	starts := make([]wire.Seq, b.State.Shards())
-	for i := range slices.Backward(b.runs) {
-		if b.runs[i].Through == b.Index {
-			for id := range starts {
-				starts[id] = b.next(wire.ShardID(id))
-			}
+	var held []wire.SetID
+	for set := range wire.SetID(b.State.SetCount()) {
+		if b.State.RestoredHolds(node, set) {
+			held = append(held, set)
 		}
-		dir := storage.RunsDir(b.sets[i])
+	}
+	if b.deferred != "" {
+		return b.writeOrder(folder, held)
+	}
+	return b.unpack(folder, held)
+}
+
+func (b *Backup) unpack(folder disk.FS, sets []wire.SetID) error {
+	var starts []wire.Seq
+	for i, stored := range slices.Backward(b.runs) {
+		if !slices.Contains(sets, stored.set) {
+			continue
+		} else if stored.Through == b.Index {
+			starts = b.nexts()
+		}
+		dir := storage.RunsDir(stored.set)
 		if err := folder.MkdirAll(dir); err != nil {
 			return err
 		}
@@ -153,22 +202,22 @@ func (b *Backup) next(id wire.ShardID) wire.Seq {
 	return next
 }
 
+// nexts returns each stream's next number.
+func (b *Backup) nexts() []wire.Seq {
+	nexts := make([]wire.Seq, b.State.Shards())
+	for id := range nexts {
+		nexts[id] = b.next(wire.ShardID(id))
+	}
+	return nexts
+}
+
 // bounds also takes a stream that was created after the backup's index, of which a run may have a trimmed span.
 func (b *Backup) bounds(id wire.ShardID) (first, next wire.Seq) {
 	if int(id) >= b.State.Shards() {
 		return 1, 1
 	}
-	return b.State.Bounds(id)
-}
-
-type interruptible struct {
-	ctx context.Context
-	src io.Reader
-}
-
-func (r interruptible) Read(p []byte) (int, error) {
-	if err := r.ctx.Err(); err != nil {
-		return 0, err
+	if first, next = b.State.Bounds(id); int(id) < len(b.earlier) {
+		first = max(first, min(b.earlier[id], next))
 	}
-	return r.src.Read(p)
+	return first, next
 }

@@ -25,7 +25,9 @@ import (
 const backupPatience = 90 * time.Second
 
 type backupCmd struct {
-	File   string `arg:"" help:"A new file, or - for standard output."`
+	File   string `arg:"" optional:"" help:"A new file, or - for standard output."`
+	To     string `placeholder:"REPOSITORY" help:"In place of a file: a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION. Only what it lacks is copied."`
+	Full   bool   `help:"With --to, copy everything again, and share nothing with the earlier backups."`
 	Server uint64 `placeholder:"ID" help:"The server to copy from. The default is a follower that is well."`
 }
 
@@ -34,12 +36,25 @@ func (backupCmd) Help() string {
 
 Examples:
 
+    driftproof backup --to /mnt/backups
+    driftproof backup --to 's3://backups/harborline?region=eu-west-1'
     driftproof backup monday.backup
     driftproof backup - | age -r "$RECIPIENT" > monday.backup.age`
 }
 
+func (c backupCmd) Validate() error {
+	if (c.File == "") == (c.To == "") {
+		return errors.New("name a new file, or else a folder or a bucket with --to")
+	} else if c.Full && c.To == "" {
+		return errors.New("--full goes with --to: a file always holds everything")
+	}
+	return nil
+}
+
 func (c backupCmd) Run(a *app) error {
-	if _, err := os.Lstat(c.File); c.File != "-" && !errors.Is(err, fs.ErrNotExist) {
+	if info, err := os.Lstat(c.File); err == nil && info.IsDir() {
+		return fmt.Errorf("%s exists, and is a folder: to add a backup to it, use --to", c.File)
+	} else if c.File != "-" && !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s exists, and a backup replaces nothing: name a new file", c.File))
 	}
 	status, err := a.status(false)
@@ -51,11 +66,55 @@ func (c backupCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
+	if c.To != "" {
+		return c.toRepository(a, status.Cluster, doors)
+	}
+	return c.toFile(a, doors)
+}
+
+func (c backupCmd) toRepository(a *app, cluster string, doors []string) error {
+	if isFolder(c.To) { // but not those above it, which may be of a share that is not mounted
+		if err := os.Mkdir(c.To, 0o700); err == nil {
+			_ = disk.Dir(c.To).SyncDir("..") // the one above may not be readable
+		} else if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	repository, err := a.repository(c.To)
+	if err != nil {
+		return err
+	}
+	var sources []backup.Source
+	var from string
+	for _, door := range doors {
+		sources = append(sources, func(_ context.Context, has backup.Reach, read func(io.Reader) error) error {
+			from = door
+			return a.download(door, has, read)
+		})
+	}
+	added, err := repository.Add(a.ctx, cluster, c.Full, sources)
+	if err != nil && a.ctx.Err() != nil {
+		return errInterrupted
+	} else if err != nil {
+		return fmt.Errorf("no backup was added to %s: %w", c.To, err)
+	}
+	if added.Diverged {
+		notef("the cluster's history does not go on from the last backup, as can happen after a vouch, so this one is a full backup")
+	}
+	a.out.printf("Added backup %v, by copying %d bytes from %s: %s.\n", added.ID, added.Bytes, from, describeBackup(added.Manifest))
+	return nil
+}
+
+func (c backupCmd) toFile(a *app, doors []string) (err error) {
 	var manifest backup.Manifest
 	var from string
 	var began bool
-	take := func(dst io.Writer) (err error) {
-		manifest, began, err = a.download(from, dst)
+	take := func(dst io.Writer) error {
+		err := a.download(from, nil, func(stream io.Reader) (err error) {
+			began = true
+			manifest, err = backup.Check(io.TeeReader(stream, dst))
+			return err
+		})
 		if err != nil && a.ctx.Err() != nil {
 			return errInterrupted
 		} else if err != nil {
@@ -132,40 +191,32 @@ func (c backupCmd) sources(a *app, status driftproof.Status) (doors []string, _ 
 	return doors, nil
 }
 
-// download copies a backup from a server's door to dst, and checks it on the way. Unless it began, dst is untouched.
-func (a *app) download(door string, dst io.Writer) (m backup.Manifest, began bool, err error) {
+// download asks a server's door for a backup, and gives its stream to read.
+func (a *app) download(door string, has backup.Reach, read func(io.Reader) error) error {
 	config, err := a.connection.config()
 	if err != nil {
-		return m, false, err
+		return err
 	}
 	via, err := transport(config) // which adds any TLS
 	if err != nil {
-		return m, false, err
+		return err
 	}
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
 	silence := a.clock.AfterFunc(backupPatience, func() { cancel(fmt.Errorf("it sent nothing for %v", backupPatience)) })
 	defer silence.Stop()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+door+backup.Path, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+door+has.Target(), nil)
 	if err != nil {
-		return m, false, err
+		return err
 	}
 	req.Header.Set("Authorization", "Bearer "+config.Key)
 	req.Header.Set(web.ClusterHeader, config.Cluster)
 	resp, err := via.RoundTrip(req)
 	if err != nil {
-		return m, false, err
+		return err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		why, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
-		return m, false, errors.New(strings.TrimSpace(string(why)))
-	}
-	m, err = backup.Check(io.TeeReader(watched{resp.Body, silence}, dst))
-	if why := resp.Trailer.Get(backup.ErrorTrailer); why != "" {
-		err = errors.New(why)
-	}
-	return m, true, err
+	return backup.ReadAnswer(resp, watched{resp.Body, silence}, read)
 }
 
 // watched runs a timer only while it waits for its source.

@@ -35,7 +35,7 @@ type commands struct {
 
 	Status    statusCmd    `cmd:"" group:"operate" help:"Show whether the cluster is healthy, and why not."`
 	Verify    verifyCmd    `cmd:"" group:"operate" help:"Check that all copies of the state and of the history agree."`
-	Backup    backupCmd    `cmd:"" group:"operate" help:"Copy the whole cluster to a file, while it runs."`
+	Backup    backupCmd    `cmd:"" group:"operate" help:"Copy the cluster to a folder, a bucket or a file, while it runs."`
 	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`
 	Group     groupCmd     `cmd:"" group:"operate" help:"Manage consumer groups."`
 	Revoke    revokeCmd    `cmd:"" group:"operate" help:"End a shard's lease."`
@@ -52,6 +52,7 @@ type commands struct {
 	Enroll  enrollCmd  `cmd:"" group:"deploy" help:"Make the certificate and config file of one more node."`
 	Cert    certCmd    `cmd:"" group:"deploy" help:"Renew certificates and replace the CA."`
 	Found   foundCmd   `cmd:"" group:"deploy" help:"Create a first server's data folder, once."`
+	Backups backupsCmd `cmd:"" group:"deploy" help:"List and prune the backups in a folder or a bucket."`
 	Restore restoreCmd `cmd:"" group:"deploy" help:"Make a new cluster from a backup."`
 	Server  serverCmd  `cmd:"" group:"deploy" help:"Run a server."`
 	Storage storageCmd `cmd:"" group:"deploy" help:"Run a storage node."`

@@ -15,7 +15,9 @@ import (
 func TestABackupIsNotTakenFromAnotherCluster(t *testing.T) {
 	stranger := driftprooftest.New(t, driftprooftest.Options{Servers: 1})
 	a := &app{ctx: t.Context(), clock: clock.System{}, connection: connection{ExpectCluster: "ours", Timeout: time.Minute}}
-	if _, began, err := a.download(stranger.Leader(), io.Discard); began || err == nil || !strings.Contains(err.Error(), "expects") {
+	began := false
+	err := a.download(stranger.Leader(), nil, func(io.Reader) error { began = true; return nil })
+	if began || err == nil || !strings.Contains(err.Error(), "expects") {
 		t.Fatalf("got %v, %v", began, err)
 	}
 }
@@ -24,7 +26,7 @@ func TestABackupSendsNoCleartextKey(t *testing.T) {
 	t.Setenv("DRIFTPROOF_KEY", "secret")
 	a := &app{ctx: t.Context(), clock: clock.System{}, connection: connection{Timeout: time.Minute}}
 	// The port is out of range, so nothing is dialled even if the check fails.
-	if _, _, err := a.download("192.0.2.1:99999", io.Discard); !errors.Is(err, dial.ErrCleartextKey) {
+	if err := a.download("192.0.2.1:99999", nil, nil); !errors.Is(err, dial.ErrCleartextKey) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -17,7 +17,7 @@ type eraseCmd struct {
 func (eraseCmd) Help() string {
 	return `A trim makes events unreadable at once, but their bytes can stay on disk. This removes all events trimmed so far from every node's disk and from the archive, while appends go on. It waits until they are gone, whatever --timeout says. That takes every node, so start or remove any that is down.
 
-Backups, copies of folders and the disks of removed nodes are yours to delete.
+Copies of folders, the disks of removed nodes and backup files are yours to delete. For backups in a folder or a bucket, see 'driftproof backups prune --help'.
 
 Example:
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/backup"
@@ -16,12 +17,13 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-// restoredData is the subfolder that holds the servers' data folders.
+// restoredData is the subfolder that holds the nodes' data folders.
 const restoredData = "data"
 
 type restoreCmd struct {
-	File     string       `arg:"" help:"The backup."`
+	File     string       `arg:"" help:"The backup: a file, or a folder or a bucket of backups."`
 	Dir      string       `arg:"" optional:"" help:"A new folder for the new cluster."`
+	Backup   string       `placeholder:"ID" help:"Which backup of a folder or a bucket, as 'backups list' names it. The default is the newest."`
 	Check    bool         `help:"Only check the backup, as a restore would."`
 	Server   []doorSpec   `placeholder:"HOST[:PORT]" help:"The new servers' doors, as for 'init'. Without this or --member, the folder is one for 'dev'."`
 	Gateway  []doorSpec   `placeholder:"HOST[:PORT]" help:"The new gateways, with --server."`
@@ -29,6 +31,12 @@ type restoreCmd struct {
 	Port     int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
 	Above    uint64       `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. The restore asks for it when it cannot tell."`
 	KeepKeys []string     `placeholder:"ID" help:"The backup's keys that stay valid, or 'all'. The others are revoked, as they may have been since the backup."`
+
+	StorageSet  []setSpec `sep:"none" placeholder:"HOST[:PORT],..." help:"The 3 or 5 nodes of one new storage set, with --server. Repeat it for more sets. Without any, the servers hold all events."`
+	StorageSets int       `placeholder:"N" help:"How many storage sets of 3 nodes, for 'dev'."`
+
+	DeferEvents bool `help:"Leave the events out of the data folders, so that this machine need not hold or read them. Each node then fetches its own."`
+	FetchEvents bool `help:"On a node: put the events in its data folder, which --defer-events made. The other flags do not apply."`
 
 	AcceptLoss bool `help:"If the backup lacks events, trim each of their streams through the last of them."`
 	issueFlags
@@ -41,15 +49,22 @@ Examples:
 
     driftproof restore --check monday.backup
     driftproof restore monday.backup trial && driftproof dev --dir trial
-    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2 --keep-keys 2,5`
+    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2 --keep-keys 2,5
+    driftproof restore /mnt/backups large2 --backup 1-16798 --server db1,db2,db3 --storage-set st1,st2,st3 --storage-set st4,st5,st6`
 }
 
 func (c restoreCmd) Validate() error {
 	switch {
 	case c.Check != (c.Dir == ""):
 		return errors.New("give a new folder to restore into, or else --check")
-	case len(c.Gateway) > 0 && len(c.Server) == 0:
-		return errors.New("--gateway goes with --server")
+	case len(c.Gateway)+len(c.StorageSet) > 0 && len(c.Server) == 0:
+		return errors.New("--gateway and --storage-set go with --server")
+	case c.StorageSets < 0 || c.StorageSets > 0 && len(c.Server)+len(c.Member) > 0:
+		return errors.New("--storage-sets takes a count, for a cluster that `dev` runs; with --server, give --storage-set for each set")
+	case c.DeferEvents && len(c.Server)+len(c.Member) == 0:
+		return errors.New("--defer-events goes with --server or --member")
+	case c.FetchEvents && (c.Check || c.Backup != "" || len(c.Server)+len(c.Member) > 0):
+		return errors.New("--fetch-events takes only the backups' folder or bucket, and the node's data folder")
 	case len(c.Server) > 0 && len(c.Member) > 0:
 		return errors.New("give --server or --member, not both")
 	case c.Port != 0 && len(c.Server)+len(c.Member) > 0:
@@ -59,12 +74,17 @@ func (c restoreCmd) Validate() error {
 }
 
 func (c restoreCmd) setup() setupFlags {
-	return setupFlags{Dir: c.Dir, Server: c.Server, Gateway: c.Gateway, issueFlags: c.issueFlags}
+	return setupFlags{Dir: c.Dir, Server: c.Server, Gateway: c.Gateway, StorageSet: c.StorageSet, issueFlags: c.issueFlags}
 }
 
 func (c restoreCmd) Run(a *app) error {
 	if err := c.check(); err != nil {
 		return err
+	}
+	if info, err := os.Stat(c.File); !isFolder(c.File) || err == nil && info.IsDir() {
+		return c.fromRepository(a)
+	} else if c.Backup != "" || c.DeferEvents || c.FetchEvents {
+		return fmt.Errorf("--backup, --defer-events and --fetch-events need a folder or a bucket of backups, and %s is neither", c.File)
 	}
 	file, err := os.Open(c.File)
 	if err != nil {
@@ -78,6 +98,34 @@ func (c restoreCmd) Run(a *app) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
+	return c.restore(a, b, disk.Dir(filepath.Dir(c.File)))
+}
+
+func (c restoreCmd) fromRepository(a *app) error {
+	repository, err := a.repository(c.File)
+	if err != nil {
+		return err
+	}
+	open := repository.Open
+	if c.FetchEvents {
+		if err = server.FetchEvents(a.ctx, c.Dir, nil, repository); err == nil {
+			a.out.printf("%s has its events, and its node can start.\n", c.Dir)
+		}
+		return err
+	} else if c.DeferEvents {
+		open = repository.OpenDeferred
+	}
+	b, err := open(a.ctx, c.Backup)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	} else if isFolder(c.File) {
+		return c.restore(a, b, disk.Dir(c.File))
+	}
+	return c.restore(a, b, nil)
+}
+
+// restore takes the folder that has the backup, or nil for a bucket.
+func (c restoreCmd) restore(a *app, b *backup.Backup, beside disk.FS) error {
 	if err := c.judge(a, b); err != nil {
 		return err
 	}
@@ -88,7 +136,7 @@ func (c restoreCmd) Run(a *app) error {
 	if showKeys(a, b.State.ValidKeys(), kept); c.Check {
 		return nil
 	}
-	if err := c.renew(a, b); err != nil {
+	if err := c.renew(a, b, beside); err != nil {
 		return err
 	}
 	b.State.RevokeKeysExcept(kept)
@@ -102,13 +150,18 @@ func (c restoreCmd) Run(a *app) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nRemove %s before you try again", err, c.Dir)
+	} else if c.DeferEvents {
+		a.out.printf("\nBefore a server or a storage node starts, run this on its machine. Prune nothing until all have:\n\n  driftproof restore %s DATA_FOLDER --fetch-events\n", shellWords(c.File))
 	}
 	return nil
 }
 
 // judge says whether the backup is sound, and fails if it lacks events whose loss nobody has accepted.
 func (c restoreCmd) judge(a *app, b *backup.Backup) error {
-	if len(b.Holes) == 0 {
+	if len(b.Holes) == 0 && c.DeferEvents {
+		a.out.printf("The backup is whole, and each node will check the events that it fetches: %s.\n", describeBackup(b.Manifest))
+		return nil
+	} else if len(b.Holes) == 0 {
 		a.out.printf("The backup is sound: %s.\n", describeBackup(b.Manifest))
 		return nil
 	}
@@ -129,7 +182,7 @@ func (c restoreCmd) judge(a *app, b *backup.Backup) error {
 // check finds what it can before the long read of the backup.
 func (c restoreCmd) check() (err error) {
 	switch {
-	case c.Check:
+	case c.Check || c.FetchEvents:
 		return nil
 	case len(c.Server) > 0:
 		return c.setup().check()
@@ -155,12 +208,14 @@ func restoresDir() string {
 	return filepath.Join(dir, "driftproof", "restores")
 }
 
-func (c restoreCmd) renew(a *app, b *backup.Backup) error {
-	beside, dir := disk.Dir(filepath.Dir(c.File)), restoresDir()
-	last, err := backup.ReadNote(beside)
-	if err != nil {
-		return err
+func (c restoreCmd) renew(a *app, b *backup.Backup, beside disk.FS) (err error) {
+	var last backup.Record
+	if beside != nil {
+		if last, err = backup.ReadNote(beside); err != nil {
+			return err
+		}
 	}
+	dir := restoresDir()
 	var family backup.Family
 	if dir != "" {
 		if family, err = b.Family(disk.Dir(dir)); err != nil {
@@ -172,7 +227,10 @@ func (c restoreCmd) renew(a *app, b *backup.Backup) error {
 		return err
 	}
 	record := backup.NewRecord(a.clock, floor)
-	noted, kept := backup.WriteNote(beside, record), errors.New("the user has no home")
+	noted, kept := errors.New("a bucket keeps no record"), errors.New("the user has no home")
+	if beside != nil {
+		noted = backup.WriteNote(beside, record)
+	}
 	if dir != "" {
 		kept = family.Add(record)
 	}
@@ -195,7 +253,7 @@ func (c restoreCmd) forDev(a *app, b *backup.Backup) error {
 	if err := c.replaceAdminKey(a, b); err != nil {
 		return err
 	}
-	cluster, err := local.Open(local.Config{Dir: c.Dir, Port: c.Port, DefaultPort: defaultPort, Backup: b})
+	cluster, err := local.Open(local.Config{Dir: c.Dir, Port: c.Port, DefaultPort: defaultPort, StorageSets: c.StorageSets, Backup: b})
 	if err != nil {
 		return err
 	}
@@ -225,17 +283,42 @@ func (c restoreCmd) secured(a *app, b *backup.Backup) error {
 	}
 	key := security.FirstKey(hash)
 	key.Name += "-" + id
+	if err := c.foundStorage(id, b); err != nil {
+		return err
+	}
 	if err := c.foundAll(id, setup.members(), &pb.Genesis{Keys: []*pb.Key{key}}, b); err != nil {
 		return err
 	}
 	a.out.printf(`Made cluster %s in %s, with a new CA and a new admin key. On each machine, move the old folders aside.
-Copy each node's folder to its machine, as /etc/driftproof, and each server's folder from %s into
+Copy each node's folder to its machine, as /etc/driftproof, and each data folder from %s into
 its %s. Do not run 'found'. Then:
 
   driftproof server  --config /etc/driftproof/driftproof.toml   # on each server
+  driftproof storage --config /etc/driftproof/driftproof.toml   # on each storage node, if any
   driftproof gateway --config /etc/driftproof/driftproof.toml   # on each gateway, if any
   . %s && driftproof status --wait   # here
 `, id, c.Dir, filepath.Join(c.Dir, restoredData), c.DataDir, shellWords(filepath.Join(c.Dir, clientEnvFile)))
+	return nil
+}
+
+// foundStorage makes the data folders of the storage nodes, whose ids follow the servers'.
+func (c restoreCmd) foundStorage(cluster string, b *backup.Backup) error {
+	sets, id := make([][]*pb.SetMember, len(c.StorageSet)), uint64(len(c.Server))
+	for i, set := range c.StorageSet {
+		for _, door := range set.nodes {
+			id++
+			sets[i] = append(sets[i], &pb.SetMember{Id: id, PeerAddr: door.storageNode(id).PeerAddr})
+		}
+	}
+	if err := b.Place(sets); err != nil {
+		return err
+	}
+	for _, n := range slices.Concat(sets...) {
+		dir := filepath.Join(c.Dir, restoredData, fmt.Sprintf("storage-%d", n.GetId()))
+		if err := server.FoundStorage(dir, server.Founding{Cluster: cluster, ID: n.GetId(), Backup: b}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

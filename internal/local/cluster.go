@@ -30,7 +30,7 @@ type Config struct {
 	Dir string
 	// Servers is 3 by default.
 	Servers, Gateways int
-	// StorageSets is how many sets of storage nodes to make, and SetSize is 3 by default. The caller adds them to the cluster.
+	// StorageSets is how many sets of storage nodes to make, and SetSize is 3 by default. Without a Backup, the caller adds them to the cluster.
 	StorageSets, SetSize int
 	// Port is the first of the cluster's 100 ports. With 0, a new cluster gets DefaultPort, or if
 	// that is 0 too, a free block.
@@ -192,6 +192,9 @@ func (c *Cluster) takePorts(r *record, nodes int) error {
 
 // found writes the record last, so that a cluster whose founding was cut short never runs.
 func (c *Cluster) found(r record, genesis *pb.Genesis) error {
+	if err := c.restoreSets(); err != nil {
+		return err
+	}
 	for _, n := range c.Servers {
 		if err := server.Found(n.Dir, server.Founding{Cluster: c.ID, ID: n.ID, Members: c.members(), Genesis: genesis, Backup: c.config.Backup}); err != nil {
 			return fmt.Errorf("founding %s, as there is no %s: %w", n.Name, filepath.Join(c.config.Dir, recordFile), err)

@@ -3,6 +3,9 @@ package local
 import (
 	"fmt"
 	"path/filepath"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/server"
 )
 
 // FirstStorageID is above the id of any server that a local cluster can have.
@@ -17,4 +20,27 @@ func (c *Cluster) addStorage(n *Node) {
 	n.Name = fmt.Sprintf("storage-%d", n.ID)
 	n.Dir = filepath.Join(c.config.Dir, n.Name)
 	c.Storage = append(c.Storage, n)
+}
+
+// restoreSets gives the backup's sets, if there is one, to the storage nodes.
+func (c *Cluster) restoreSets() error {
+	b := c.config.Backup
+	if b == nil {
+		return nil
+	}
+	sets := make([][]*pb.SetMember, len(c.Sets))
+	for i, set := range c.Sets {
+		for _, n := range set {
+			sets[i] = append(sets[i], &pb.SetMember{Id: n.ID, PeerAddr: n.Peer})
+		}
+	}
+	if err := b.Place(sets); err != nil {
+		return err
+	}
+	for _, n := range c.Storage {
+		if err := server.FoundStorage(n.Dir, server.Founding{Cluster: c.ID, ID: n.ID, Backup: b}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -77,6 +77,9 @@ func (f *folder) check() error {
 	if err := f.checkLabel(names); err != nil {
 		return err
 	}
+	if slices.Contains(names, backup.OrderFile) {
+		return fmt.Errorf("the restored data folder %s has yet to get its events: run `driftproof restore REPOSITORY %[1]s --fetch-events`", f.dir)
+	}
 	// A killed process may have made the label and not synced it. A power cut would then keep later files without it.
 	return errors.Join(f.checkInventory(names), f.fs.SyncDir("."))
 }
@@ -108,16 +111,13 @@ func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
 	if b == nil {
 		return state.New(c.Genesis), state.Origin, nil
 	}
-	if v := b.State.Version(); v > c.Program.Newest {
-		return nil, 0, &version.TooNew{What: "the backup", Version: v, Runs: c.Program}
-	}
 	for _, k := range c.Genesis.GetKeys() {
 		if err := b.State.RestoreKey(k); err != nil {
 			return nil, 0, err
 		}
 	}
 	b.State.RestorePositions(func(cursor []byte) []byte { return query.MovePosition(cursor, b.Cluster, c.Cluster) })
-	return b.State, b.Index, b.Unpack(folder)
+	return b.State, b.Index, b.Unpack(folder, c.ID)
 }
 
 // Found prepares an empty folder for a founding member. Every member must be given the same
@@ -129,8 +129,21 @@ func Found(dir string, c Founding) error {
 	if _, err := findMember(c.Members, c.ID); err != nil {
 		return err
 	}
-	c.Program = cmp.Or(c.Program, version.This())
-	f, err := openFolder(dir, c.FS, c.Cluster, c.ID, c.Program)
+	return c.fill(dir, c.writeServer)
+}
+
+// FoundStorage prepares an empty folder for a storage node that the backup has been placed on.
+func FoundStorage(dir string, c Founding) error {
+	return c.fill(dir, func(f *folder) error { return c.Backup.Unpack(f.fs, c.ID) })
+}
+
+// fill labels the folder last, so that no node starts on one that was left unfinished.
+func (c Founding) fill(dir string, write func(*folder) error) error {
+	program := cmp.Or(c.Program, version.This())
+	if c.Backup != nil && c.Backup.State.Version() > program.Newest {
+		return &version.TooNew{What: "the backup", Version: c.Backup.State.Version(), Runs: program}
+	}
+	f, err := openFolder(dir, c.FS, c.Cluster, c.ID, program)
 	if err != nil {
 		return err
 	}
@@ -138,12 +151,22 @@ func Found(dir string, c Founding) error {
 	if !f.empty {
 		return fmt.Errorf("the data folder %s is already in use by this cluster: start it with `driftproof server`", dir)
 	}
+	if err = write(f); err == nil && c.Backup != nil {
+		err = f.writeInventory(c.Backup.State.SetCount())
+	}
+	if err != nil {
+		return err
+	}
+	return f.writeLabel(program.Newest)
+}
+
+func (c Founding) writeServer(f *folder) error {
 	machine, index, err := c.begin(f.fs)
 	if err != nil {
 		return err
 	}
 	snapshot := machine.BeginSnapshot()
-	err = consensus.Found(f.fs, c.Members, index, func(w io.Writer) (err error) {
+	return consensus.Found(f.fs, c.Members, index, func(w io.Writer) (err error) {
 		var chunk []byte
 		for done := false; !done && err == nil; {
 			chunk, done = snapshot.Next(chunk)
@@ -151,11 +174,4 @@ func Found(dir string, c Founding) error {
 		}
 		return err
 	})
-	if err == nil && c.Backup != nil {
-		err = f.writeInventory(machine.SetCount())
-	}
-	if err != nil {
-		return err
-	}
-	return f.writeLabel(c.Program.Newest)
 }

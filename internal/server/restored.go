@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -30,6 +32,27 @@ type inventory struct {
 	Version int `json:"version"`
 	// Sizes has every file in the subfolders. Their own checksums vouch for their bytes.
 	Sizes map[string]int64 `json:"sizes"`
+}
+
+// FetchEvents completes a restored folder, at dir or else in fs, that was made without its events.
+func FetchEvents(ctx context.Context, dir string, fs disk.FS, from backup.Repository) error {
+	f := &folder{dir: dir, fs: fs}
+	if fs == nil {
+		if err := f.claim(); err != nil {
+			return err
+		}
+		defer f.close()
+	}
+	names, err := f.fs.List(".")
+	if err != nil {
+		return err
+	} else if !slices.Contains(names, backup.OrderFile) {
+		return fmt.Errorf("%s is no data folder that waits for its events: it has them, or `restore --defer-events` did not make it", dir)
+	}
+	if err := f.checkInventory(names); err != nil {
+		return err
+	}
+	return from.Fetch(ctx, f.fs)
 }
 
 // sizesIn adds the files in a subfolder to sizes. A name that is no subfolder adds nothing.

@@ -53,7 +53,7 @@ type History interface {
 	// Digest reads all of the set's history on the node's disk. Trims after the checkpoint must not reach Tidy meanwhile.
 	Digest(ctx context.Context, at At, of Checkpoint) (Digest, error)
 	// Export gives add each run from the cut `after` through the cut at.Index, oldest first, as a function that writes it out.
-	// Events below their stream's first kept number are left out.
+	// Events below their stream's first kept number are left out. If after is not known as a cut, it gives CODE_CONFLICT.
 	Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error
 	// Tidy does a round of one job, on the runs through the cut at which the caller's state has the set sealed.
 	// For each job, one caller at a time calls it over and over.

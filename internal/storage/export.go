@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -55,6 +57,9 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, a
 		})
 	}
 	through = min(through, r.Through)
+	if r.After != after && !slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return c.Index == after }) {
+		return pb.Errorf(pb.Code_CODE_CONFLICT, "no run of set %d has ended at log index %d", s.id, after)
+	}
 	parts := h.Parts(after, through)
 	if len(parts) == 0 || parts[0].After != after || parts[len(parts)-1].Through != through {
 		return unavailable(fmt.Errorf("the run that ended at log index %d or %d is already merged with others", after, through))

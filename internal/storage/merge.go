@@ -21,8 +21,7 @@ import (
 // A merge writes every event again on every node, and filters make unmerged runs cheap to pass over. So runs are
 // merged only when that costs little, when they are bound for the archive, or when there are too many of them.
 const (
-	// topLevel is where merging ends.
-	topLevel = 2
+	topLevel = catalog.TopLevel
 	// smallGroup is the size up to which a group is merged at once.
 	smallGroup = 64 << 20
 	// Runs are hollow if their indexes have this much for each event. A larger group is opened to see that only if it has few events.
@@ -280,7 +279,6 @@ func (s *set) rewrite(ctx context.Context, parts catalog.Runs, level uint8, firs
 	err := s.attempt(ctx, func(*layout) error {
 		var cursors []run.Cursor
 		var readers []*run.Reader
-		var cuts []run.Cut
 		defer func() { run.Merge(cursors...).Close() }()
 		for _, r := range parts {
 			if !s.catalog.Has(r) {
@@ -291,11 +289,10 @@ func (s *set) rewrite(ctx context.Context, parts catalog.Runs, level uint8, firs
 				return err
 			}
 			cursors, readers = append(cursors, c), append(readers, c.handle.Reader)
-			cuts = append(append(cuts, c.handle.Cuts()...), run.Cut{Index: r.Through, Digest: r.Digest, Milli: c.handle.Header().EndMilli, Level: r.Level})
 		}
-		h := run.Header{Extent: joined(parts, level), StartMilli: readers[0].Header().StartMilli, EndMilli: cuts[len(cuts)-1].Milli}
-		draft, err := s.write(ctx, run.Contents{Header: h, Spans: run.MergeSparse(cursors...), Ended: run.MergeEnded(readers...), Cuts: cuts[:len(cuts)-1],
-			First: first, Scratch: s.catalog.Scratch, CanWait: func() bool { return true }}, func() {
+		contents := run.Merged(readers, cursors, level)
+		contents.First, contents.Scratch, contents.CanWait = first, s.catalog.Scratch, func() bool { return true }
+		draft, err := s.write(ctx, contents, func() {
 			// A bounded pause, since sealing may be waiting for the very space that this write will free.
 			if !s.keepsUp() {
 				_ = clock.Sleep(ctx, s.cfg.Clock, 10*time.Millisecond)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/backup"
@@ -37,10 +39,11 @@ type taking struct {
 
 // Backup writes a backup to w. It has commit put a cut in the log, which checks the caller's key.
 // That entry follows every append that was confirmed before, and the backup ends exactly there.
-func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.Request) error, w io.Writer) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(r.ctx, cancel)()
+// It leaves out the runs that the caller has, and gives CODE_CONFLICT if those cannot be of this history.
+func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.Request) error, has backup.Reach, w io.Writer) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(r.ctx, func() { cancel(nil) })()
 	t := &taking{mark: rand.Uint64(), reached: make(chan struct{})}
 	if err := r.beginBackup(t); err != nil {
 		return err
@@ -63,17 +66,23 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 	if _, err := r.stream(t.trims, io.Discard); err != nil {
 		return err
 	}
+	first := func(id wire.ShardID) wire.Seq {
+		if int(id) >= len(firsts) {
+			return 1
+		}
+		return firsts[id]
+	}
 	exports := make([]*export, len(t.sources))
-	for i, src := range t.sources {
-		exports[i] = r.startExport(ctx, src, func(id wire.ShardID) wire.Seq {
-			if int(id) >= len(firsts) {
-				return 1
-			}
-			return firsts[id]
-		})
+	for set, src := range t.sources {
+		if has.Of(src.Set) >= t.manifest.Index {
+			return pb.Errorf(pb.Code_CODE_CONFLICT, "the log has not reached index %d", has.Of(src.Set))
+		}
+		exports[set] = r.startExport(ctx, src, has.Of(src.Set), first)
 	}
 	for set, e := range exports {
-		if err := e.awaitReady(cutting); err != nil {
+		if err := e.awaitReady(cutting); pb.CodeOf(err) == pb.Code_CODE_CONFLICT {
+			return err
+		} else if err != nil {
 			return r.unavailable(fmt.Sprintf("cannot take a backup of set %d now: %v", set, err))
 		}
 	}
@@ -85,10 +94,18 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 	if _, err := r.stream(t.snapshot, out); err != nil {
 		return err
 	}
+	var copying errgroup.Group
 	for _, e := range exports {
-		if err := e.copyTo(out); err != nil {
+		copying.Go(func() error {
+			err := e.copyTo(out)
+			if err != nil {
+				cancel(err)
+			}
 			return err
-		}
+		})
+	}
+	if copying.Wait() != nil {
+		return context.Cause(ctx)
 	}
 	if err := out.Finish(); err != nil {
 		return err
@@ -114,7 +131,8 @@ func (r *Replica) reachCut(marks []uint64) {
 		return
 	}
 	totals := r.machine.Stats()
-	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events}
+	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events,
+		Sets: r.machine.SetCount(), Erasure: r.machine.Erasure().GetIndex(), FanIn: r.storage.FanIn()}
 	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
 	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.controller.HoldTrimmed()
 	close(t.reached)
@@ -131,7 +149,7 @@ func (r *Replica) endBackup(t *taking) {
 }
 
 // export is one set's runs on their way into a backup. All sets start at once, so that each holds its runs
-// before a merge joins them with later ones, and then waits for its turn.
+// before a merge joins them with later ones, and then waits until the state has been written.
 type export struct {
 	ready chan struct{} // closed when the first run can be written
 	turn  chan *backup.Writer
@@ -139,10 +157,9 @@ type export struct {
 	err   error
 }
 
-func (r *Replica) startExport(ctx context.Context, src query.Source, first func(wire.ShardID) wire.Seq) *export {
+func (r *Replica) startExport(ctx context.Context, src query.Source, after uint64, first func(wire.ShardID) wire.Seq) *export {
 	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{})}
 	var out *backup.Writer
-	after := uint64(state.Origin) // if a node fails, the next goes on from here
 	add := func(write func(io.Writer) (run.Info, error)) error {
 		if out == nil {
 			close(e.ready)
@@ -152,10 +169,10 @@ func (r *Replica) startExport(ctx context.Context, src query.Source, first func(
 				return ctx.Err()
 			}
 		}
-		return out.Run(func(w io.Writer) (run.Info, error) {
+		return out.Run(src.Set, func(w io.Writer) (run.Info, error) {
 			info, err := write(w)
 			if err == nil {
-				after = info.Through
+				after = info.Through // if this node fails, the next goes on from here
 			}
 			return info, err
 		})

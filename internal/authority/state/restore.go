@@ -1,11 +1,13 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 )
 
 // These change the state outside the log. They are for a backup's, before a cluster is founded on it.
@@ -42,6 +44,49 @@ func (m *Machine) Restored(floor wire.Token) error {
 	m.reindex()
 	m.finishEntry()
 	return nil
+}
+
+// RestoreOnto moves every set but set 0 from the servers to sets of storage nodes. Call it after Restored.
+// sizes has each set's bytes. The largest sets get nodes of their own, and the rest are as if they had been removed
+// into whichever then holds the least. Nodes that are left over make new sets.
+func (m *Machine) RestoreOnto(nodes [][]*pb.SetMember, sizes []int64, drainServers bool) error {
+	if len(nodes) == 0 {
+		return nil
+	} else if len(nodes) >= sets.Max {
+		return fmt.Errorf("a cluster has at most %d storage sets", sets.Max-1)
+	}
+	for len(m.ledgers) <= len(nodes) {
+		m.ledgers, sizes = append(m.ledgers, newLedger(m.index, nil)), append(sizes, 0)
+	}
+	var order []int
+	for set := 1; set < len(m.ledgers); set++ {
+		order = append(order, set)
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
+	hosts, guests := order[:len(nodes)], order[len(nodes):]
+	slices.Sort(hosts)
+	for i, set := range hosts {
+		if err := m.checkMembers(nil, nodes[i]); err != nil {
+			return err
+		}
+		l := m.ledgers[set]
+		l.OnServers, l.Drained = false, false
+		m.editState(l, func(s *pb.SetState) { s.Members = m.listed(nodes[i]) })
+	}
+	for _, set := range guests {
+		l, host := m.ledgers[set], slices.MinFunc(hosts, func(a, b int) int { return cmp.Compare(sizes[a], sizes[b]) })
+		l.OnServers, l.Host, sizes[host] = false, uint32(host), sizes[host]+sizes[set]
+		m.editState(l, func(s *pb.SetState) { s.Members = m.ledgers[host].State.Members })
+	}
+	m.ledgers[0].Drained = drainServers
+	m.balanceSlots()
+	return nil
+}
+
+// RestoredHolds reports whether a node of the new cluster begins with a set's runs. Any node that no set lists is a server.
+func (ts *setTable) RestoredHolds(node uint64, set wire.SetID) bool {
+	l := ts.ledgers[set]
+	return sets.Find(l.State.Members, node) != nil || l.OnServers && ts.node(node) == nil
 }
 
 // RestorePositions replaces the cursor of each consumer group's share by what move makes of it.

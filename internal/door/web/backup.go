@@ -10,20 +10,25 @@ import (
 )
 
 // BackupFunc writes a backup of the cluster. It commits its commands through commit.
-type BackupFunc func(ctx context.Context, commit func(context.Context, *pb.Request) error, w io.Writer) error
+type BackupFunc func(ctx context.Context, commit func(context.Context, *pb.Request) error, has backup.Reach, w io.Writer) error
 
 func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 	if c.Backup == nil {
 		http.Error(w, "a gateway holds no data: ask a server for the backup", http.StatusNotFound)
 		return
 	}
+	has, err := backup.ParseReach(r.URL.Query().Get(backup.ReachParameter))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Trailer", backup.ErrorTrailer)
 	out := &impatient{ResponseWriter: w, clock: c.Clock}
-	err := c.Backup(r.Context(), func(ctx context.Context, req *pb.Request) error {
+	err = c.Backup(r.Context(), func(ctx context.Context, req *pb.Request) error {
 		_, err := c.Door.Call(ctx, keyOf(ctx), req)
 		return err
-	}, out)
+	}, has, out)
 	logger := c.Logger.With("key", keyOf(r.Context()).GetName(), "to", r.RemoteAddr, "bytes", out.written)
 	switch code := pb.CodeOf(err); {
 	case err == nil:
@@ -33,6 +38,8 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(backup.ErrorTrailer, err.Error())
 	case code == pb.Code_CODE_UNAUTHENTICATED || code == pb.Code_CODE_DENIED:
 		http.Error(w, err.Error(), http.StatusForbidden)
+	case code == pb.Code_CODE_CONFLICT:
+		http.Error(w, err.Error(), http.StatusConflict)
 	default:
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}

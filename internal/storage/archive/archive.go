@@ -47,7 +47,7 @@ type Bucket interface {
 // s3://BUCKET/PREFIX?endpoint=URL&region=REGION. It does not try to reach it.
 func OpenBucket(location, cluster string) (Bucket, error) {
 	if !strings.Contains(location, "://") {
-		return Folder{FS: disk.Dir(location), Dir: cluster, Local: func() bool { return !onNetwork(location, mountTable) },
+		return Folder{FS: disk.WriteOnce{Dir: disk.Dir(location)}, Dir: cluster, Local: func() bool { return !onNetwork(location, mountTable) },
 			mounted: func() error { return checkTables(location, "/etc/fstab", mountTable) }}, nil
 	}
 	u, err := url.Parse(location)
@@ -129,6 +129,14 @@ func (a *Archive) remove(ctx context.Context, name string) error {
 		return nil
 	}
 	return err
+}
+
+// Sync makes all that has been listed durable. A process that was killed may have left an object in a folder that is not.
+func (a *Archive) Sync() error {
+	if f, ok := a.bucket.(Folder); ok {
+		return f.FS.SyncDir(f.path("."))
+	}
+	return nil
 }
 
 // Forget empties the cache, which may hold bytes that turned out wrong.

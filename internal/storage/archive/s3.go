@@ -44,7 +44,7 @@ func openS3(u *url.URL, cluster string) (Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the archive's endpoint: %w", err)
 	}
-	return &s3{minio.Core{Client: client}, u.Host, path.Join(strings.Trim(u.Path, "/"), cluster) + "/"}, nil
+	return &s3{minio.Core{Client: client}, u.Host, strings.TrimPrefix(path.Join(strings.Trim(u.Path, "/"), cluster)+"/", "/")}, nil
 }
 
 func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {

@@ -12,6 +12,9 @@ import (
 // Origin is the index that precedes the first run. A cluster is founded with a snapshot at it.
 const Origin = 1
 
+// TopLevel is where merging ends.
+const TopLevel = 2
+
 const (
 	wholeExt = ".run"
 	indexExt = ".index"

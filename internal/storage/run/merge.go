@@ -26,6 +26,17 @@ func MergeSparse(parts ...Cursor) Cursor {
 	return &merged{parts: parts, gaps: true}
 }
 
+// Merged returns the contents of the run that takes the place of consecutive ones, given a cursor over each.
+func Merged(parts []*Reader, spans []Cursor, level uint8) Contents {
+	var cuts []Cut
+	for _, r := range parts {
+		cuts = append(append(cuts, r.cuts...), Cut{r.info.Through, r.info.Digest, r.footer.EndMilli, r.info.Level})
+	}
+	h, last := parts[0].Header(), cuts[len(cuts)-1]
+	h.Through, h.Digest, h.EndMilli, h.Level = last.Index, last.Digest, last.Milli, level
+	return Contents{Header: h, Spans: MergeSparse(spans...), Ended: MergeEnded(parts...), Cuts: cuts[:len(cuts)-1]}
+}
+
 type merged struct {
 	gaps    bool
 	parts   []Cursor

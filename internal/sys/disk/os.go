@@ -17,7 +17,7 @@ type Dir string
 func (d Dir) path(name string) string { return filepath.Join(string(d), filepath.FromSlash(name)) }
 
 func (d Dir) open(name string, flag int) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
+	f, err := os.OpenFile(d.path(name), flag, 0o600)
 	if err != nil {
 		return nil, quotaIsFull(err)
 	}
@@ -35,7 +35,7 @@ func quotaIsFull(err error) error {
 // Create implements FS. It does not truncate an old file, which may have another hard link.
 func (d Dir) Create(name string) (File, error) {
 	for {
-		f, err := d.open(name, os.O_CREATE|os.O_EXCL)
+		f, err := d.open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
 		if !errors.Is(err, fs.ErrExist) {
 			return f, err
 		}
@@ -46,7 +46,13 @@ func (d Dir) Create(name string) (File, error) {
 }
 
 // Open implements FS.
-func (d Dir) Open(name string) (File, error) { return d.open(name, 0) }
+func (d Dir) Open(name string) (File, error) { return d.open(name, os.O_RDWR) }
+
+// WriteOnce is a Dir whose files are only read once they have been made, and so may be read-only.
+type WriteOnce struct{ Dir }
+
+// Open opens an existing file for reading.
+func (d WriteOnce) Open(name string) (File, error) { return d.open(name, os.O_RDONLY) }
 
 // Remove implements FS.
 func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }

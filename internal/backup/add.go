@@ -1,0 +1,251 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// Source asks one server for a backup without the runs that the caller has, and gives the stream to read.
+type Source func(ctx context.Context, has Reach, read func(io.Reader) error) error
+
+// Added describes a backup that has been added to a repository.
+type Added struct {
+	ID ID
+	Manifest
+	// Bytes is how much was stored for it.
+	Bytes int64
+	// Diverged says that it had to begin a new chain, since the cluster's history does not go on from the last.
+	Diverged bool
+}
+
+// maxRestarts bounds how often a backup begins again when no server has failed.
+const maxRestarts = 16
+
+// Add takes a backup of a cluster, from the first source that gives it. It copies only the runs that the newest
+// chain lacks, or with full begins a new chain. The runs that it stores count for the next call even if it fails.
+func (r Repository) Add(ctx context.Context, cluster string, full bool, sources []Source) (Added, error) {
+	l, err := r.list(ctx)
+	if err != nil {
+		return Added{}, err
+	}
+	latest := l.latest()
+	a := &adding{Repository: r, Added: Added{ID: ID{Chain: latest.Chain, Cluster: cluster}}}
+	if full || latest.Chain == 0 {
+		a.ID.Chain++
+	} else if latest.Cluster != cluster {
+		return Added{}, fmt.Errorf("its backups are of cluster %s, not %s: name another place. If this cluster has replaced that one, add --full, "+
+			"and a prune will count that one's backups as older", latest.Cluster, cluster)
+	}
+	for try, failures := 0, 0; ; try++ {
+		switch err = a.try(ctx, l, sources[try%len(sources)]); {
+		case err == nil || ctx.Err() != nil:
+			return a.Added, err
+		case errors.Is(err, errDiverged) && !a.Diverged:
+			a.ID.Chain, a.Diverged = a.ID.Chain+1, true
+		case !errors.Is(err, errOvertaken):
+			failures++
+		}
+		if failures == len(sources) || try-failures == maxRestarts {
+			return a.Added, err
+		}
+		if l, err = r.list(ctx); err != nil {
+			return a.Added, err
+		}
+	}
+}
+
+// errOvertaken refuses a run that lacks events which were trimmed only after the backup's index. Any backup may come to
+// use a run, so it must have all that its name says. A new try has a later index, and keeps what this one has stored.
+var errOvertaken = errors.New("trims keep freeing events before they have been copied")
+
+// adding is a backup on its way into a repository.
+type adding struct {
+	Repository
+	mu sync.Mutex // guards Bytes and overtaken while runs are stored
+	Added
+	// overtaken is the trimmed span that ended the last try, if one did.
+	overtaken run.Span
+}
+
+func (a *adding) try(ctx context.Context, l *listing, source Source) error {
+	t := &taking{adding: a, tips: l.tips(a.ID)}
+	var has Reach
+	for _, tip := range t.tips {
+		has = append(has, tip.Index)
+	}
+	defer t.close()
+	if err := source(ctx, has, func(stream io.Reader) error { return t.receive(ctx, stream) }); err != nil {
+		return err
+	}
+	if err := t.checkNew(ctx); err != nil {
+		return err
+	}
+	if err := cmp.Or(a.Objects.Sync(), a.put(ctx, object{ID: a.ID, Info: run.Info{Bytes: t.state.size}}, t.state)); err != nil {
+		return err
+	}
+	a.Bytes += t.state.size
+	return nil
+}
+
+// taking is one try.
+type taking struct {
+	*adding
+	// tips has where each set's next run must begin.
+	tips []run.Cut
+	// state becomes the backup's object, and backup is set once it is whole.
+	state  *draft
+	writer *Writer
+	backup *Backup
+	// trusting says that the cluster's runs lack events that its state keeps, whenever one asks.
+	trusting bool
+	runs     [sets.Max]*draft
+	uploads  *errgroup.Group
+}
+
+func (t *taking) close() {
+	for _, d := range append(t.runs[:], t.state) {
+		if d != nil {
+			_ = d.Close() // nothing in it is needed any more
+		}
+	}
+}
+
+// receive stores the stream's runs, and keeps its state.
+func (t *taking) receive(ctx context.Context, stream io.Reader) error {
+	t.uploads, ctx = errgroup.WithContext(ctx)
+	t.uploads.SetLimit(runsAtOnce)
+	s, err := newScanner(interruptible{ctx, stream})
+	if err != nil {
+		return err
+	} else if s.Cluster != t.ID.Cluster {
+		return fmt.Errorf("the server is of cluster %q", s.Cluster)
+	}
+	t.Manifest, t.ID.Index = s.Manifest, s.Index
+	if t.state, err = t.newDraft(); err != nil {
+		return err
+	}
+	if t.writer, err = NewWriter(t.state, s.Manifest); err != nil {
+		return err
+	}
+	if err = s.scan(func(r record) error { return t.take(ctx, r) }); err == nil {
+		err = t.endState(ctx)
+	}
+	return cmp.Or(t.uploads.Wait(), err)
+}
+
+func (t *taking) take(ctx context.Context, r record) (err error) {
+	if r.kind == kindState && t.backup == nil {
+		_, err = io.Copy(t.writer, r.body)
+		return err
+	}
+	if err = t.endState(ctx); err == nil && t.runs[r.set] == nil {
+		t.runs[r.set], err = t.newDraft()
+	}
+	if err != nil {
+		return err
+	}
+	d := t.runs[r.set]
+	if r.kind == kindPiece {
+		_, err = io.Copy(d, r.body)
+		return err
+	} else if r.kind != kindRunName {
+		t.runs[r.set] = nil
+		return d.Close()
+	}
+	for int(r.set) >= len(t.tips) {
+		t.tips = append(t.tips, run.Cut{Index: state.Origin})
+	}
+	if tip := t.tips[r.set]; r.run.After != tip.Index || r.run.AfterDigest != tip.Digest && tip.Index != state.Origin {
+		return fmt.Errorf("%w: set %d has other events through log index %d", errDiverged, r.set, tip.Index)
+	}
+	t.runs[r.set], t.tips[r.set] = nil, run.Cut{Index: r.run.Through, Digest: r.run.Digest}
+	t.uploads.Go(func() error {
+		defer d.Close()
+		return t.store(ctx, object{t.ID, r.set, r.run}, d)
+	})
+	return nil
+}
+
+func (t *taking) endState(ctx context.Context) (err error) {
+	if t.backup != nil {
+		return nil
+	}
+	if err = t.writer.Finish(); err != nil {
+		return err
+	}
+	if t.backup, _, err = load(ctx, io.NewSectionReader(t.state, 0, t.state.size)); err != nil {
+		return err
+	}
+	// This state is later than the last try's runs. So if it lacks their trim, that was among the entries that a vouch gave up.
+	t.trusting = t.backup.firstKept(t.overtaken.Shard) < t.overtaken.End
+	return nil
+}
+
+// store checks a run, and puts it in the repository.
+func (t *taking) store(ctx context.Context, o object, d *draft) error {
+	if d.size != o.Bytes {
+		return damaged("the run %s has %d bytes", o.Name(), d.size)
+	}
+	var overtaken run.Span
+	r, err := storedRun{o.Info, o.set, d}.walk(func(span run.Span) {
+		if span.Trimmed && span.End > t.backup.firstKept(span.Shard) && !t.trusting {
+			overtaken = span
+		}
+	})
+	if err == nil && overtaken.Trimmed {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.overtaken = overtaken
+		return errOvertaken
+	}
+	if err == nil {
+		err = r.Verify(ctx, d)
+	}
+	if err == nil {
+		err = t.put(ctx, o, d)
+	}
+	if err == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.Bytes += o.Bytes
+	}
+	return err
+}
+
+// checkNew requires that the repository has a path of runs for each set, and that those have every event
+// that came after the last backup. It reads no earlier run.
+func (t *taking) checkNew(ctx context.Context) error {
+	l, err := t.list(ctx)
+	if err != nil {
+		return err
+	}
+	b := t.backup
+	if _, err := t.findRuns(ctx, l, t.ID, b); err != nil {
+		return err
+	}
+	for _, o := range slices.Backward(l.states) {
+		if o.sameChain(t.ID) && o.Index < b.Index {
+			if last, err := t.loadState(ctx, o); err == nil { // or else all runs are checked
+				b.earlier, b.runs = last.nexts(), slices.DeleteFunc(b.runs, func(r storedRun) bool { return r.Through <= o.Index })
+			}
+			break
+		}
+	}
+	if err := b.checkEvents(); err != nil {
+		return err
+	} else if err := b.Whole(); err != nil {
+		return fmt.Errorf("%w. See `driftproof set accept-loss`", err)
+	}
+	return nil
+}
