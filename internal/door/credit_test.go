@@ -95,3 +95,22 @@ func TestInACrowdCreditFollowsUse(t *testing.T) {
 		}
 	}
 }
+
+// A busy connection has little unanswered at the end of each burst, and needs its credit again for the next.
+func TestABusyConnectionKeepsItsCreditBetweenBursts(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	r.door.bundler.SetConnections(8 << 10)
+	const burst = 512 << 10
+	credit := 0
+	for seq, size := range []int{100, burst, 100} {
+		c.append(wire.Seq(1+seq), size)
+		leader.Store(<-leader.Bundles)
+		if told := c.awaitAck(); told > 0 {
+			credit = told
+		}
+	}
+	if credit < burst {
+		t.Fatalf("a connection that has just sent %d bytes has %d of credit", burst, credit)
+	}
+}

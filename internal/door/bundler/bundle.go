@@ -40,7 +40,7 @@ func (b *bundle) Answered(statuses []byte) error {
 	q.mu.Lock()
 	q.inFlight, q.inFlightBytes = q.inFlight-1, q.inFlightBytes-b.size
 	for i, s := range b.spans {
-		b.spans[i].credit = q.creditFor(s.from)
+		b.spans[i].credit = q.creditFor(s.from, s.bytes, now)
 		s.from.bytes -= s.bytes
 		q.bytes -= s.bytes
 		q.tiny -= s.tiny

@@ -3,8 +3,10 @@ package bundler
 import (
 	"cmp"
 	"math/bits"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A door tells each connection how many bytes of appends it may have unanswered in each set: its credit. A backlog
@@ -29,22 +31,37 @@ func (q *queue) cutCredit(c *Sender) {
 	}
 }
 
-// creditFor returns the credit that goes with an answer, or 0 if the last still holds. It only doubles each time,
-// or a crowd would all take the same free room. The queue is locked.
+// creditFor takes the answer to so many bytes, and returns the credit that goes with it, or 0 if the last still holds.
+// It only doubles each time, or a crowd would all take the same free room. The queue is locked.
 //
 // A surge spends credit that was given in the calm, before the door can cut it. So a connection gets more than its share
 // of all connections only while it uses that. Powers of two keep the credit from changing with every answer.
-func (q *queue) creditFor(c *Sender) int {
+func (q *queue) creditFor(c *Sender, answered int, now clock.Instant) int {
+	c.used.add(answered, now)
 	share := SharedBytes / max(int(q.bundler.connections.Load()), 1)
-	credit := min(q.fairCredit(), 1<<bits.Len(uint(max(share/2, 2*c.bytes))))
+	credit := min(q.fairCredit(), 1<<bits.Len(uint(max(share/2, 2*c.bytes, c.used.bytes))))
 	if c.credit > 0 {
-		credit = min(credit, 2*c.credit)
+		credit = min(credit, max(2*c.credit, 1<<bits.Len(uint(c.bytes)))) // one batch may exceed it
 	}
 	if c.out == nil || credit == c.credit {
 		return 0
 	}
 	c.credit = credit
 	return credit
+}
+
+// use is about how many of a connection's bytes were answered in the last useLasts. What it has unanswered is no measure
+// of the credit that it needs: that is next to nothing at the end of each burst, and leaves out all that is on the way.
+type use struct {
+	bytes int
+	at    clock.Instant
+}
+
+const useLasts = time.Second
+
+func (u *use) add(bytes int, now clock.Instant) {
+	faded := float64(min(now.Sub(u.at).Abs(), useLasts)) / float64(useLasts)
+	u.bytes, u.at = int(float64(u.bytes)*(1-faded))+bytes, now
 }
 
 // tellCredit stages a span's credit, which then shares a packet with its acks.

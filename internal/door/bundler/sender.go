@@ -38,6 +38,7 @@ type Sender struct {
 	bytes      int // unanswered
 	turnedBack bool
 	credit     int // as last told
+	used       use
 }
 
 func (s *Sender) acknowledge(acks []wire.Ack, statuses []byte) {
