@@ -169,7 +169,7 @@ func (g *generator) catchUp(now time.Duration) {
 	var passed queue
 	for range g.behind.length {
 		h := g.behind.pop()
-		if g.backlog.Load() < backlogWindow || h.stream.Due != source.Preloaded && now-h.stream.Due > h.age {
+		if g.backlog.Load() < backlogWindow || h.losesGround(now) {
 			g.offer(h, now)
 		} else {
 			passed.push(h)
@@ -181,10 +181,18 @@ func (g *generator) catchUp(now time.Duration) {
 	g.behind = passed
 }
 
-// offer makes one append of a shard's due events, if it has any, and puts it where it belongs next.
+// losesGround reports whether a shard's oldest due event has waited longer than when the shard fell behind.
+func (h *holding) losesGround(now time.Duration) bool {
+	return h.age > 0 && h.stream.Due != source.Preloaded && now-h.stream.Due > h.age
+}
+
+// offer makes one append of a shard's due events, if it has any, and puts it where it belongs next. It makes as many
+// as it takes for the shard to keep its place, or the length of a pass would cap a hot shard's rate.
 func (g *generator) offer(h *holding, now time.Duration) {
-	if h.stream.Due <= now && !g.send(h, now) {
-		return
+	for more := h.stream.Due <= now; more; more = h.stream.Due <= now && (h.timely || h.losesGround(now)) {
+		if !g.send(h, now) {
+			return
+		}
 	}
 	switch {
 	case h.stream.Due == source.Never:
