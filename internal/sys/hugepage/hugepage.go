@@ -29,3 +29,10 @@ func Make[T any](n int) []T {
 	}
 	return s
 }
+
+// ForHeap asks for them under the next so many bytes that the Go heap takes. The kernel then refills whatever the runtime
+// gives back, so the process may come to hold all of those bytes. Nodes must not use it: see journal/soak.md.
+func ForHeap(bytes int) {
+	Ask(make([]byte, bytes)) // this touches nothing, and the advice outlasts it
+	runtime.GC()
+}
