@@ -244,8 +244,8 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 	defer c.unlock()
 	c.core.Withdraw(call)
 	switch {
-	case call.Setback() != nil:
-		return nil, fmt.Errorf("%w: %w", context.Cause(ctx), public(call.Setback()))
+	case call.LastRefusal() != nil:
+		return nil, fmt.Errorf("%w: %w", context.Cause(ctx), public(call.LastRefusal()))
 	case c.driver.Searching() != "":
 		return nil, c.withObstacles(fmt.Errorf("%w: %w: %s", context.Cause(ctx), ErrUnavailable, c.driver.Searching()))
 	}

@@ -16,12 +16,12 @@ import (
 	"github.com/driftproof/driftproof"
 )
 
-// The ballast is 320 MB that no codec packs, so that it fills a window, and trimming most of it has that run rewritten.
+// The filler is 320 MB that no codec packs, so that it fills a window, and trimming most of it has that run rewritten.
 const (
-	ballastStreams = 20
-	ballastBatches = 32
-	ballastBatch   = 500
-	ballastEvent   = 1000
+	fillerStreams = 20
+	fillerBatches = 32
+	fillerBatch   = 500
+	fillerEvent   = 1000
 	// rewriteTime is how long nodes get to free the space of trimmed events.
 	rewriteTime = 9 * time.Second
 )
@@ -41,11 +41,11 @@ func (t *track) unequalCopies(victims []*process) {
 		})
 	}
 	trim := func(ctx context.Context, client *driftproof.Client, shard string) error {
-		_, err := client.Admin().Trim(ctx, shard, ballastBatches*ballastBatch+1)
+		_, err := client.Admin().Trim(ctx, shard, fillerBatches*fillerBatch+1)
 		return err
 	}
-	const most = ballastStreams * 3 / 4
-	eachStream(0, ballastStreams, writeBallast)
+	const most = fillerStreams * 3 / 4
+	eachStream(0, fillerStreams, writeFiller)
 	time.Sleep(2 * time.Second)
 	freeze(victims)
 	eachStream(0, most, trim)
@@ -55,27 +55,27 @@ func (t *track) unequalCopies(victims []*process) {
 	time.Sleep(rewriteTime)
 	t.restart(syscall.SIGKILL, t.peers())
 	t.linger()
-	eachStream(most+1, ballastStreams, readBallast)
+	eachStream(most+1, fillerStreams, readFiller)
 	t.spoiled.Store(true)
 }
 
-// ballast returns what makes a stream's events, one after another.
-func ballast(shard string) (next func() []byte) {
+// filler returns what makes a stream's events, one after another.
+func filler(shard string) (next func() []byte) {
 	var seed [32]byte
 	copy(seed[:], shard[max(len(shard)-len(seed), 0):])
 	source := mathrand.NewChaCha8(seed)
 	return func() []byte {
-		event := make([]byte, ballastEvent)
+		event := make([]byte, fillerEvent)
 		_, _ = source.Read(event) // it never fails
 		return event
 	}
 }
 
-func writeBallast(ctx context.Context, client *driftproof.Client, shard string) error {
+func writeFiller(ctx context.Context, client *driftproof.Client, shard string) error {
 	l, err := client.Acquire(ctx, shard)
-	next := ballast(shard)
-	for i := 0; i < ballastBatches && err == nil; i++ {
-		events := make([][]byte, ballastBatch)
+	next := filler(shard)
+	for i := 0; i < fillerBatches && err == nil; i++ {
+		events := make([][]byte, fillerBatch)
 		for j := range events {
 			events[j] = next()
 		}
@@ -87,14 +87,14 @@ func writeBallast(ctx context.Context, client *driftproof.Client, shard string) 
 	return l.Release(ctx)
 }
 
-func readBallast(ctx context.Context, client *driftproof.Client, shard string) error {
-	next, count := ballast(shard), 0
+func readFiller(ctx context.Context, client *driftproof.Client, shard string) error {
+	next, count := filler(shard), 0
 	for event, err := range client.Read(ctx, shard, driftproof.ReadOptions{From: 1}) {
 		if count++; err != nil || !bytes.Equal(event.Data, next()) {
 			return errors.Join(fmt.Errorf("event %d of %s, which was never trimmed, is wrong or gone", count, shard), err)
 		}
 	}
-	if count != ballastBatches*ballastBatch {
+	if count != fillerBatches*fillerBatch {
 		return fmt.Errorf("%s has only %d events", shard, count)
 	}
 	return nil

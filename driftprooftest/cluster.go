@@ -20,8 +20,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// patience bounds each wait for the cluster. It is long, so that a busy machine fails no test.
-const patience = time.Minute
+// timeout bounds each wait for the cluster. It is long, so that a busy machine fails no test.
+const timeout = time.Minute
 
 // Options describe a cluster. The zero value is three servers.
 type Options struct {
@@ -168,7 +168,7 @@ func (c *Cluster) node(addr string) *local.Node {
 
 func (c *Cluster) await(reached func(driftproof.Status) bool) {
 	c.tb.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	for {
 		status, err := c.status(ctx)
@@ -176,7 +176,7 @@ func (c *Cluster) await(reached func(driftproof.Status) bool) {
 			return
 		}
 		if deadline, _ := ctx.Deadline(); time.Until(deadline) < time.Second {
-			c.tb.Fatalf("driftprooftest: after %v the cluster is not ready: %+v, %v", patience, status, err)
+			c.tb.Fatalf("driftprooftest: after %v the cluster is not ready: %+v, %v", timeout, status, err)
 		}
 		time.Sleep(20 * time.Millisecond)
 	}

@@ -24,7 +24,7 @@ CI only sees that the patches still apply and compile. A dash means that the che
 | `unsure-votes` | `consensus`: several | seeds (5), a story | - |
 | `unsure-counts` | `consensus`: its own test | not caught | - |
 | `no-term-floor` | `consensus`: its own test | not caught | - |
-| `census-of-most` | `consensus`: several | seeds (3), a story | - |
+| `recovery-of-most` | `consensus`: several | seeds (3), a story | - |
 | `read-without-majority` | `consensus`: several | seeds (25), a story | `rolling-deploy`: stale read |
 | `read-before-apply` | - | - | `rolling-deploy`: stale read |
 | `cursor-apart` | `state`: random histories | seeds (26) | - |

@@ -105,7 +105,7 @@ These planted bugs were the old simulation's:
 
 | Caught by | Bugs |
 | --- | --- |
-| The search, at this seed | `cursor-apart` 1, `cursor-left-behind` 1, `retry-stored-twice` 1, `no-sync` 4, `no-fence-check` 8, `census-of-most` 11, `any-window` 18 |
+| The search, at this seed | `cursor-apart` 1, `cursor-left-behind` 1, `retry-stored-twice` 1, `no-sync` 4, `no-fence-check` 8, `recovery-of-most` 11, `any-window` 18 |
 | A story, with no search tried | `old-receipt`, `no-drift-margin`, `count-from-reply`, `read-without-majority` |
 | A story, and not by 100 to 150 seeds | `confirm-before-sync`, `old-disk-votes`, `unsure-votes` |
 | Only a unit test, and not by 150 seeds | `change-not-joint` |

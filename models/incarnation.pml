@@ -1,7 +1,7 @@
 /*
  * Two machines that run as the same server, two other voters that reboot, and no leader.
  *
- * Each machine becomes sure by a census. The check is that a voter never counts one of them once another
+ * Each machine becomes sure by a recovery. The check is that a voter never counts one of them once another
  * voter has counted the other, unless the first has heard from that voter in a deciding round since.
  * Terms and logs are left to unsure.pml. An entry of the roster is serial * 2 + machine, so it is its own rank.
  * A voter may sync its roster at any time, or never, as with a full disk.
@@ -12,7 +12,7 @@
  */
 #define NONE       0
 #define NO_DISK    1 /* the roster is kept only beside the witness */
-#define NO_WAIT    2 /* it is written to the log, but a census does not wait for that */
+#define NO_WAIT    2 /* it is written to the log, but a recovery does not wait for that */
 #define SAME_ROUND 3 /* the round that reports the sync may also decide */
 
 #define BIT(i)    (1 << (i))
@@ -22,7 +22,7 @@
 /* The voters. After a reboot, one waits for the other voter (1) and for either machine (2). */
 byte roster[2], disk[2], waits[2], reboots;
 
-/* The machines, and the present round of their census. */
+/* The machines, and the present round of their recovery. */
 byte own[2], announced[2], synced[2], heard[2];
 bit sure[2], reported[2];
 byte missed[2]; /* a bit for each voter that has counted the other machine since this one heard it */

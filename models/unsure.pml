@@ -15,8 +15,8 @@
  * -DFALLIBLE   a bit for each server that these can happen to; by default all
  * -DWIPES      a disk that goes back goes all the way
  * -DNO_NONCE   leave out rule 2
- * -DNO_CENSUS  leave out rule 3
- * -DIN_ORDER   a census hears the members from the last to the first, which saves many states
+ * -DNO_RECOVERY  leave out rule 3
+ * -DIN_ORDER   a recovery hears the members from the last to the first, which saves many states
  * -DLATE_SYNC  a leader syncs its entries at any later time or never, and the others may commit without it
  * -DSELF_COUNT with LATE_SYNC, a rejected rule: the leader counts itself before it has synced
  * -DONLY_LEADERS  check only that no term has two leaders
@@ -53,7 +53,7 @@ byte term[N], voted[N], log[N], floor[N];
 
 /* In memory. */
 byte unsure, secondRound;                  /* a bit for each server */
-byte heard[N], topTerm[N], topLog[N];      /* an unsure server's census */
+byte heard[N], topTerm[N], topLog[N];      /* an unsure server's recovery */
 byte nonce[N];                             /* the entry that holds its boot nonce */
 byte votes[CANDIDATES];                    /* not zero while it is a candidate */
 byte leading;                              /* a bit for each server */
@@ -213,7 +213,7 @@ end:	do
 		voted[me] = MAX(voted[me], term[me]); setUnsure(me, false) }
 #endif
 
-#ifndef NO_CENSUS
+#ifndef NO_RECOVERY
 	/* Rule 3: every member tells its term and last entry, one at a time. The floor stands for
 	 * copying the freshest log, which refuses the same candidates. */
 	:: d_step { ASKS(0) -> hear(0) }

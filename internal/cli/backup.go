@@ -21,8 +21,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-// backupPatience is how long a server may send nothing. It covers the sealing of the newest events.
-const backupPatience = 90 * time.Second
+// backupTimeout is how long a server may send nothing. It covers the sealing of the newest events.
+const backupTimeout = 90 * time.Second
 
 type backupCmd struct {
 	File   string `arg:"" optional:"" help:"A new file, or - for standard output."`
@@ -203,7 +203,7 @@ func (a *app) download(door string, has backup.Reach, read func(io.Reader) error
 	}
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
-	silence := a.clock.AfterFunc(backupPatience, func() { cancel(fmt.Errorf("it sent nothing for %v", backupPatience)) })
+	silence := a.clock.AfterFunc(backupTimeout, func() { cancel(fmt.Errorf("it sent nothing for %v", backupTimeout)) })
 	defer silence.Stop()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+door+has.Target(), nil)
 	if err != nil {
@@ -226,7 +226,7 @@ type watched struct {
 }
 
 func (w watched) Read(p []byte) (int, error) {
-	w.silence.Reset(backupPatience)
+	w.silence.Reset(backupTimeout)
 	defer w.silence.Stop()
 	return w.src.Read(p)
 }

@@ -111,9 +111,9 @@ func advice(err error) string {
 }
 
 const (
-	// startPatience is the longest that a command waits for a cluster on this machine to start.
-	startPatience = 10 * time.Second
-	startEvery    = 50 * time.Millisecond
+	// startTimeout is the longest that a command waits for a cluster on this machine to start.
+	startTimeout = 10 * time.Second
+	startEvery   = 50 * time.Millisecond
 	// startNoteAfter is how long it waits without saying so.
 	startNoteAfter = time.Second
 )
@@ -122,7 +122,7 @@ const (
 // `driftproof dev &` at once.
 func (a *app) dial(config driftproof.Config) (client *driftproof.Client, err error) {
 	waits := !a.reportsOutage && !slices.ContainsFunc(config.Addrs, func(addr string) bool { return !dial.NamesLoopback(addr) })
-	limit := min(a.connection.Timeout, startPatience)
+	limit := min(a.connection.Timeout, startTimeout)
 	patience, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
 	defer cancel()
 	for tries := 1; ; tries++ {

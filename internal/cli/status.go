@@ -28,7 +28,7 @@ Examples:
 const (
 	statusEvery = 50 * time.Millisecond
 	// A cluster is not called down for an election, which takes less than this.
-	electionPatience = 500 * time.Millisecond
+	electionTimeout = 500 * time.Millisecond
 )
 
 func (c statusCmd) Run(a *app) error {
@@ -56,7 +56,7 @@ func (c statusCmd) Run(a *app) error {
 func (a *app) status(wait bool) (status driftproof.Status, err error) {
 	limit := a.connection.Timeout
 	if !wait {
-		limit = min(limit, electionPatience)
+		limit = min(limit, electionTimeout)
 	}
 	patience, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
 	defer cancel()

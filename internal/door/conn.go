@@ -28,8 +28,8 @@ const (
 	// to it, within these times.
 	helloBeats = 10 * beatsPerSecond
 	frameBeats = 60 * beatsPerSecond
-	// farewell is how long a refused client gets to read why.
-	farewell = time.Second
+	// lingerAfterRefusal is how long a refused client gets to read why.
+	lingerAfterRefusal = time.Second
 )
 
 // conn is one client's connection.

@@ -35,7 +35,7 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 			t.Fatalf("%s the credit is %d, want %d", when, got, credit)
 		}
 	}
-	want("at first", send(), wire.MostCredit)
+	want("at first", send(), wire.MaxCredit)
 	want("in the calm", send(), -1)
 
 	const others = 31

@@ -57,8 +57,8 @@ type Config struct {
 type Voter interface {
 	// KeepPassSecret takes the secret that some server now has, which must outlast a restart.
 	KeepPassSecret(secret []byte)
-	// Strained reports whether the server has lately been short of time to apply the log.
-	Strained() bool
+	// Overloaded reports whether the server has lately been short of time to apply the log.
+	Overloaded() bool
 	// Whole says why the server still lacks events from before it started, or returns nil.
 	Whole() error
 }

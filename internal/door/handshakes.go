@@ -19,7 +19,7 @@ type handshakes struct {
 	clock clock.Clock // a steady one
 }
 
-// While the door's server is strained, a turn rests for this many times as long as it was used. Handshakes then get a
+// While the door's server is overloaded, a turn rests for this many times as long as it was used. Handshakes then get a
 // sixteenth of the cores, and cannot starve the apply of the renewals whose lateness brings them.
 const restPerTurn, longestRest = 7, 50 * time.Millisecond
 
@@ -33,7 +33,7 @@ func (h *handshakes) begin() clock.Instant {
 }
 
 func (h *handshakes) end(began clock.Instant) {
-	if h.voter == nil || !h.voter.Strained() {
+	if h.voter == nil || !h.voter.Overloaded() {
 		<-h.turns
 		return
 	}

@@ -11,16 +11,16 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-type fakeVoter struct{ strained bool }
+type fakeVoter struct{ overloaded bool }
 
 func (fakeVoter) KeepPassSecret([]byte) {}
-func (v fakeVoter) Strained() bool      { return v.strained }
+func (v fakeVoter) Overloaded() bool    { return v.overloaded }
 
-func TestHandshakesLeaveAStrainedVoterMostOfItsCores(t *testing.T) {
+func TestHandshakesLeaveAnOverloadedVoterMostOfItsCores(t *testing.T) {
 	const each, lasts = time.Millisecond, time.Second
-	for strained, share := range map[bool]int{false: 1, true: 8} {
+	for overloaded, share := range map[bool]int{false: 1, true: 8} {
 		synctest.Test(t, func(t *testing.T) {
-			h, end := newHandshakes(Config{Voter: fakeVoter{strained}, Clock: clock.System{}}), time.Now().Add(lasts)
+			h, end := newHandshakes(Config{Voter: fakeVoter{overloaded}, Clock: clock.System{}}), time.Now().Add(lasts)
 			var done atomic.Int64
 			var crowd sync.WaitGroup
 			for range 100 {
@@ -37,7 +37,7 @@ func TestHandshakesLeaveAStrainedVoterMostOfItsCores(t *testing.T) {
 			crowd.Wait()
 			time.Sleep(longestRest)
 			if want := int64(max(runtime.GOMAXPROCS(0)/2, 1) * int(lasts/each) / share); done.Load() != want {
-				t.Errorf("strained %v: %d handshakes, want %d", strained, done.Load(), want)
+				t.Errorf("overloaded %v: %d handshakes, want %d", overloaded, done.Load(), want)
 			}
 		})
 	}

@@ -120,7 +120,7 @@ func (c *conn) refuse(cause error) {
 	c.phase = refused
 	c.out.SendMessage(wire.TypeError, refusal)
 	// Closing with bytes unread would reset the connection, and the client might never see why.
-	c.door.cfg.Clock.AfterFunc(farewell, func() { _ = c.raw.Close() })
+	c.door.cfg.Clock.AfterFunc(lingerAfterRefusal, func() { _ = c.raw.Close() })
 }
 
 // end undoes Door.accept.

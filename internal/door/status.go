@@ -31,12 +31,12 @@ func (d *Door) status(key uint64, asked *pb.StatusRequest) *pb.Response {
 		if !known.Reaches(m.GetId()) {
 			continue
 		}
-		patience := statusTimeout
+		timeout := statusTimeout
 		if !asked.GetDoorsOnly() && (known.Leader == 0 || known.Leader == m.GetId()) {
-			patience += 2 * sets.ReportTimeout // the leader asks the storage nodes first, and may be at that already
+			timeout += 2 * sets.ReportTimeout // the leader asks the storage nodes first, and may be at that already
 		}
 		asking.Go(func() {
-			ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, patience)
+			ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, timeout)
 			defer cancel()
 			resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.AddFor(m.GetId(), req, reply) })
 			views[i], errs[i] = resp.GetStatus(), err

@@ -12,7 +12,7 @@ import (
 
 // Clients that leave a door by choice spread their moves so that it sheds one in each leaveEvery at most. Only
 // the door knows how many they are.
-const leaveEvery, leastSpread = 2 * time.Millisecond, time.Second
+const leaveEvery, minSpread = 2 * time.Millisecond, time.Second
 
 // announce tells clients which doors there are and how the sets share the slots, if that has changed.
 func (d *Door) announce(t *pb.Topology) {
@@ -51,7 +51,7 @@ func (d *Door) announce(t *pb.Topology) {
 // currentWelcome adds what changes too often to be worth a packet to every client. d.mu is held.
 func (d *Door) currentWelcome() *pb.Welcome {
 	w := proto.CloneOf(d.welcome)
-	w.Slow, w.SpreadMs = d.slowDoors, uint32(max(time.Duration(len(d.conns))*leaveEvery, leastSpread).Milliseconds())
+	w.Slow, w.SpreadMs = d.slowDoors, uint32(max(time.Duration(len(d.conns))*leaveEvery, minSpread).Milliseconds())
 	return w
 }
 

@@ -441,7 +441,7 @@ func (x *ErasureState) GetSealed() uint64 {
 	return 0
 }
 
-// LedgerUpdate brings a storage node's copy of one set's ledger up to a log index. A feeder's first update has
+// LedgerUpdate brings a storage node's copy of one set's ledger up to a log index. A sender's first update has
 // the state and starts at `sealed`. Each later one starts where the last ended, or at a `sealed` that is past that.
 type LedgerUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

@@ -1,6 +1,6 @@
 // Package storage is a storage node. It keeps the events of the sets that list it, and knows shard ids, not names.
 //
-// Doors send it bundles, which it syncs to a bundle log unopened. A voter feeds it each set's ledger, whose
+// Doors send it bundles, which it syncs to a bundle log unopened. A server sends it each set's ledger, whose
 // verdicts say which appends counted. At each cut one node of the set sorts the window into an immutable run,
 // others check that run, and the rest copy it. A node holds no truth: the ledger says what it must have.
 package storage

@@ -249,7 +249,7 @@ func (s *set) anyRepair() bool {
 // so it removes all that it has from before an erasure. The set's members have sealed that.
 //
 // The state may be old, and the node listed again since. That does no harm if nothing has relied on these files after it:
-// if it is no older than this process, and than all that the node has been fed. No update is taken meanwhile.
+// if it is no older than this process, and than all that the node has been sent. No update is taken meanwhile.
 func (s *set) eraseLeft(state *pb.SetState) {
 	e := state.GetErasure()
 	s.mu.Lock()

@@ -17,7 +17,7 @@ import (
 // export gives add each run between two cuts. Archived runs are read from object storage, and every checksum is
 // checked on the way.
 func (s *set) export(ctx context.Context, after, through uint64, first firstKept, add func(func(io.Writer) (run.Info, error)) error) error {
-	err := s.await(ctx, longPatience, func() bool { return s.runs().Reach(catalog.Origin) >= through })
+	err := s.await(ctx, longTimeout, func() bool { return s.runs().Reach(catalog.Origin) >= through })
 	for at := after; at < through && err == nil; {
 		var r catalog.Run
 		var h *catalog.Handle

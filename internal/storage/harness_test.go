@@ -54,8 +54,8 @@ type node struct {
 	remote  *Remote
 	// down says that it is closed, and deaf that no door reaches it.
 	down, deaf bool
-	fed        uint64
-	fedState   *pb.SetState
+	sent       uint64
+	sentState  *pb.SetState
 	calls      atomic.Uint64
 }
 
@@ -102,7 +102,7 @@ func (n *node) open() {
 	opened, err := Open(Config{ID: n.member.GetId(), FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net, Cores: 16,
 		StreamEnds: n.streamEnds, Options: n.options})
 	must(n.t, err)
-	n.down, n.fed = false, 0
+	n.down, n.sent = false, 0
 	n.feedTo(opened)
 	n.set, err = opened.set(n.voter.id)
 	must(n.t, err)
@@ -129,22 +129,22 @@ func (v *voter) setState() *pb.SetState {
 }
 
 func (n *node) feedTo(host Host) {
-	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: max(n.fed, n.sealed), Through: n.applied.Load()}
+	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: max(n.sent, n.sealed), Through: n.applied.Load()}
 	u.ServiceMs = 10 * int64(u.GetThrough()-catalog.Origin)
-	if state := n.setState(); n.fed == 0 || !proto.Equal(state, n.fedState) {
-		u.State, n.fedState = state, state
+	if state := n.setState(); n.sent == 0 || !proto.Equal(state, n.sentState) {
+		u.State, n.sentState = state, state
 	}
 	for _, e := range n.history.entries(u.GetAfter(), u.GetThrough()) {
 		if e.verdict != nil {
 			u.Verdicts = append(u.Verdicts, e.verdict)
 		}
 	}
-	if n.fed = u.GetThrough(); !host.Feed(u) {
+	if n.sent = u.GetThrough(); !host.Feed(u) {
 		n.t.Fatalf("node %d refused the update from %d through %d", n.member.GetId(), u.GetAfter(), u.GetThrough())
 	}
 }
 
-// poll commits what follows from the nodes' reports, and feeds them.
+// poll commits what follows from the nodes' reports, and sends them the ledger.
 func (v *voter) poll() {
 	v.tellTails()
 	var sealable []uint64
@@ -187,11 +187,11 @@ func (v *voter) send() bool {
 
 // feedThrough feeds one entry, before readers may ask for it.
 func (n *node) feedThrough(index uint64) {
-	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: n.fed, Through: index, ServiceMs: 10 * int64(index-catalog.Origin)}
+	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: n.sent, Through: index, ServiceMs: 10 * int64(index-catalog.Origin)}
 	if v := n.history.entries(index-1, index)[0].verdict; v != nil {
 		u.Verdicts = append(u.Verdicts, v)
 	}
-	if n.fed = index; !n.node.Feed(u) {
+	if n.sent = index; !n.node.Feed(u) {
 		n.t.Fatalf("node %d refused entry %d", n.member.GetId(), index)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// A feeder of an earlier term is ignored until the later one has been silent for this long. A vouch can lower terms.
+// A sender of an earlier term is ignored until the later one has been silent for this long. A vouch can lower terms.
 const deposedFor = 5 * time.Second
 
 // A node remembers the digests of at least so many verdicts, which is half a minute of a busy set.
@@ -21,7 +21,7 @@ const passedVerdicts = 1 << 16
 
 // ledger is a node's copy of a set's ledger. It needs the set's lock.
 type ledger struct {
-	state *pb.SetState // nil until the set is fed
+	state *pb.SetState // nil until the first update of the ledger
 	chain plan.Chain
 	// digest and serviceMilli are as of chain.Known.
 	digest       uint64
@@ -48,7 +48,7 @@ type held struct {
 	passed atomic.Bool
 }
 
-func (s *set) feed(u *pb.LedgerUpdate) bool {
+func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.cfg.Clock.Now()
@@ -83,7 +83,7 @@ func (s *set) feed(u *pb.LedgerUpdate) bool {
 		}
 	}
 	if s.chain.Known, s.serviceMilli = max(s.chain.Known, u.GetThrough()), u.GetServiceMs(); s.chain.Undigested > undigested {
-		// Released runs become known to be of this history as the log is replayed.
+		// Runs of version 1 become known to be of this history as the log is replayed.
 		changed = changed || len(s.catalog.Runs().From(undigested)) > len(s.catalog.Runs().From(s.chain.Undigested))
 	}
 	if state != nil {
@@ -99,7 +99,7 @@ func (s *set) feed(u *pb.LedgerUpdate) bool {
 	return true
 }
 
-// contradicts reports whether a feeder's first update is of another history than the ledger so far, or ends before it.
+// contradicts reports whether a sender's first update is of another history than the ledger so far, or ends before it.
 func (s *set) contradicts(u *pb.LedgerUpdate) bool {
 	if s.state == nil || u.GetAfter() > s.chain.Known {
 		return false

@@ -20,9 +20,9 @@ import (
 // A call waits this long for the node to catch up, before it leaves the asker to try another. It gives up
 // after a quarter of that with no progress.
 const (
-	readPatience = 2 * time.Second
-	copyPatience = 16 * time.Second
-	longPatience = 2 * time.Minute
+	readTimeout = 2 * time.Second
+	copyTimeout = 16 * time.Second
+	longTimeout = 2 * time.Minute
 )
 
 // local is a set's History in this process.
@@ -106,7 +106,7 @@ func (h local) sharesHistory(at At) error {
 }
 
 func (h local) reach(ctx context.Context, at At) (*set, error) {
-	return h.reachWithin(ctx, at, readPatience)
+	return h.reachWithin(ctx, at, readTimeout)
 }
 
 func (h local) reachWithin(ctx context.Context, at At, patience time.Duration) (*set, error) {
@@ -122,7 +122,7 @@ func (h local) reachWithin(ctx context.Context, at At, patience time.Duration) (
 
 // long runs a call that may take a while, and ends it if the set closes.
 func (h local) long(ctx context.Context, at At, call func(context.Context, *set) error) error {
-	s, err := h.reachWithin(ctx, at, longPatience)
+	s, err := h.reachWithin(ctx, at, longTimeout)
 	if err != nil {
 		return err
 	}
@@ -199,7 +199,7 @@ func (h local) Expire(ctx context.Context, at At, rules Retention) error {
 func (h local) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ error) {
 	err := h.long(ctx, at, func(ctx context.Context, s *set) (err error) {
 		// A node that has missed a seal trusts no run until it has copied the newest. If that takes long, the digest names the hole.
-		_ = s.await(ctx, copyPatience, func() bool {
+		_ = s.await(ctx, copyTimeout, func() bool {
 			_, hole := s.layout.Load().sources(catalog.Origin, at.Index)
 			return hole == nil
 		})

@@ -99,7 +99,7 @@ func TestEventsThatOnlyTheLostEntriesTrimmedFromAReleasedRunReadAsTrimmed(t *tes
 }
 
 // The entries that follow the upgrade may be ticks alone, and have no verdict.
-func TestAnIdleLogVouchesForNoReleasedRun(t *testing.T) {
+func TestAnIdleLogConfirmsNoRunOfVersion1(t *testing.T) {
 	t.Parallel()
 	lost, kept := newHistory(22, 30), newHistory(22, 30)
 	for _, h := range []*history{lost, kept} {

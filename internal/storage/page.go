@@ -14,9 +14,9 @@ import (
 // A page ends once it holds its bytes, pageBytes by default, where an event counts for its payload and eventCost, and each
 // change of stream for a name. It also ends after pageWork spans, appends and events have been looked at.
 const (
-	pageBytes, mostPageBytes = 1 << 20, 4 << 20
-	eventCost                = 32
-	pageWork                 = 1 << 16
+	pageBytes, maxPageBytes = 1 << 20, 4 << 20
+	eventCost               = 32
+	pageWork                = 1 << 16
 	// Unpacking counts for one piece of work for so many bytes.
 	bytesPerWork = 64
 	// Opening a run counts for this much.
@@ -47,7 +47,7 @@ type pager struct {
 // page gives nothing above the asker's latest verdict. If this node has more there, that is of a history which the log has lost.
 func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
 	goal := q.Goal
-	q.Goal, q.Bytes, q.NameBytes = min(goal, latest), min(cmp.Or(q.Bytes, pageBytes), mostPageBytes), cmp.Or(q.NameBytes, wire.MaxNameBytes)
+	q.Goal, q.Bytes, q.NameBytes = min(goal, latest), min(cmp.Or(q.Bytes, pageBytes), maxPageBytes), cmp.Or(q.NameBytes, wire.MaxNameBytes)
 	s.node.cache.MakeRoom(q.Share.Of)
 	p := pager{set: s, PageQuery: q, ctx: ctx, to: to, at: &pb.FeedPlace{After: max(q.From.GetAfter(), catalog.Origin),
 		Milli: q.From.GetMilli(), Through: q.From.GetThrough(), Shard: q.From.GetShard(), Seq: q.From.GetSeq()}}

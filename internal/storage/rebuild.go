@@ -16,7 +16,7 @@ import (
 // count, but their bundles have been dropped, and only the run that is being set aside has their events. So
 // those bundles are made again from it. They have other bytes and no cursors, and so go by another name.
 
-// rebuiltName binds the name to the verdict's history, since its checksum cannot vouch for the bundle.
+// rebuiltName binds the name to the verdict's history, since its checksum does not cover the bundle.
 func rebuiltName(v *pb.Verdict) wire.BundleName {
 	name := nameOf(v)
 	name.Door ^= hash(v.GetDigest())

@@ -20,7 +20,7 @@ import (
 
 // Salvager is what a node does when some history is gone from every disk of its set.
 type Salvager interface {
-	// Survey yields what the node's own disk holds of a set, once it has been fed through an index. It only lists the sealed
+	// Survey yields what the node's own disk holds of a set, once it has the ledger through an index. It only lists the sealed
 	// runs that any other node could read as well. It may repeat itself, and call yield concurrently.
 	Survey(ctx context.Context, set wire.SetID, through uint64, yield func(Holding)) error
 	// SurveyRuns reads the listed runs, or those that have taken their place, and yields as Survey does. The list is in order.

@@ -33,7 +33,7 @@ func (n *Node) serveFeeder(conn net.Conn, _ uint64) {
 	var taken atomic.Uint64
 	ctx, stop := context.WithCancel(n.ctx)
 	defer stop()
-	go clock.Every(ctx, n.cfg.Clock, remote.LinkPatience/4, func() { out.SendBytes(typeUpdatesTaken, taken.Load(), nil) })
+	go clock.Every(ctx, n.cfg.Clock, remote.LinkTimeout/4, func() { out.SendBytes(typeUpdatesTaken, taken.Load(), nil) })
 	for {
 		t, body, err := frames.Next()
 		count, body, garbled := wire.SplitID(body)

@@ -66,7 +66,7 @@ type set struct {
 type layout struct {
 	// runs are those of this history.
 	runs catalog.Runs
-	// windows follow each other with no gap, and the last is open. There are none until the set is fed.
+	// windows follow each other with no gap, and the last is open. There are none until the first update of the ledger.
 	windows []*held
 	state   *pb.SetState
 	// chain must be used under the set's lock, but its numbers may be read.

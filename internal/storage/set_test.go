@@ -244,7 +244,7 @@ func TestRunsOfAHistoryThatWasGivenUpAreSetAside(t *testing.T) {
 			n := newNode(t, lost, fs, small)
 			lost.grow(300)
 			n.settle()
-			if n.fed = 0; restart {
+			if n.sent = 0; restart {
 				n.shut()
 			}
 			if n.goBack(kept, fork); restart {

@@ -14,8 +14,8 @@ import (
 // StreamEnd is where a stream stands: the first number of its latest token, and its next number.
 type StreamEnd struct{ TokenFirst, Next wire.Seq }
 
-// releasedStart writes what a run of version 1 holds from before the windows, which have the rest of that version's log.
-func (j job) releasedStart(r catalog.Run, h *catalog.Handle) ([]*catalog.Draft, error) {
+// version1Start writes what a run of version 1 holds from before the windows, which have the rest of that version's log.
+func (j job) version1Start(r catalog.Run, h *catalog.Handle) ([]*catalog.Draft, error) {
 	if j.cfg.StreamEnds == nil {
 		return nil, nil
 	}

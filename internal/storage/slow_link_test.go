@@ -96,7 +96,7 @@ func TestALargeBundleCrossesASlowLink(t *testing.T) {
 		link.Send(0, wire.BundleName{Count: 2}, v.GetBody())
 		time.Sleep(time.Second)
 		l.cut.Store(true)
-		if time.Sleep(3 * remote.LinkPatience); l.dials.Load() != 2 {
+		if time.Sleep(3 * remote.LinkTimeout); l.dials.Load() != 2 {
 			t.Errorf("a connection that broke inside a frame was followed by %d", l.dials.Load()-1)
 		}
 	})

@@ -11,7 +11,7 @@ import (
 // A write says something of the disk's speed for this long.
 const writeCountsFor = time.Second
 
-// speed has what a node's feeder needs to compare it with its peers, and what that has found.
+// speed has what a server needs to compare a node with its peers, and what that has found.
 // A slow node takes its turn at all work last, and its peers do not wait for it.
 type speed struct {
 	wroteAt, writeTook atomic.Int64

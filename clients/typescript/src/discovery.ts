@@ -81,7 +81,7 @@ async function identify({ directory, watch }: Doors, { addrs, tls }: Settings, s
   if (directory.cluster) return;
 
   for (const [cluster, own] of owned) {
-    // A server that knows few of the addresses is probably a stranger, unless TLS vouches for it.
+    // A server that knows few of the addresses is probably a stranger, unless TLS proves who it is.
     if (owned.size === 1 && !refusal && (2 * own.size === addrs.length || tls || !serverHeard)) {
       directory.cluster = cluster;
       return;

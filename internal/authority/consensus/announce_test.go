@@ -171,13 +171,13 @@ func TestRemovalMustLeaveAMajorityThatCanWrite(t *testing.T) {
 	w.must(w.remove(full.id))
 }
 
-// A census waits for a voter, and then hears that this voter has been removed.
-func TestACensusEndsWhenItsLastVoterIsRemoved(t *testing.T) {
+// A recovery waits for a voter, and then hears that this voter has been removed.
+func TestARecoveryEndsWhenItsLastVoterIsRemoved(t *testing.T) {
 	for steps := range 8 {
 		w := newWorld(t, 2, 1)
 		leaver, rest := w.leader(), w.followers()[0]
 		w.route = func(_ *server, m *Message) *server {
-			if m.Kind == KindCensus {
+			if m.Kind == KindRecovery {
 				return nil
 			}
 			return w.servers[m.To]

@@ -34,7 +34,7 @@ func (m *Message) numbers() [12]*uint64 {
 }
 
 func (m *Message) flags() [7]*bool {
-	return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen, &m.Verdict.Late, &m.Verdict.Slow, &m.Busy}
+	return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen, &m.Rating.Late, &m.Rating.Slow, &m.Busy}
 }
 
 // A roster is its Self, and unless that is zero the count of incarnations and each one's four fields.

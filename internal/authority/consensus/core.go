@@ -56,15 +56,15 @@ type Core struct {
 	speed    speed
 	tenure   tenure
 	trust    trust
-	census   census
+	recovery recovery
 	repair   repair
 	reads    reads
 	barrier  barrier
 	// commitBefore is the leader's commit index one round of chores ago.
 	commitBefore uint64
 
-	lineage     lineage
-	keepLineage func(lineage) error
+	incarnations     incarnations
+	keepIncarnations func(incarnations) error
 
 	woken bool // the Proposer may have something
 	view  View // as last told to the Proposer
@@ -91,7 +91,7 @@ const dummyID = 1 << 63
 
 // Step takes a message from another server. It ignores one that is meant for a third.
 func (c *Core) Step(m Message, now clock.Instant) {
-	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id || !c.lineage.recognize(c, &m) {
+	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id || !c.incarnations.recognize(c, &m) {
 		return
 	}
 	c.speed.read(now)
@@ -132,11 +132,11 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		if m.Term == c.state.Term {
 			c.Disconnected(m.From)
 		}
-	case KindCensus:
-		c.answerCensus(&m)
+	case KindRecovery:
+		c.answerRecovery(&m)
 	case KindReport:
 		c.learnCommit(&m)
-		c.census.takeReport(c, &m)
+		c.recovery.takeReport(c, &m)
 	case KindWant:
 		c.supply(&m)
 	case KindSupply:
@@ -186,7 +186,7 @@ func (c *Core) send(m Message) {
 		return
 	}
 	m.From, m.Unfit, m.Lost, m.Frozen = c.id, c.unfit(), c.state.Lost, c.time.frozen
-	m.Roster = c.lineage.Roster
+	m.Roster = c.incarnations.Roster
 	if m.Kind != KindHeartbeat {
 		m.Snapshot = c.snapshot.index
 	}
@@ -299,7 +299,7 @@ func (c *Core) changed(term uint64, role raft.StateType, leader uint64) {
 	if leader != c.leader || term != c.state.Term {
 		c.reads.askedAt = never
 	}
-	c.lineage.endVouch(c)
+	c.incarnations.endVouch(c)
 	c.election.retime(c, term, leader)
 	switch {
 	case c.leading() && role != raft.StateLeader:

@@ -8,7 +8,7 @@
 // owns its state, and is given the Core where it needs the log or the network. These add to Raft what a
 // service needs when its servers fail:
 //
-//	trust.go, census.go, witness.go   a server whose disk may have gone back neither votes nor counts
+//	trust.go, recovery.go, witness.go a server whose disk may have gone back neither votes nor counts
 //	incarnation.go                    of two machines that have run as one server, only the later counts
 //	repair.go                         damaged entries and snapshots are fetched from a peer
 //	election.go                       staggered elections, at once when the leader's connection closes

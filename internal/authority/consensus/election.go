@@ -17,14 +17,14 @@ const (
 	doubtAfter   = 150 * time.Millisecond
 	silenceLimit = 250 * time.Millisecond
 	stagger      = 40 * time.Millisecond
-	// A pre-vote disturbs nobody, and is repeated often. A real election gets firstPatience, and
+	// A pre-vote disturbs nobody, and is repeated often. A real election gets firstTimeout, and
 	// twice as long after each one that failed, so that slow disks and long links elect too.
-	preVoteEvery  = 100 * time.Millisecond
-	firstPatience = 200 * time.Millisecond
-	maxDoublings  = 5
-	// politeFor is how long a server gives way to other candidates. One that can reach too few
+	preVoteEvery = 100 * time.Millisecond
+	firstTimeout = 200 * time.Millisecond
+	maxDoublings = 5
+	// yieldFor is how long a server gives way to other candidates. One that can reach too few
 	// voters must not hold the rest back for ever.
-	politeFor = time.Second
+	yieldFor = time.Second
 )
 
 // election times the campaigns of a server that does not lead.
@@ -125,8 +125,8 @@ func (e *election) retime(c *Core, term, leader uint64) {
 
 // await leaves time for the election under way to finish.
 func (e *election) await(c *Core) {
-	patience := firstPatience << min(max(e.attempts-1, 0), maxDoublings)
-	e.campaignAt = max(e.campaignAt, c.time.age+patience+e.turn(c))
+	timeout := firstTimeout << min(max(e.attempts-1, 0), maxDoublings)
+	e.campaignAt = max(e.campaignAt, c.time.age+timeout+e.turn(c))
 }
 
 // turn returns how long this server lets the others go first.
@@ -178,7 +178,7 @@ func (e *election) fromCandidate(c *Core, m *Message) {
 	c.step(m.toRaft())
 	theirs, ours := m.position(), c.log.last()
 	switch {
-	case c.time.since(e.lostAt) >= politeFor:
+	case c.time.since(e.lostAt) >= yieldFor:
 	case ours.fresherThan(theirs):
 		if c.role == raft.StateFollower && e.attempts == 0 {
 			e.campaign(c) // the other cannot win, so there is no turn to wait for

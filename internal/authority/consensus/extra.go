@@ -31,8 +31,8 @@ type extra struct {
 // and a server whose snapshot is damaged still knows whom to ask for another.
 func (w *writer) codedExtra(c *Core) string {
 	e := &w.extra
-	if !e.roster.equal(c.lineage.Roster) || e.memberships.GetBase() != c.log.base.index || !slices.Equal(e.memberships.GetChanges(), c.log.memberships) {
-		e.roster, e.memberships = c.lineage.Roster, &pb.Memberships{Changes: slices.Clone(c.log.memberships), Base: c.log.base.index}
+	if !e.roster.equal(c.incarnations.Roster) || e.memberships.GetBase() != c.log.base.index || !slices.Equal(e.memberships.GetChanges(), c.log.memberships) {
+		e.roster, e.memberships = c.incarnations.Roster, &pb.Memberships{Changes: slices.Clone(c.log.memberships), Base: c.log.base.index}
 		e.coded = string(wire.AppendMessage(e.roster.appendTo([]byte{extraVersion}), e.memberships))
 	}
 	return e.coded

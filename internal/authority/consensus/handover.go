@@ -50,7 +50,7 @@ func (a *applier) backlog(c *Core) uint64 {
 
 // unfit reports whether others should rather lead.
 func (c *Core) unfit() bool {
-	return c.mustHandOver() || c.handover.retiring || c.speed.verdict.Slow ||
+	return c.mustHandOver() || c.handover.retiring || c.speed.rating.Slow ||
 		c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > unfitBacklog
 }
 

@@ -9,8 +9,8 @@ import (
 // Waking for every tick is most of what an idle server does. So it sleeps through those at which nothing
 // can be due, and gives them to the Core before its next input, which thus finds the same age.
 
-// mostSkipped keeps a pause that falls in such a sleep from counting for half of doubtAfter.
-const mostSkipped = 5
+// maxSkipped keeps a pause that falls in such a sleep from counting for half of doubtAfter.
+const maxSkipped = 5
 
 // Skippable returns how many of the next ticks may come late, if no other input comes first.
 func (c *Core) Skippable() int {
@@ -22,7 +22,7 @@ func (c *Core) Skippable() int {
 	default:
 		until = doubtAfter - c.time.since(c.election.beatAt)
 	}
-	return min(max(int(until/TickEvery)-1, 0), mostSkipped)
+	return min(max(int(until/TickEvery)-1, 0), maxSkipped)
 }
 
 // sleep is a Node's stretch from one real tick to the next.
@@ -49,7 +49,7 @@ func (n *Node) catchUp(now clock.Instant) {
 	for ; n.sleep.skipped > 0 && now.Sub(n.armedAt) >= TickEvery; n.sleep.skipped-- {
 		n.armedAt = n.armedAt.Add(TickEvery)
 		n.core.Tick(n.armedAt)
-		n.tendRemotes()
+		n.updateRemotes()
 	}
 }
 

@@ -14,9 +14,9 @@ import (
 // So the runs that share one witness are an incarnation, which has a random name, and a server has one
 // incarnation at a time. A new one is entered in the roster before it may become sure: by the leader
 // along with the entry that a majority must take without it, or by itself before the round of the
-// census that every voter must answer. Every message carries its sender's roster, and the receiver
+// recovery that every voter must answer. Every message carries its sender's roster, and the receiver
 // saves what is new before it acts. Any later majority thus has a server that knows, and that
-// ignores the old incarnation. That one becomes unsure when it learns. The roster also rides in every
+// ignores the old incarnation. That one becomes unsure when it learns. The roster is also part of every
 // write to the log, and a majority has synced the new entry by then, so reboots do not lose it.
 
 // Incarnation says which incarnation of a server counts. Of two, the one with the later Term wins,
@@ -80,25 +80,25 @@ func (r *Roster) merge(other Roster) (learned bool) {
 	return learned
 }
 
-// lineage is the part of all this that is kept in the witness's folder.
-type lineage struct {
+// incarnations is the part of all this that is kept in the witness's folder.
+type incarnations struct {
 	Roster
-	// lapsed says that another incarnation has been entered since this one last became sure.
-	lapsed bool
+	// superseded says that another incarnation has been entered since this one last became sure.
+	superseded bool
 	// vouched says that an operator made this incarnation sure, and that no leader has been known since.
 	// It may have heard nobody, so until then it outbids any entry that it learns of.
 	vouched bool
 }
 
 // save writes to memory, and seldom, so it need not be a job.
-func (l *lineage) save(c *Core) {
-	if err := c.keepLineage(*l); err != nil {
+func (l *incarnations) save(c *Core) {
+	if err := c.keepIncarnations(*l); err != nil {
 		c.fail(err)
 	}
 }
 
 // enter makes an incarnation the one that counts.
-func (l *lineage) enter(c *Core, server, name, serial uint64) {
+func (l *incarnations) enter(c *Core, server, name, serial uint64) {
 	next := Incarnation{server, c.state.Term, serial, name}
 	if old := l.of(server); old.Term >= next.Term {
 		next.Term, next.Serial = old.Term, max(old.Serial+1, serial)
@@ -107,17 +107,17 @@ func (l *lineage) enter(c *Core, server, name, serial uint64) {
 	l.save(c)
 }
 
-func (l *lineage) enterSelf(c *Core) { l.enter(c, c.id, l.Self, ownSerial) }
+func (l *incarnations) enterSelf(c *Core) { l.enter(c, c.id, l.Self, ownSerial) }
 
-func (l *lineage) entered(c *Core) bool { return l.of(c.id).Name == l.Self }
+func (l *incarnations) entered(c *Core) bool { return l.of(c.id).Name == l.Self }
 
-func (l *lineage) enterByVouch(c *Core) {
+func (l *incarnations) enterByVouch(c *Core) {
 	l.vouched = true
 	l.enterSelf(c)
 }
 
 // endVouch enters a vouched incarnation once more, in the term of its first leader.
-func (l *lineage) endVouch(c *Core) {
+func (l *incarnations) endVouch(c *Core) {
 	if l.vouched && c.leader != 0 {
 		l.vouched = false
 		l.enterSelf(c)
@@ -126,7 +126,7 @@ func (l *lineage) endVouch(c *Core) {
 
 // renew enters the members again in a new leader's term. An entry that no majority synced can be
 // forgotten, and could otherwise come back in a late message and outrank a newer one.
-func (l *lineage) renew(c *Core) {
+func (l *incarnations) renew(c *Core) {
 	for _, m := range c.members.GetMembers() {
 		if name := l.of(m.Id).Name; name != 0 {
 			l.enter(c, m.Id, name, leaderSerial)
@@ -136,7 +136,7 @@ func (l *lineage) renew(c *Core) {
 
 // admit is the leader entering an unsure member's incarnation. That must have seen the present entry,
 // or a late message from a run that has ended could replace a live one.
-func (l *lineage) admit(c *Core, m *Message) bool {
+func (l *incarnations) admit(c *Core, m *Message) bool {
 	current := l.of(m.From)
 	if current.Name == m.Roster.Self {
 		return true
@@ -149,7 +149,7 @@ func (l *lineage) admit(c *Core, m *Message) bool {
 }
 
 // recognize takes in a message's roster, and reports whether the rest of the message may be used.
-func (l *lineage) recognize(c *Core, m *Message) bool {
+func (l *incarnations) recognize(c *Core, m *Message) bool {
 	outdated := l.replaced(m.From, m.Roster.Self) && l.of(m.From).outranks(m.Roster.of(m.From))
 	if !outdated && l.merge(m.Roster) {
 		l.reviewSelf(c)
@@ -163,13 +163,13 @@ func (l *lineage) recognize(c *Core, m *Message) bool {
 }
 
 // reviewSelf saves a roster that has changed, and acts on what it says of this server.
-func (l *lineage) reviewSelf(c *Core) {
+func (l *incarnations) reviewSelf(c *Core) {
 	replaced := l.replaced(c.id, l.Self)
 	if replaced && l.vouched && !c.trust.doubting() {
 		l.enterSelf(c)
 		return
 	}
-	l.lapsed = l.lapsed || replaced
+	l.superseded = l.superseded || replaced
 	l.save(c)
 	if replaced && !c.trust.doubting() {
 		c.distrust()
@@ -188,7 +188,7 @@ func (c *Core) distrust() {
 		job.trusts = false
 	}
 	c.nonce = c.rand.Uint64() | 1 // no earlier answer may make it sure
-	c.census = census{askedAt: never, earlier: map[uint64]bool{}}
+	c.recovery = recovery{askedAt: never, earlier: map[uint64]bool{}}
 	if c.role != raft.StateFollower {
 		c.adoptTerm(c.state.Term + 1)
 	}

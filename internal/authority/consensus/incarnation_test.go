@@ -58,15 +58,15 @@ func (s *server) restart() {
 // original, still sure, then meets the other half, who lack those entries.
 func TestAServerAndItsCloneNeverMakeTwoMajorities(t *testing.T) {
 	for seed := range uint64(48) {
-		size, byCensus, restarts, leads := 3+2*int(seed&1), seed&2 != 0, seed&4 != 0, seed&8 != 0
-		t.Run(fmt.Sprintf("%d servers, census %v, restarts %v, leader %v, seed %d", size, byCensus, restarts, leads, seed), func(t *testing.T) {
+		size, byRecovery, restarts, leads := 3+2*int(seed&1), seed&2 != 0, seed&4 != 0, seed&8 != 0
+		t.Run(fmt.Sprintf("%d servers, recovery %v, restarts %v, leader %v, seed %d", size, byRecovery, restarts, leads, seed), func(t *testing.T) {
 			w := newWorld(t, size, seed)
 			original := w.followers()[0]
 			if leads {
 				original = w.leader()
 			}
 			others := slices.DeleteFunc(slices.Clone(w.all()), func(s *server) bool { return s == original })
-			if byCensus {
+			if byRecovery {
 				for _, s := range others {
 					s.losePower()
 					s.start()
@@ -104,8 +104,8 @@ func TestAServerAndItsCloneNeverMakeTwoMajorities(t *testing.T) {
 	}
 }
 
-// takeCensus lets only these machines reach each other, and elect nobody, until all of them are sure.
-func (w *world) takeCensus(machines ...*server) {
+// recoverAll lets only these machines reach each other, and elect nobody, until all of them are sure.
+func (w *world) recoverAll(machines ...*server) {
 	w.connect(machines...)
 	route := w.route
 	w.flight = nil
@@ -135,16 +135,16 @@ func TestRebootsDoNotMakeTheOthersForgetAnIncarnation(t *testing.T) {
 			original, others := w.all()[0], slices.Clone(w.all()[1:])
 			all, clone := slices.Clone(w.all()), original.twin()
 			reboot(all...)
-			w.takeCensus(all...)
-			if !returns { // a second census in the term raises its rank
+			w.recoverAll(all...)
+			if !returns { // a second recovery in the term raises its rank
 				reboot(original)
-				w.takeCensus(all...)
+				w.recoverAll(all...)
 				reboot(others...)
 			}
-			w.takeCensus(append(slices.Clone(others), clone)...)
-			if returns { // the clone rightly outranks it, but the others' next census hears only the original
+			w.recoverAll(append(slices.Clone(others), clone)...)
+			if returns { // the clone rightly outranks it, but the others' next recovery hears only the original
 				reboot(others...)
-				w.takeCensus(append(slices.Clone(others), original)...)
+				w.recoverAll(append(slices.Clone(others), original)...)
 			}
 
 			for i, one := range []*server{clone, original} {
@@ -158,8 +158,8 @@ func TestRebootsDoNotMakeTheOthersForgetAnIncarnation(t *testing.T) {
 	}
 }
 
-// A census needs only a majority's disks, but it does need those.
-func TestACensusWaitsUntilAMajorityHasSyncedTheIncarnation(t *testing.T) {
+// A recovery needs only a majority's disks, but it does need those.
+func TestARecoveryWaitsUntilAMajorityHasSyncedTheIncarnation(t *testing.T) {
 	w := newWorld(t, 3, 4)
 	s, a, b := w.all()[0], w.all()[1], w.all()[2]
 	reboot(w.all()...)
@@ -193,7 +193,7 @@ func TestAVouchOutbidsTheIncarnationBefore(t *testing.T) {
 		s.start()
 		w.settle()
 	}
-	other.core.lineage.enter(other.core, s.id, s.core.lineage.Self, 2*ownSerial)
+	other.core.incarnations.enter(other.core, s.id, s.core.incarnations.Self, 2*ownSerial)
 	w.leader().kill()
 	w.connect()
 	w.run(10 * time.Millisecond)
@@ -203,16 +203,16 @@ func TestAVouchOutbidsTheIncarnationBefore(t *testing.T) {
 	w.run(time.Second)
 	w.route = nil
 	w.settle()
-	if s.err != nil || s.core.lineage.vouched {
+	if s.err != nil || s.core.incarnations.vouched {
 		t.Fatalf("it ended with %v, or still outbids", s.err)
 	}
 }
 
 func FuzzLineage(f *testing.F) {
-	f.Add(lineage{Roster{7, []Incarnation{{1, 2, 3, 4}}}, true, false}.encode())
+	f.Add(incarnations{Roster{7, []Incarnation{{1, 2, 3, 4}}}, true, false}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		l, ok := parseLineage(data)
-		if again, _ := parseLineage(l.encode()); ok && (!again.equal(l.Roster) || again.lapsed != l.lapsed || again.vouched != l.vouched) {
+		if again, _ := parseLineage(l.encode()); ok && (!again.equal(l.Roster) || again.superseded != l.superseded || again.vouched != l.vouched) {
 			t.Fatalf("%+v came back as %+v", l, again)
 		}
 	})

@@ -35,7 +35,7 @@ type follower struct {
 }
 
 func (c *Core) beginLeading() {
-	c.lineage.renew(c)
+	c.incarnations.renew(c)
 	for _, p := range c.peers {
 		p.follower = follower{countedAt: c.time.age, probedAt: never}
 	}

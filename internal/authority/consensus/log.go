@@ -29,13 +29,13 @@ func (p position) fresherThan(q position) bool {
 type logView struct {
 	base    position // the entry before the first
 	baseEnd uint64
-	slots   []slot
+	items   []logEntry
 	cold    uint64 // the entries through this index have no data in memory; at least base.index
 	// memberships is sorted by index. Only the first may be at or before base.
 	memberships []*pb.Membership
 }
 
-type slot struct {
+type logEntry struct {
 	term  uint64
 	end   uint64 // the weight of the log up to and including this entry
 	entry *raftpb.Entry
@@ -59,10 +59,10 @@ func newEntry(index, term uint64, typ raftpb.EntryType, data []byte) *raftpb.Ent
 	return &f.Entry
 }
 
-func (l *logView) slot(index uint64) *slot { return &l.slots[index-l.base.index-1] }
+func (l *logView) logEntry(index uint64) *logEntry { return &l.items[index-l.base.index-1] }
 
 func (l *logView) last() position {
-	index := l.base.index + uint64(len(l.slots))
+	index := l.base.index + uint64(len(l.items))
 	return position{index, l.term(index)}
 }
 
@@ -71,10 +71,10 @@ func (l *logView) term(index uint64) uint64 {
 	switch {
 	case index == l.base.index:
 		return l.base.term
-	case index < l.base.index || index-l.base.index > uint64(len(l.slots)):
+	case index < l.base.index || index-l.base.index > uint64(len(l.items)):
 		return 0
 	}
-	return l.slot(index).term
+	return l.logEntry(index).term
 }
 
 func (l *logView) holds(p position) bool { return p.term != 0 && l.term(p.index) == p.term }
@@ -83,7 +83,7 @@ func (l *logView) end(index uint64) uint64 {
 	if index = min(index, l.last().index); index <= l.base.index {
 		return l.baseEnd
 	}
-	return l.slot(index).end
+	return l.logEntry(index).end
 }
 
 // weightAfter returns the weight of the entries after an index.
@@ -92,20 +92,20 @@ func (l *logView) weightAfter(index uint64) uint64 { return l.end(l.last().index
 // before returns the lowest index after which the entries through `index` weigh at most `weight`.
 func (l *logView) before(index, weight uint64) uint64 {
 	end := l.end(index)
-	return l.base.index + uint64(sort.Search(len(l.slots), func(i int) bool {
+	return l.base.index + uint64(sort.Search(len(l.items), func(i int) bool {
 		return l.end(l.base.index+uint64(i))+weight >= end
 	}))
 }
 
 // push adds an entry at the end, which is nil if it is only on disk.
 func (l *logView) push(term uint64, size int, e *raftpb.Entry) {
-	l.slots = append(l.slots, slot{term, l.end(l.last().index) + uint64(size) + entryOverhead, e})
+	l.items = append(l.items, logEntry{term, l.end(l.last().index) + uint64(size) + entryOverhead, e})
 }
 
 // truncate drops the entries after an index.
 func (l *logView) truncate(keep uint64) {
 	if keep < l.last().index {
-		l.slots = slices.Delete(l.slots, int(keep-l.base.index), len(l.slots))
+		l.items = slices.Delete(l.items, int(keep-l.base.index), len(l.items))
 		l.cold = min(l.cold, keep)
 		l.memberships = slices.DeleteFunc(l.memberships, func(m *pb.Membership) bool { return m.Index > keep })
 	}
@@ -129,7 +129,7 @@ func (l *logView) append(entries []*raftpb.Entry) {
 // evict drops the data of the entries through an index, which must be synced.
 func (l *logView) evict(through uint64) {
 	for ; l.cold < through; l.cold++ {
-		l.slot(l.cold + 1).entry = nil
+		l.logEntry(l.cold + 1).entry = nil
 	}
 }
 
@@ -137,7 +137,7 @@ func (l *logView) evict(through uint64) {
 func (l *logView) compact(through uint64) {
 	l.evict(through)
 	base, end := position{through, l.term(through)}, l.end(through)
-	l.slots, l.base, l.baseEnd = l.slots[through-l.base.index:], base, end
+	l.items, l.base, l.baseEnd = l.items[through-l.base.index:], base, end
 	for len(l.memberships) > 1 && l.memberships[1].Index <= through {
 		l.memberships = l.memberships[1:]
 	}
@@ -173,7 +173,7 @@ func (l *logView) membershipsAfter(index uint64) []*pb.Membership {
 func (l *logView) entries(lo, hi, maxBytes uint64) []*raftpb.Entry {
 	var list []*raftpb.Entry
 	for i := lo; i < hi && (i == lo || l.end(i)-l.end(lo-1) <= maxBytes); i++ {
-		s := l.slot(i)
+		s := l.logEntry(i)
 		e := s.entry
 		if e == nil {
 			typ := raftpb.EntryNormal

@@ -82,8 +82,8 @@ func TestBadChangesAreRefused(t *testing.T) {
 	w.must(w.remove(down.id))
 }
 
-// The old disk names a member that is gone, and not the one that the census must hear.
-func TestCensusFollowsTheFreshestMembership(t *testing.T) {
+// The old disk names a member that is gone, and not the one that the recovery must hear.
+func TestRecoveryFollowsTheFreshestMembership(t *testing.T) {
 	w := newWorld(t, 3, 3)
 	s, gone, added := w.followers()[0], w.followers()[1], w.newServer()
 	old := s.fs.Clone()

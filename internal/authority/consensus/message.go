@@ -41,8 +41,8 @@ const (
 	KindNudge
 	// KindResign says that the sender no longer leads in Term.
 	KindResign
-	// KindCensus asks for a KindReport with the same Echo and Round.
-	KindCensus
+	// KindRecovery asks for a KindReport with the same Echo and Round.
+	KindRecovery
 	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members. Matched
 	// is the name of the receiver's incarnation, once the sender has synced that.
 	// With Reject set it is no report: the sender leads, and the receiver is not a member.
@@ -54,7 +54,7 @@ const (
 	// Hint is the term of the sender's entry after Index, if it has one, readable or not. With Reject,
 	// Matched and LogTerm name the entry that the sender's log begins after.
 	KindSupply
-	// KindProbe asks for a KindProbeReply with the same Round, which has Verdict and Busy.
+	// KindProbe asks for a KindProbeReply with the same Round, which has Rating and Busy.
 	KindProbe
 	KindProbeReply
 	endOfKinds
@@ -85,8 +85,8 @@ type Message struct {
 	Lost bool
 	// Frozen says that the sender runs on borrowed time, which it cannot lend on.
 	Frozen bool
-	// Verdict is the sender's on the receiver's speed.
-	Verdict Verdict
+	// Rating is the sender's on the receiver's speed.
+	Rating Rating
 	// Busy says that the sender has no room for a leader's work.
 	Busy bool
 

@@ -153,7 +153,7 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 func (n *Node) tick(struct{}) {
 	n.run(func(now clock.Instant) {
 		n.core.Tick(now)
-		n.tendRemotes()
+		n.updateRemotes()
 		n.arm(now)
 	})
 }
@@ -211,19 +211,19 @@ func (n *Node) await(ctx context.Context, try func() (done bool, err error)) err
 	}
 }
 
-// refusalPatience is how long a refusal must hold before it is given, so that a member's hiccup or
+// refusalTimeout is how long a refusal must hold before it is given, so that a member's hiccup or
 // restart does not fail an operator's command.
-const refusalPatience = 2 * time.Second
+const refusalTimeout = 2 * time.Second
 
-// insist is like await, but tries on for a while if it is refused.
-func (n *Node) insist(ctx context.Context, try func() (done bool, err error)) error {
+// awaitRetrying is like await, but tries on for a while if it is refused.
+func (n *Node) awaitRetrying(ctx context.Context, try func() (done bool, err error)) error {
 	began := never
 	return n.await(ctx, func() (bool, error) {
 		if began == never {
 			began = n.core.time.age
 		}
 		done, err := try()
-		if pb.CodeOf(err) == pb.Code_CODE_REFUSED && n.core.time.since(began) < refusalPatience {
+		if pb.CodeOf(err) == pb.Code_CODE_REFUSED && n.core.time.since(began) < refusalTimeout {
 			return false, nil
 		}
 		return done, err
@@ -300,13 +300,13 @@ func (n *Node) AddMember(ctx context.Context, m *pb.Member) error {
 // RemoveMember returns once a server is no member, and the others can do without it through any
 // crash. Only the leader can do this. If it removes itself, ask its successor again.
 func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
-	return n.insist(ctx, func() (bool, error) { return n.core.RemoveMember(id) })
+	return n.awaitRetrying(ctx, func() (bool, error) { return n.core.RemoveMember(id) })
 }
 
 // Transfer returns once a member leads. Only the leader can do this.
 func (n *Node) Transfer(ctx context.Context, id uint64) error {
 	for range handoverTries {
-		if err := n.insist(ctx, func() (bool, error) { return true, n.core.Transfer(id) }); err != nil {
+		if err := n.awaitRetrying(ctx, func() (bool, error) { return true, n.core.Transfer(id) }); err != nil {
 			return err
 		}
 		var leader uint64
@@ -326,7 +326,7 @@ func (n *Node) Transfer(ctx context.Context, id uint64) error {
 // Vouch makes the server trust its disk on the operator's word. If the disk lacks entries that the
 // server once acknowledged, they may be lost and their numbers used again.
 func (n *Node) Vouch() error {
-	return n.insist(n.ctx, func() (bool, error) {
+	return n.awaitRetrying(n.ctx, func() (bool, error) {
 		switch c := n.core; {
 		case c.sure() || !c.writer.stuck(c):
 			return c.sure(), c.Vouch()

@@ -82,10 +82,10 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 		c.trust.doubt, err = w.checkDisk(record, l, &c.state)
 	}
 	if err == nil {
-		c.keepLineage = w.keepLineage
-		c.lineage, err = w.openLineage(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
+		c.keepIncarnations = w.keepIncarnations
+		c.incarnations, err = w.openLineage(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
 	}
-	if c.lineage.lapsed {
+	if c.incarnations.superseded {
 		c.trust.doubt = cmp.Or(c.trust.doubt, doubtReplaced)
 	}
 	if err == nil {
@@ -102,9 +102,9 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	if len(c.conf.Voters) > 1 {
 		c.election.campaignAt = silenceLimit + c.election.turn(c)
 	} else if l.Mark().Run != 0 {
-		// An old disk may date from before the cluster grew, and would need nobody for its census.
+		// An old disk may date from before the cluster grew, and would need nobody for its recovery.
 		// A leader gets time to say otherwise.
-		c.census.askedAt = silenceLimit
+		c.recovery.askedAt = silenceLimit
 	}
 	return c, d, nil
 }
@@ -115,13 +115,13 @@ func newCore(cfg CoreConfig) *Core {
 	cfg.Limits.KeepBytes = cmp.Or(cfg.Limits.KeepBytes, 1<<30)
 	return &Core{
 		id: cfg.ID, nonce: cfg.Nonce, seeds: union(cfg.Seeds, nil), limits: cfg.Limits, proposer: cfg.Proposer,
-		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		rand:   rand.New(rand.NewPCG(cfg.Nonce, cfg.ID)),
-		peers:  map[uint64]*peer{},
-		time:   timekeeper{tickedAt: -1 << 62, pulsedAt: -1 << 62},
-		writer: writer{stuckAt: never},
-		repair: repair{lacking: map[uint64]bool{}},
-		census: census{askedAt: never, earlier: map[uint64]bool{}},
+		logger:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		rand:     rand.New(rand.NewPCG(cfg.Nonce, cfg.ID)),
+		peers:    map[uint64]*peer{},
+		time:     timekeeper{tickedAt: -1 << 62, pulsedAt: -1 << 62},
+		writer:   writer{stuckAt: never},
+		repair:   repair{lacking: map[uint64]bool{}},
+		recovery: recovery{askedAt: never, earlier: map[uint64]bool{}},
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	redialPause = 100 * time.Millisecond
 	// Connections to a server that has answered nothing for this many ticks are dialled afresh.
 	// After a long partition, TCP would take up to minutes to try again.
-	deafTicks = int(3 * time.Second / TickEvery)
+	silentTicks = int(3 * time.Second / TickEvery)
 	// A sender drops what it cannot queue, and Raft sends that again.
 	maxQueued      = 4 * maxInflight
 	maxQueuedBytes = 2 * maxInflightBytes
@@ -57,9 +57,9 @@ func (r *remote) send(m *Message) {
 	}
 }
 
-// tendRemotes keeps connections open to all members, so that an election need not wait for a dial,
+// updateRemotes keeps connections open to all members, so that an election need not wait for a dial,
 // and lets go of other servers once they fall silent.
-func (n *Node) tendRemotes() {
+func (n *Node) updateRemotes() {
 	members := n.core.knownMembers()
 	for _, m := range members {
 		if m.Id != n.config.ID {
@@ -71,7 +71,7 @@ func (n *Node) tendRemotes() {
 		if r.unanswered > 0 || !member && len(r.inbound) == 0 {
 			r.unanswered++
 		}
-		if r.unanswered < deafTicks {
+		if r.unanswered < silentTicks {
 			continue
 		}
 		r.unanswered = 0
@@ -132,8 +132,8 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 		}
 		if !n.run(func(now clock.Instant) {
 			r.unanswered = 0
-			r.control.revive()
-			r.bulk.revive()
+			r.control.redialNow()
+			r.bulk.redialNow()
 			for i := range batch {
 				n.core.Step(batch[i], now)
 			}
@@ -178,9 +178,9 @@ func (s *sender) send(m *Message) {
 	s.bell.Ring()
 }
 
-// revive cuts a pause between dials short. The other server is evidently up, and this one's clock
+// redialNow cuts a pause between dials short. The other server is evidently up, and this one's clock
 // may never end the pause.
-func (s *sender) revive() {
+func (s *sender) redialNow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.down {
@@ -216,7 +216,7 @@ func (s *sender) run(ctx context.Context) {
 		default:
 		}
 		s.mu.Unlock()
-		pause := s.node.config.Clock.AfterFunc(redialPause, s.revive)
+		pause := s.node.config.Clock.AfterFunc(redialPause, s.redialNow)
 		select {
 		case <-s.bell:
 		case <-ctx.Done():

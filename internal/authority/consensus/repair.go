@@ -91,7 +91,7 @@ func (r *repair) readableAfter(c *Core, index uint64) uint64 {
 // unmatched reports whether the first damaged entry is not known to be committed, and every other
 // voter says that it does not have it. It can then never be repaired. If enough of them have lost
 // writes to have committed it with this server, it also returns those.
-func (r *repair) unmatched(c *Core) (ok bool, forgetful []*pb.Member) {
+func (r *repair) unmatched(c *Core) (ok bool, lostWrites []*pb.Member) {
 	if d, _ := r.next(c); !r.abstains || c.members == nil || d.Snapshot || d.First <= c.state.Commit || d.First > c.log.last().index {
 		return false, nil
 	}
@@ -108,17 +108,17 @@ func (r *repair) unmatched(c *Core) (ok bool, forgetful []*pb.Member) {
 			if len(lost) == 0 { // this server is a majority by itself
 				return false, nil
 			}
-			forgetful = union(forgetful, lost)
+			lostWrites = union(lostWrites, lost)
 		}
 	}
-	return true, forgetful
+	return true, lostWrites
 }
 
 // orphaned reports whether the first damaged entry is one that no majority ever had. It was then
 // not committed, and no leader counts on it.
 func (r *repair) orphaned(c *Core) bool {
-	ok, forgetful := r.unmatched(c)
-	return ok && len(forgetful) == 0
+	ok, lostWrites := r.unmatched(c)
+	return ok && len(lostWrites) == 0
 }
 
 // dropOrphans ends the log before its first damaged entry. It needs an idle disk.
@@ -202,7 +202,7 @@ func (r *repair) takeSupply(c *Core, m *Message) {
 	case m.Echo != c.nonce:
 		return
 	case m.Round != 0:
-		c.census.takeCopy(c, m)
+		c.recovery.takeCopy(c, m)
 		return
 	case !ok || d.Snapshot || d.First != m.Index+1:
 		return

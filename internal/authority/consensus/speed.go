@@ -16,20 +16,20 @@ const (
 	probeEvery   = 50 * time.Millisecond
 	probeEntries = 8
 	// A probe counts as lost after this long. Until then no other follows it.
-	probePatience = time.Second
+	probeTimeout = time.Second
 
 	// A peer is late in a period if its mean answer took lateFactor times as long as the others', and lateMargin more.
 	speedPeriod = 400 * time.Millisecond
 	lateFactor  = 3
 	lateMargin  = 3 * time.Millisecond
-	// A verdict changes once the periods that contradict it are this many ahead of those that agree.
-	verdictPeriods = 5
+	// A rating changes once the periods that contradict it are this many ahead of those that agree.
+	ratingPeriods = 5
 	// A peer that has sent no probe or answer in this many periods is away, which is not slow.
 	awayPeriods = 3
 )
 
-// Verdict is what one server has found of another's speed.
-type Verdict struct {
+// Rating is what one server has found of another's speed.
+type Rating struct {
 	// Late is about the latest period, and Slow about several.
 	Late, Slow bool
 }
@@ -44,7 +44,7 @@ type peerSpeed struct {
 	mean    time.Duration // of the last period; zero if there is none
 	silent  int           // periods
 
-	ours, theirs Verdict
+	ours, theirs Rating
 	contrary     int // how far the periods that contradict ours.Slow are ahead
 	busy         bool
 
@@ -64,15 +64,15 @@ type speed struct {
 	periodAt, applying time.Duration // when the period began, and how much of it apply has worked
 	applyOut           bool          // a job was out at the end of the last Advance
 	// busy says that apply worked for over half of the last period, which leaves no room for a leader's work.
-	busy     bool
-	weight   uint64 // of the log when the period began
-	handicap handicap
-	// verdict is that of most other voters on this server.
-	verdict Verdict
+	busy           bool
+	weight         uint64 // of the log when the period began
+	leaderOverhead leaderOverhead
+	// rating is that of most other voters on this server.
+	rating Rating
 }
 
 func (s *speed) read(now clock.Instant) {
-	passed := min(max(now.Sub(s.readAt), 0), probePatience)
+	passed := min(max(now.Sub(s.readAt), 0), probeTimeout)
 	s.elapsed, s.readAt = s.elapsed+passed, now
 	if s.applyOut {
 		s.applying += passed
@@ -89,7 +89,7 @@ func (s *speed) tick(c *Core) {
 	}
 	s.round, s.logEnd, s.probedAt = s.round+1, last, s.elapsed
 	for _, id := range c.otherVoters() {
-		if p := &c.peer(id).speed; p.round == 0 || s.elapsed-p.askedAt >= probePatience {
+		if p := &c.peer(id).speed; p.round == 0 || s.elapsed-p.askedAt >= probeTimeout {
 			p.round, p.askedAt = s.round, s.elapsed
 			c.send(Message{Kind: KindProbe, To: id, Round: s.round})
 		}
@@ -120,9 +120,9 @@ func (s *speed) answer(c *Core) {
 		}
 		if p := &peer.speed; p.owed != 0 && c.writer.synced >= min(p.toSync, c.log.last().index) && c.applier.applied >= p.toApply {
 			if c.time.frozen { // its periods do not end
-				p.ours = Verdict{}
+				p.ours = Rating{}
 			}
-			c.send(Message{Kind: KindProbeReply, To: m.Id, Round: p.owed, Verdict: p.ours, Busy: s.busy})
+			c.send(Message{Kind: KindProbeReply, To: m.Id, Round: p.owed, Rating: p.ours, Busy: s.busy})
 			p.owed = 0
 		}
 	}
@@ -130,7 +130,7 @@ func (s *speed) answer(c *Core) {
 
 func (s *speed) takeAnswer(c *Core, m *Message) {
 	p := &c.peer(m.From).speed
-	p.silent, p.theirs, p.busy = 0, m.Verdict, m.Busy
+	p.silent, p.theirs, p.busy = 0, m.Rating, m.Busy
 	if p.round != 0 && p.round == m.Round {
 		p.round, p.waited, p.answers = 0, p.waited+s.elapsed-p.askedAt, p.answers+1
 	}
@@ -158,7 +158,7 @@ func (s *speed) endPeriod(c *Core) {
 		case len(means) <= needed || p.mean == 0 || c.behind():
 			p.judge(false)
 		case id == c.leader:
-			p.judge(!s.handicap.excuses(p.mean, means[needed-1], rate, p.ours.Slow))
+			p.judge(!s.leaderOverhead.explains(p.mean, means[needed-1], rate, p.ours.Slow))
 		default:
 			p.judge(late(p.mean, means[needed-1]))
 		}
@@ -172,7 +172,7 @@ func late(mean, peers time.Duration) bool { return mean > lateFactor*peers+lateM
 func (p *peerSpeed) endPeriod(elapsed time.Duration) bool {
 	switch p.silent++; {
 	case p.silent > awayPeriods:
-		p.mean, p.ours, p.theirs, p.contrary = 0, Verdict{}, Verdict{}, 0
+		p.mean, p.ours, p.theirs, p.contrary = 0, Rating{}, Rating{}, 0
 	case p.answers > 0:
 		p.mean = max(p.waited/time.Duration(p.answers), 1)
 	case p.round != 0:
@@ -185,12 +185,12 @@ func (p *peerSpeed) endPeriod(elapsed time.Duration) bool {
 func (p *peerSpeed) judge(isLate bool) {
 	if p.ours.Late = isLate; isLate == p.ours.Slow {
 		p.contrary = max(p.contrary-1, 0)
-	} else if p.contrary++; p.contrary == verdictPeriods {
+	} else if p.contrary++; p.contrary == ratingPeriods {
 		p.ours.Slow, p.contrary = isLate, 0
 	}
 }
 
-// count sums up the other voters' verdicts on this server. One peer alone may only have a bad link to it.
+// count sums up the other voters' ratings on this server. One peer alone may only have a bad link to it.
 func (s *speed) count(c *Core) {
 	others := c.otherVoters()
 	var findLate, findSlow int
@@ -203,12 +203,12 @@ func (s *speed) count(c *Core) {
 			findSlow++
 		}
 	}
-	was := s.verdict.Slow
-	s.verdict = Verdict{Late: 2*findLate > len(others), Slow: 2*findSlow > len(others)}
+	was := s.rating.Slow
+	s.rating = Rating{Late: 2*findLate > len(others), Slow: 2*findSlow > len(others)}
 	switch {
-	case s.verdict.Slow && !was:
+	case s.rating.Slow && !was:
 		c.logger.Warn("this server is much slower than its peers: check its disk, network and CPU")
-	case was && !s.verdict.Slow:
+	case was && !s.rating.Slow:
 		c.logger.Info("this server is no longer much slower than its peers")
 	}
 }

@@ -14,7 +14,7 @@ func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
 		Stalled: c.writer.stuck(c) && c.state.Commit > c.writer.synced, Behind: c.behind(),
-		Slow: c.speed.verdict.Slow, Lagging: c.time.age < c.lag.until || c.speed.verdict.Slow,
+		Slow: c.speed.rating.Slow, Lagging: c.time.age < c.lag.until || c.speed.rating.Slow,
 		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(),
 	}
 }
@@ -84,9 +84,9 @@ func (c *Core) problem() string {
 
 func (r *repair) problem(c *Core) string {
 	d := r.damage[0]
-	if _, forgetful := r.unmatched(c); len(forgetful) > 0 {
+	if _, lostWrites := r.unmatched(c); len(lostWrites) > 0 {
 		var ids []uint64
-		for _, m := range forgetful {
+		for _, m := range lostWrites {
 			ids = append(ids, m.Id)
 		}
 		return fmt.Sprintf("entries %d to %d in %s are damaged, and no other voter has entry %[1]d. It may have been committed, since writes were lost on %[4]s: "+
@@ -103,7 +103,7 @@ func (r *repair) problem(c *Core) string {
 }
 
 func (t *trust) problem(c *Core) string {
-	switch s := &c.census; {
+	switch s := &c.recovery; {
 	case t.pending:
 		return "and is recording that it can trust it again"
 	case c.leader != 0:
@@ -112,9 +112,9 @@ func (t *trust) problem(c *Core) string {
 		return fmt.Sprintf("and with no leader is copying the freshest log from server %d", s.source)
 	case s.obstacle != "" && c.time.since(s.obstacleAt) < time.Second:
 		return "and " + s.obstacle
-	case s.reports != nil && len(c.census.unheard(c)) > 0:
+	case s.reports != nil && len(c.recovery.unheard(c)) > 0:
 		return fmt.Sprintf("and with no leader must hear from every voter: it waits for %s. "+
-			"If a server is gone for good, an operator can vouch for this disk", servers(c.census.unheard(c)))
+			"If a server is gone for good, an operator can vouch for this disk", servers(c.recovery.unheard(c)))
 	}
 	return "and is looking for a leader"
 }

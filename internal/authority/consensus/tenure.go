@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// A leader hands over for slowness only after a rest, which doubles while such handovers follow each other.
-	// One that was elected for another reason only waits for a verdict on itself as the leader.
-	electedRest  = verdictPeriods * speedPeriod
+	// One that was elected for another reason only waits for a rating on itself as the leader.
+	electedRest  = ratingPeriods * speedPeriod
 	shortestRest = 8 * time.Second
 	longestRest  = 10 * time.Minute
 	// A leader that its peers have not found late for this long has shown that a leader can be quick.
@@ -34,7 +34,7 @@ func (t *tenure) begin(c *Core) {
 }
 
 func (t *tenure) tick(c *Core) {
-	if c.speed.verdict.Late {
+	if c.speed.rating.Late {
 		t.lateAt = c.time.age
 	}
 	t.proven = t.proven || c.time.since(t.lateAt) >= provenAfter
@@ -43,7 +43,7 @@ func (t *tenure) tick(c *Core) {
 // over reports whether the leader should hand over for slowness.
 func (t *tenure) over(c *Core) bool {
 	led := c.time.since(t.began)
-	return c.speed.verdict.Slow && c.speed.verdict.Late && (t.proven && led >= t.rest || led >= longestRest)
+	return c.speed.rating.Slow && c.speed.rating.Late && (t.proven && led >= t.rest || led >= longestRest)
 }
 
 // nextRest returns the rest of a successor that takes over for this leader's slowness.

@@ -12,7 +12,7 @@ const (
 	TickEvery = 10 * time.Millisecond
 	// maxTick is the most that one tick counts for.
 	maxTick     = 2 * TickEvery
-	choresEvery = 100 * time.Millisecond
+	upkeepEvery = 100 * time.Millisecond
 	// never is an age so far back that every timer started then has run out.
 	never = time.Duration(math.MinInt64 / 2)
 )
@@ -34,7 +34,7 @@ type timekeeper struct {
 	// pulsed is set from a timed message until the next Advance. Those that queued up and come in one
 	// batch share a reading, also on a sound clock.
 	pulsed   bool
-	choresAt time.Duration
+	upkeepAt time.Duration
 }
 
 func (t *timekeeper) since(age time.Duration) time.Duration { return t.age - age }
@@ -60,8 +60,8 @@ func (t *timekeeper) borrow(c *Core, m *Message, now clock.Instant) {
 		period = beatEvery
 	case m.Kind == KindPreVote:
 		period = preVoteEvery
-	case m.Kind == KindCensus:
-		period = censusEvery
+	case m.Kind == KindRecovery:
+		period = recoveryEvery
 	default:
 		return
 	}
@@ -86,10 +86,10 @@ func (c *Core) pass(d time.Duration) {
 		c.election.tick(c)
 	}
 	c.speed.tick(c)
-	c.census.tick(c)
+	c.recovery.tick(c)
 	c.repair.tick(c)
-	if c.time.since(c.time.choresAt) >= choresEvery {
-		c.time.choresAt = c.time.age
+	if c.time.since(c.time.upkeepAt) >= upkeepEvery {
+		c.time.upkeepAt = c.time.age
 		c.snapshot.compact(c)
 		c.promote()
 		c.announceMembers()

@@ -17,7 +17,7 @@ import (
 //  1. Its witness agrees that the disk is current (witness.go).
 //  2. It holds a committed entry that the leader proposed after hearing its nonce. A majority took
 //     that entry without it, and so no earlier run's vote or acknowledgement can matter any more.
-//  3. Nobody leads, and it holds a log as fresh as any member's (census.go).
+//  3. Nobody leads, and it holds a log as fresh as any member's (recovery.go).
 //  4. An operator vouches.
 //
 // In all but the first case it then votes only in later terms. That floor is synced, with the
@@ -42,8 +42,8 @@ func (t *trust) begin(c *Core, reason string) {
 }
 
 func (t *trust) finish(c *Core) {
-	*t, c.lineage.lapsed = trust{trusted: true}, false
-	c.lineage.save(c)
+	*t, c.incarnations.superseded = trust{trusted: true}, false
+	c.incarnations.save(c)
 	c.election.lostAt, c.election.attempts = c.time.age, 0
 	c.election.campaignAt = c.time.age + c.election.turn(c)
 }
@@ -51,7 +51,7 @@ func (t *trust) finish(c *Core) {
 // discount is the leader's half of rule 2. It changes an unsure member's reply so that it still
 // paces the catching up, but commits nothing and confirms no read.
 func (c *Core) discount(m *Message) {
-	if p := c.peer(m.From); (p.nonce != m.Nonce || c.lineage.replaced(m.From, m.Roster.Self)) && c.canPropose() && c.lineage.admit(c, m) {
+	if p := c.peer(m.From); (p.nonce != m.Nonce || c.incarnations.replaced(m.From, m.Roster.Self)) && c.canPropose() && c.incarnations.admit(c, m) {
 		c.forgetProgress(m.From)
 		c.proposeEntries(&raftpb.Entry{})
 		p.nonce, p.nonceIndex = m.Nonce, c.log.last().index
@@ -64,7 +64,7 @@ func (c *Core) discount(m *Message) {
 
 // checkNonce is the follower's half of rule 2.
 func (t *trust) checkNonce(c *Core, heartbeat *Message) {
-	if t.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit && c.lineage.entered(c) {
+	if t.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit && c.incarnations.entered(c) {
 		t.begin(c, "the others committed an entry without this server, and it holds that entry")
 	}
 }
@@ -77,7 +77,7 @@ func (c *Core) Vouch() error {
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
 	}
 	if c.trust.doubting() {
-		c.lineage.enterByVouch(c)
+		c.incarnations.enterByVouch(c)
 		c.trust.begin(c, "an operator vouched for it")
 	}
 	return nil

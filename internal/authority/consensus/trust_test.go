@@ -293,27 +293,27 @@ func TestFailedSyncStopsTheServerAndItsTrust(t *testing.T) {
 }
 
 // Server 2 campaigned in term 9, perhaps with a vote that server 1 has lost. It says so in the first
-// round of the census, and has lost its own disk by the second.
-func TestCensusForgetsNoTerm(t *testing.T) {
+// round of the recovery, and has lost its own disk by the second.
+func TestRecoveryForgetsNoTerm(t *testing.T) {
 	w := newWorld(t, 3, 16)
 	s := w.servers[1]
 	s.losePower()
 	s.start()
 	s.core.Tick(s.now())
 	for _, terms := range [][]uint64{{9, 2}, {0, 2}, {0, 2}} {
-		round := s.core.census.round
+		round := s.core.recovery.round
 		for i, term := range terms {
-			s.core.Step(Message{Kind: KindReport, To: s.id, From: uint64(2 + i), Term: term, Matched: s.core.lineage.Self, Echo: s.core.nonce, Round: round}, s.now())
+			s.core.Step(Message{Kind: KindReport, To: s.id, From: uint64(2 + i), Term: term, Matched: s.core.incarnations.Self, Echo: s.core.nonce, Round: round}, s.now())
 		}
 	}
 	if !s.core.trust.pending || s.core.state.TermFloor != 9 {
-		t.Errorf("census over: %v; floor: %d", s.core.trust.pending, s.core.state.TermFloor)
+		t.Errorf("recovery over: %v; floor: %d", s.core.trust.pending, s.core.state.TermFloor)
 	}
 }
 
 // Server 2 answers just before an entry reaches it. Server 3, still leading, commits that entry with
 // server 1's lost acknowledgement, then loses its own unsynced copy in a crash, and answers too.
-func TestCensusAsksTwice(t *testing.T) {
+func TestRecoveryAsksTwice(t *testing.T) {
 	w := newWorld(t, 3, 17)
 	s := w.servers[1]
 	s.losePower()
@@ -321,7 +321,7 @@ func TestCensusAsksTwice(t *testing.T) {
 	s.core.Tick(s.now())
 	last := s.core.log.last()
 	for _, indexes := range [][]uint64{{last.index, last.index}, {last.index + 1, last.index}} {
-		round := s.core.census.round
+		round := s.core.recovery.round
 		for i, index := range indexes {
 			s.core.Step(Message{
 				Kind: KindReport, To: s.id, From: uint64(2 + i), Term: last.term, Index: index, LogTerm: last.term, Echo: s.core.nonce, Round: round,

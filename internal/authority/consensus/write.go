@@ -109,9 +109,9 @@ func (w *writer) start(c *Core) {
 	}
 	for {
 		next := &w.next
-		// A new commit index alone is not worth a write. It rides with the next.
+		// A new commit index alone is not worth a write. It goes with the next.
 		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || w.voteUnsynced(c) || c.state.Lost != w.saved.Lost ||
-			!slices.Equal(c.lineage.Known, w.savedRoster.Known)
+			!slices.Equal(c.incarnations.Known, w.savedRoster.Known)
 		if next.save || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
 			break
 		}
@@ -125,7 +125,7 @@ func (w *writer) start(c *Core) {
 	job := w.next
 	job.state, job.last = c.state, c.log.last().index
 	job.witnessed, job.inspect = c.trust.trusted || job.trusts, len(c.repair.damage) > 0
-	job.state.Extra, job.roster = w.codedExtra(c), c.lineage.Roster
+	job.state.Extra, job.roster = w.codedExtra(c), c.incarnations.Roster
 	w.next, w.current, w.startedAt, w.retryAt = Write{}, &job, c.time.age, notDue
 	c.out.Write = &job
 }

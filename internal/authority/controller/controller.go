@@ -85,12 +85,12 @@ type Controller struct {
 	pulse wake.Signal
 	news  wake.Bell
 	// managed are the nodes that this server sends the ledgers: its own, and as the leader those that are not servers.
-	managed   atomic.Pointer[[]*Node]
-	inquiries inquiries
-	health    atomic.Pointer[Health] // nil unless it leads
+	managed    atomic.Pointer[[]*Node]
+	freshPolls freshPolls
+	health     atomic.Pointer[Health] // nil unless it leads
 	// While keepTrimmed is above zero, this server lets no trimmed event be dropped.
 	keepTrimmed atomic.Int32
-	retention   *retention // nil unless this server leads and there are rules; belongs to tendRetention
+	retention   *retention // nil unless this server leads and there are rules; belongs to updateSweeps
 }
 
 // New returns a controller that sends ledgers and routes reads, and does nothing else before Start. It works until ctx ends.
@@ -103,7 +103,7 @@ func New(ctx context.Context, cfg Config, server Server) *Controller {
 // Start begins the work in the background.
 func (c *Controller) Start() {
 	c.tasks.Go(c.run)
-	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.tendRetention) })
+	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.updateSweeps) })
 	c.startUpkeep(c.ctx, c.Nodes.own)
 }
 

@@ -78,7 +78,7 @@ func (c *Controller) LatestHealth() *Health { return c.health.Load() }
 func (c *Controller) FreshHealth(ctx context.Context) Health {
 	s := c.server.Raft()
 	if s.Leading {
-		if found, err := c.inquire(ctx); err == nil {
+		if found, err := c.pollAfresh(ctx); err == nil {
 			health := judgeSets(found.views, votersOf(s), found.reports)
 			health.Programs = storagePrograms(found.views, found.reports)
 			return *health

@@ -14,8 +14,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// ShunBeats is how long a node that failed a query is asked last.
-const ShunBeats = 10
+// AvoidBeats is how long a node that failed a query is asked last.
+const AvoidBeats = 10
 
 // Nodes are the storage nodes that a server deals with.
 type Nodes struct {
@@ -49,7 +49,7 @@ type Node struct {
 	ctx       context.Context // ends when no set lists it any more
 	drop      context.CancelFunc
 
-	shunnedUntil atomic.Int64
+	avoidedUntil atomic.Int64
 	silent       atomic.Bool  // from a question that it left unanswered until it answers a probe
 	questions    atomic.Int32 // unanswered
 	timedOut     atomic.Bool  // it kept the leader waiting for its last report
@@ -95,20 +95,20 @@ func (ns *Nodes) keepOnly(views []sets.View) {
 	}
 }
 
-// shun has readers ask a node last for some time.
-func (ns *Nodes) shun(n *Node) { n.shunnedUntil.Store(ns.beats.Load() + ShunBeats) }
+// avoid has readers ask a node last for some time.
+func (ns *Nodes) avoid(n *Node) { n.avoidedUntil.Store(ns.beats.Load() + AvoidBeats) }
 
 // AnswersItself reports whether Ask would begin with the server's own node.
 func (ns *Nodes) AnswersItself(s query.Source, local bool) bool {
-	return sets.Holds(s.State, ns.cfg.ID) && (local || ns.own.shunnedUntil.Load() <= ns.beats.Load())
+	return sets.Holds(s.State, ns.cfg.ID) && (local || ns.own.avoidedUntil.Load() <= ns.beats.Load())
 }
 
 // AwaitOwn waits for the server's own node to reach a source, before a reader takes its turn. Only a few may
 // wait during their turns, and every reader who tails a stream comes just ahead of the node.
 func (ns *Nodes) AwaitOwn(ctx context.Context, s query.Source) {
 	own := ns.own
-	if sets.Holds(s.State, ns.cfg.ID) && own.shunnedUntil.Load() <= ns.beats.Load() && own.Set(s.Set).Await(ctx, s.At) != nil && ctx.Err() == nil {
-		ns.shun(own)
+	if sets.Holds(s.State, ns.cfg.ID) && own.avoidedUntil.Load() <= ns.beats.Load() && own.Set(s.Set).Await(ctx, s.At) != nil && ctx.Err() == nil {
+		ns.avoid(own)
 	}
 }
 
@@ -117,7 +117,7 @@ func (ns *Nodes) AwaitOwn(ctx context.Context, s query.Source) {
 func (ns *Nodes) Ask(ctx context.Context, s query.Source, local bool, question func(storage.History) error) error {
 	now := ns.beats.Load()
 	var err error
-	var shunned, silent []*Node
+	var avoided, silent []*Node
 	refused := false
 	answersAs := func(n *Node, host storage.Host) bool {
 		n.questions.Add(1)
@@ -129,7 +129,7 @@ func (ns *Nodes) Ask(ctx context.Context, s query.Source, local bool, question f
 			ns.probe(n)
 		} else {
 			refused = true
-			ns.shun(n)
+			ns.avoid(n)
 		}
 		return false
 	}
@@ -145,8 +145,8 @@ func (ns *Nodes) Ask(ctx context.Context, s query.Source, local bool, question f
 		return false
 	}
 	answersFirst := func(n *Node) bool {
-		if n.shunnedUntil.Load() > now {
-			shunned = append(shunned, n)
+		if n.avoidedUntil.Load() > now {
+			avoided = append(avoided, n)
 			return false
 		}
 		return answers(n)
@@ -161,7 +161,7 @@ func (ns *Nodes) Ask(ctx context.Context, s query.Source, local bool, question f
 	// A node that refused may well answer the next try. A crowd that waited for a silent one instead would take
 	// all of turns.MaxAside, and leave no reader able to ask the others.
 	answersLast := func(n *Node) bool { return (!refused || n.questions.Load() == 0) && answersAs(n, n.Host) }
-	_ = slices.ContainsFunc(ns.othersInTurn(s), answersFirst) || slices.ContainsFunc(shunned, answers) || slices.ContainsFunc(silent, answersLast)
+	_ = slices.ContainsFunc(ns.othersInTurn(s), answersFirst) || slices.ContainsFunc(avoided, answers) || slices.ContainsFunc(silent, answersLast)
 	return err
 }
 
@@ -196,7 +196,7 @@ func (ns *Nodes) othersInTurn(s query.Source) (others []*Node) {
 			others = append(others, n)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b *Node) int { return cmp.Compare(max(a.burden(), least), max(b.burden(), least)) })
+	slices.SortStableFunc(others, func(a, b *Node) int { return cmp.Compare(max(a.load(), least), max(b.load(), least)) })
 	return others
 }
 
@@ -216,10 +216,10 @@ func (ns *Nodes) learnSpeed(n *Node) {
 	}()
 }
 
-// burden orders the nodes that a reader could ask.
-func (n *Node) burden() int32 {
+// load orders the nodes that a reader could ask.
+func (n *Node) load() int32 {
 	if n.speed.said.Load() {
-		return n.questions.Load() + slowBurden
+		return n.questions.Load() + slowLoad
 	}
 	return n.questions.Load()
 }

@@ -13,7 +13,7 @@ func TestReadersWaitForAPlaceWhileTheServersOwnNodeIsBehind(t *testing.T) {
 	if !nodes.AnswersItself(own, false) {
 		t.Error("a reader of the server's own node has to queue")
 	}
-	nodes.shun(nodes.own)
+	nodes.avoid(nodes.own)
 	if nodes.AnswersItself(own, false) {
 		t.Error("readers go to other nodes without a queue, so a crowd of them is refused")
 	}

@@ -18,7 +18,7 @@ func (c *Controller) run() {
 	for {
 		pulse := c.pulse.Wait()
 		if c.cfg.Hung() {
-			c.Nodes.shun(c.Nodes.own)
+			c.Nodes.avoid(c.Nodes.own)
 		}
 		c.reconcile(c.server.Raft())
 		select {
@@ -137,7 +137,7 @@ func (c *Controller) AwaitLeaving(ctx context.Context, id uint64) error {
 	why := "the others are still copying its events"
 	for ctx.Err() == nil {
 		pulse := c.pulse.Wait()
-		if found, err := c.inquire(ctx); err == nil {
+		if found, err := c.pollAfresh(ctx); err == nil {
 			if why = sets.StillNeeded(id, found.views, found.reports); why == "" {
 				return nil
 			}

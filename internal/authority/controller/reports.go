@@ -14,13 +14,13 @@ import (
 // What an operator is told of the nodes rests on reports that were asked for after the question. One from the last
 // poll may be of a disk that has been emptied since. See journal/fresh-reports.md.
 
-// inquiryGap is the least time between two inquiries, however many callers there are.
-const inquiryGap = 20 * time.Millisecond
+// pollGap is the least time between two fresh polls, however many callers there are.
+const pollGap = 20 * time.Millisecond
 
-// inquiries lets all callers who are waiting share the next round of reports.
-type inquiries struct {
+// freshPolls lets all callers who are waiting share the next round of reports.
+type freshPolls struct {
 	setUp sync.Once
-	turn  chan struct{} // one slot, which the fields after begun need
+	turn  chan struct{} // a lock, which the fields after begun need
 	begun atomic.Uint64
 	at    clock.Instant
 	found findings
@@ -33,9 +33,9 @@ type findings struct {
 	reports map[uint64]sets.Report
 }
 
-// inquire returns the findings of a round that began after the call. A round takes at most reportTimeout.
-func (c *Controller) inquire(ctx context.Context) (findings, error) {
-	q, clk := &c.inquiries, clock.Steady(c.cfg.Clock)
+// pollAfresh returns the findings of a round that began after the call. A round takes at most reportTimeout.
+func (c *Controller) pollAfresh(ctx context.Context) (findings, error) {
+	q, clk := &c.freshPolls, clock.Steady(c.cfg.Clock)
 	q.setUp.Do(func() { q.turn = make(chan struct{}, 1) })
 	before := q.begun.Load()
 	select {
@@ -45,7 +45,7 @@ func (c *Controller) inquire(ctx context.Context) (findings, error) {
 		return findings{}, ctx.Err()
 	}
 	if q.begun.Load() == before {
-		if rest := inquiryGap - clk.Now().Sub(q.at); before > 0 && rest > 0 {
+		if rest := pollGap - clk.Now().Sub(q.at); before > 0 && rest > 0 {
 			_ = clock.Sleep(c.ctx, clk, rest) // at a stop, no node answers
 		}
 		q.begun.Add(1)
@@ -86,7 +86,7 @@ func (c *Controller) askAll(views []sets.View) map[uint64]sets.Report {
 	return reports
 }
 
-// answer is one node's part in an inquiry.
+// answer is one node's part in a fresh poll.
 type answer struct {
 	latest atomic.Pointer[pb.NodeReport]
 	final  chan struct{}
@@ -95,7 +95,7 @@ type answer struct {
 // askUntilCaughtUp asks again while a node's only fault is that the latest bundles have yet to reach its disk.
 func (c *Controller) askUntilCaughtUp(ctx context.Context, n *Node, views []sets.View, a *answer) {
 	defer close(a.final)
-	for pause := inquiryGap / 4; ; pause = min(2*pause, beat) {
+	for pause := pollGap / 4; ; pause = min(2*pause, beat) {
 		report, err := n.Report(ctx)
 		if err != nil {
 			return // status says that it does not answer, or goes by its last report

@@ -44,8 +44,8 @@ type retention struct {
 	failing [sets.Max]atomic.Int32
 }
 
-// tendRetention starts the sweeps that the rules call for, if this server leads, and ends the others.
-func (c *Controller) tendRetention() {
+// updateSweeps starts the sweeps that the rules call for, if this server leads, and ends the others.
+func (c *Controller) updateSweeps() {
 	s := c.server.Raft()
 	var rules []*pb.RetentionRule
 	var version uint64

@@ -15,7 +15,7 @@ const (
 	// A server that reads from a node asks it this often whether it is slow.
 	askSpeedBeats = 5
 	// A slow node is asked before a quick one only when that has this many more questions unanswered.
-	slowBurden = 16
+	slowLoad = 16
 )
 
 // nodeSpeed is what a server knows of another node's speed.

@@ -34,14 +34,14 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 	if req.GetPart() >= max(req.GetParts(), 1) {
 		return pb.Errorf(pb.Code_CODE_INVALID, "the feed has no part %d of %d: parts count from 0", req.GetPart(), req.GetParts())
 	}
-	patience, cancel := a.patience(req.GetWaitMs())
+	pollContext, cancel := a.pollContext(req.GetWaitMs())
 	defer cancel()
 	a.feeds.Add(1)
 	defer a.feeds.Add(-1)
 	if at := new(position); req.GetParts() > 1 && req.GetWaitMs() > 0 && at.read(req.GetPosition()) == nil {
 		lag := time.Duration(max(a.serviceMilli()-at.oldestMilli(), 0)) * time.Millisecond
 		if pause := min(time.Duration(req.GetParts()-1)*pausePerShare, longestSharePause) - lag; pause > 0 {
-			_ = clock.Sleep(patience, a.cfg.Clock, pause)
+			_ = clock.Sleep(pollContext, a.cfg.Clock, pause)
 		}
 	}
 	if a.packed && a.pageBytes == PageBytes {
@@ -60,7 +60,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 				return false, err
 			}
 			outdated := first && wake.Fired(grew) // by the wait for its turn
-			over := behind == emptyTurns || rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || patience.Err() != nil)
+			over := behind == emptyTurns || rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || pollContext.Err() != nil)
 			if len(p.body) == 0 && len(f.missed)+len(f.skipped) == 0 && !over {
 				return false, nil
 			}
@@ -78,11 +78,11 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 			continue
 		}
 		if pause := min(time.Duration(a.feeds.Load()-1)*pausePerFeed, a.cfg.Clock.Now().Sub(began)/4); pause > 0 {
-			_ = clock.Sleep(patience, a.cfg.Clock, pause)
+			_ = clock.Sleep(pollContext, a.cfg.Clock, pause)
 		}
 		select {
 		case <-grew:
-		case <-patience.Done():
+		case <-pollContext.Done():
 		}
 	}
 }

@@ -17,8 +17,8 @@ import (
 // as it is stored, which never changes. Trims, limits and the caller's key are applied only when the feed asks.
 // journal/reading-roofline.md has the figures.
 const (
-	aheadOfAFeed, mostAhead = 2, 96
-	aheadFor                = time.Second
+	aheadOfAFeed, maxAhead = 2, 96
+	aheadFor               = time.Second
 )
 
 // aheadKey has all that decides which events a fetched page holds.
@@ -93,7 +93,7 @@ func (r *Readers) fetchInto(p *pageAhead, src Source, query storage.PageQuery) {
 func (all *pagesAhead) add(ctx context.Context, key aheadKey) (_ *pageAhead, isNew bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if p := all.byKey[key]; p != nil || len(all.byKey) >= mostAhead {
+	if p := all.byKey[key]; p != nil || len(all.byKey) >= maxAhead {
 		return p, false
 	}
 	if all.byKey == nil {

@@ -8,9 +8,9 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
-// A node that is asked for a page with a limit sends this many bytes for each event, or at least leastBytes. It cannot
+// A node that is asked for a page with a limit sends this many bytes for each event, or at least minBytes. It cannot
 // count the events, since it does not know which streams have the prefix.
-const bytesPerEvent, leastBytes = 1 << 10, 8 << 10
+const bytesPerEvent, minBytes = 1 << 10, 8 << 10
 
 // With manyShares, a feed that keeps up reads from one node of a set. Fewer shares gain more from three nodes' links.
 const manyShares = 16
@@ -60,7 +60,7 @@ func (f *feedPage) room(size, events int) int {
 	if f.limit == 0 {
 		return f.pageBytes - size
 	}
-	return min(f.pageBytes-size, max((f.limit-events)*bytesPerEvent, leastBytes))
+	return min(f.pageBytes-size, max((f.limit-events)*bytesPerEvent, minBytes))
 }
 
 // askAhead starts on what follows a fetched page of so many events, unless the feed's next page is likely to begin elsewhere.

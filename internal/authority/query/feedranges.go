@@ -15,9 +15,9 @@ import (
 const (
 	// Each turn of such a feed takes namesPerTurn, with the lock held for namesAtOnce.
 	namesPerTurn, namesAtOnce = 1 << 18, 1 << 10
-	// Ranges that lie closer than leastGap are joined, and so are all after mostRanges.
-	leastGap, mostRanges = 16, 1024
-	mostPrefixes         = 256
+	// Ranges that lie closer than minGap are joined, and so are all after maxRanges.
+	minGap, maxRanges = 16, 1024
+	maxPrefixes       = 256
 )
 
 type prefixRanges struct {
@@ -38,7 +38,7 @@ func (p *prefixRanges) of(ctx context.Context, want prefix.Prefix) *narrowed {
 	defer p.mu.Unlock()
 	n := p.byPrefix[want]
 	if n == nil || n.ctx.Err() != nil {
-		if len(p.byPrefix)%mostPrefixes == 0 {
+		if len(p.byPrefix)%maxPrefixes == 0 {
 			p.byPrefix = map[prefix.Prefix]*narrowed{}
 		}
 		n = &narrowed{ctx: ctx}
@@ -81,7 +81,7 @@ func (n *narrowed) extend(wide []wire.ShardID, eachUnder func(first, end wire.Sh
 }
 
 func (n *narrowed) add(id wire.ShardID) {
-	if last := len(n.ranges) - 1; last > 0 && (id-n.ranges[last] < leastGap || last > 2*mostRanges) {
+	if last := len(n.ranges) - 1; last > 0 && (id-n.ranges[last] < minGap || last > 2*maxRanges) {
 		n.ranges[last] = id + 1
 	} else {
 		n.ranges = append(n.ranges, id, id+1)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAPrefixIsNarrowedToItsStreamsAsTheyCome(t *testing.T) {
-	const step = 2*leastGap + 1
+	const step = 2*minGap + 1
 	lastOfEachStep := func(first, end wire.ShardID, yield func(wire.ShardID)) {
 		for id := first; id < end; id++ {
 			if id%step == step-1 {

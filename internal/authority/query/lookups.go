@@ -59,9 +59,9 @@ func (r *Readers) LookUp(req *pb.Request) (resp *pb.Response, err error) {
 	return resp, err
 }
 
-// patience returns the context of a long poll. It also ends if this server loses its leader,
+// pollContext returns the context of a long poll. It also ends if this server loses its leader,
 // since it may then hear of nothing for a long time.
-func (a Call) patience(waitMs uint32) (context.Context, context.CancelFunc) {
+func (a Call) pollContext(waitMs uint32) (context.Context, context.CancelFunc) {
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, min(time.Duration(waitMs)*time.Millisecond, wire.MaxWait))
 	stop := context.AfterFunc(a.server.UnderLeader(), cancel)
 	return ctx, func() {
@@ -75,7 +75,7 @@ func (a Call) watch(req *pb.Request, waitMs uint32, awaits func(*state.Machine, 
 	if waitMs == 0 {
 		return a.LookUp(req)
 	}
-	ctx, cancel := a.patience(waitMs)
+	ctx, cancel := a.pollContext(waitMs)
 	defer cancel()
 	err = a.Until(ctx, func(m *state.Machine) []Topic {
 		if resp = m.Query(req); resp.GetError() != nil {

@@ -24,8 +24,8 @@ const (
 	doorBacklog = 16 << 20
 )
 
-// Slots leaves cores for appends however many reads there are.
-func Slots(cores int) int { return max(cores/2, 1) }
+// TurnsAtOnce leaves cores for appends however many reads there are.
+func TurnsAtOnce(cores int) int { return max(cores/2, 1) }
 
 // flow is what gets an even share of the time for reading. A caller's feeds, reads and other queries
 // each have their own, so that it cannot starve itself either.

@@ -49,8 +49,8 @@ type Config struct {
 // Readers is what the queries at one server share.
 type Readers struct {
 	// Apply tells these of each entry.
-	Followers Followers
-	Watchers  Watchers
+	Tailers  Tailers
+	Watchers Watchers
 
 	cfg    Config
 	server Server
@@ -69,7 +69,7 @@ type Readers struct {
 
 // New returns the readers of a server.
 func New(cfg Config, server Server) *Readers {
-	return &Readers{cfg: cfg, server: server, reading: turns.New[flow](cfg.Clock, Slots(cfg.Cores))}
+	return &Readers{cfg: cfg, server: server, reading: turns.New[flow](cfg.Clock, TurnsAtOnce(cfg.Cores))}
 }
 
 // Grew tells the feeds that a set has new verdicts.
@@ -77,7 +77,7 @@ func (r *Readers) Grew() { r.grew.Fire() }
 
 // WakeAll makes every query that waits look again, after the state machine has been replaced.
 func (r *Readers) WakeAll() {
-	r.Followers.wakeAll()
+	r.Tailers.wakeAll()
 	r.Watchers.wakeAll()
 	r.grew.Fire()
 }

@@ -25,10 +25,10 @@ func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 	if err := checkRead(req); err != nil {
 		return err
 	}
-	// A follower of a stream takes events as they come, so it needs the majority's word only for "there are
+	// A reader who tails a stream takes events as they come, so it needs the majority's word only for "there are
 	// none", and now and then to leave a server that has fallen behind.
-	following := req.GetWaitMs() > 0 && req.GetFrom() > 0 && a.server.KeepingUp()
-	if err := a.freshen(req.GetStale() || following); err != nil {
+	tailing := req.GetWaitMs() > 0 && req.GetFrom() > 0 && a.server.KeepingUp()
+	if err := a.freshen(req.GetStale() || tailing); err != nil {
 		return err
 	}
 	s, err := a.lookUp(req.GetShard())
@@ -104,7 +104,7 @@ func (a Call) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 
 // waitForEvent reports whether the event came within the request's wait.
 func (a Call) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
-	ctx, cancel := a.patience(req.GetWaitMs())
+	ctx, cancel := a.pollContext(req.GetWaitMs())
 	defer cancel()
 	if !s.exists {
 		_ = a.Until(ctx, func(m *state.Machine) []Topic { // the caller looks again, and meets any error then

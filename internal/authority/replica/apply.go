@@ -110,7 +110,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 // noteStored does all that must look at each append of an entry. It runs on the goroutine of the entry's set.
 func (r *Replica) noteStored(i int, out *state.Outcome) {
 	r.sample.pick(i, out)
-	r.readers.Followers.Wake(out)
+	r.readers.Tailers.Wake(out)
 }
 
 // Restore implements consensus.App.

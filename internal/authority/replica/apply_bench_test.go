@@ -46,7 +46,7 @@ func BenchmarkLeader(b *testing.B) {
 			for b.Loop() {
 				l := newBenchLeader(b, c.sets, benchShards)
 				for i := range c.followed {
-					l.readers.Followers.Join(wire.ShardID(benchShards + i)) // never woken, so they stay
+					l.readers.Tailers.Join(wire.ShardID(benchShards + i)) // never woken, so they stay
 				}
 				entries := l.doorsEntries()
 				runtime.GC()
@@ -80,7 +80,7 @@ func TestALeaderOfFourSetsStoresEveryAppendAndWakesItsFollowers(t *testing.T) {
 		var bundle wire.Bundle
 		if e := must(wire.ParseEntry(entry)); e.Kind == wire.KindHeads && heads.Parse(e.Body) == nil && bundle.Parse(heads.Bundle) == nil {
 			id := bundle.Appends[0].Shard
-			sent, followed[id] = sent+uint64(len(bundle.Appends)), l.readers.Followers.Join(id)
+			sent, followed[id] = sent+uint64(len(bundle.Appends)), l.readers.Tailers.Join(id)
 		}
 	}
 	var snapshots sync.WaitGroup

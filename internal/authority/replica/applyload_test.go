@@ -7,12 +7,12 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-func TestApplyIsSwampedOnlyWhileItHardlyRests(t *testing.T) {
+func TestApplyIsOverloadedOnlyWhileItHardlyRests(t *testing.T) {
 	var s applyLoad
 	var now clock.Instant
 	for _, c := range []struct {
 		rest, work time.Duration
-		swamped    bool
+		overloaded bool
 	}{
 		{time.Millisecond, time.Millisecond, false},
 		{10 * time.Microsecond, time.Millisecond, true},
@@ -25,8 +25,8 @@ func TestApplyIsSwampedOnlyWhileItHardlyRests(t *testing.T) {
 			now = now.Add(c.rest + c.work)
 			s.end(now)
 		}
-		if s.swamped.Load() != c.swamped {
-			t.Errorf("resting %v for each %v of work: swamped is %v", c.rest, c.work, !c.swamped)
+		if s.overloaded.Load() != c.overloaded {
+			t.Errorf("resting %v for each %v of work: overloaded is %v", c.rest, c.work, !c.overloaded)
 		}
 	}
 }

@@ -91,7 +91,7 @@ func TestReadersLeaveASilentNodeAloneUntilItAnswersAgain(t *testing.T) {
 	}
 	readUntil("the paused node is asked", func() bool { return brief.Load()+long.Load() > 0 })
 	found := r.beats.Load()
-	readUntil("a refusal would be forgotten", func() bool { return r.beats.Load() > found+2*controller.ShunBeats })
+	readUntil("a refusal would be forgotten", func() bool { return r.beats.Load() > found+2*controller.AvoidBeats })
 	if brief.Load() != 1 || long.Load() != 0 {
 		t.Errorf("the paused node held %d reads briefly and %d for long, want 1 and 0", brief.Load(), long.Load())
 	}

@@ -247,7 +247,7 @@ func TestFollowersWakeForTheirOwnEvent(t *testing.T) {
 	if cancel(); r.readers.AwaitEvent(cancelled, id, 11) || !r.readers.AwaitEvent(cancelled, id, 10) {
 		t.Error("only the event that is stored should need no wait")
 	}
-	if left := r.readers.Followers.Streams(); left != 0 {
+	if left := r.readers.Tailers.Streams(); left != 0 {
 		t.Errorf("%d streams still have followers", left)
 	}
 }

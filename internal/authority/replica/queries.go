@@ -107,7 +107,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Activity:
 		return a.activity()
 	case *pb.Request_CheckAdmin:
-		return a.verdict()
+		return a.checkKey()
 	case *pb.Request_ChangeSets:
 		return a.changeSets(req)
 	case *pb.Request_RaiseVersion:

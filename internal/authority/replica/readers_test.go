@@ -85,7 +85,7 @@ func TestFeedsWorkOnlyInTurnsAndNeverHoldUpAppends(t *testing.T) {
 	r := startAlone(t)
 	l := r.acquire("a")
 	taken, release := make(chan struct{}), make(chan struct{})
-	for range query.Slots(r.cfg.Limits.Cores) {
+	for range query.TurnsAtOnce(r.cfg.Limits.Cores) {
 		go r.readers.Call(r.ctx, nil, nil).InTurn(0, func(context.Context) error { //nolint:errcheck // it only holds the turn
 			taken <- struct{}{}
 			<-release

@@ -69,7 +69,7 @@ type Replica struct {
 	blobs   *blob.Exchange
 	// incarnation is random, and so tells this process from every other that has had the server's id.
 	incarnation     uint64
-	changingMembers chan struct{} // one slot, so that member requests are acted on in the order of their turns
+	changingMembers chan struct{} // a lock, so that member requests are acted on in the order of their turns
 
 	applyLoad applyLoad
 

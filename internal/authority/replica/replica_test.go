@@ -102,7 +102,7 @@ func TestARevokedKeyGetsNoEventsThatItWasWaitingFor(t *testing.T) {
 		}()
 	}
 	r.until("both wait", func() bool {
-		return r.readers.Followers.Streams() > 0 && r.readers.Feeds() > 0
+		return r.readers.Tailers.Streams() > 0 && r.readers.Feeds() > 0
 	})
 	r.call(&pb.Request{Body: &pb.Request_RevokeKey{RevokeKey: &pb.RevokeKeyRequest{Id: k.GetId()}}})
 	r.append(l, 1, "x")

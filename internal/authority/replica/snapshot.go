@@ -26,7 +26,7 @@ const (
 	snapshotStretch = 3
 
 	// A leader waits this long for a follower to have a newer snapshot that it can copy.
-	copyPatience = 5 * time.Second
+	copyTimeout = 5 * time.Second
 
 	// A server that stays busy for giveWayFor loses most by keeping a snapshot open, since apply must then save each
 	// record that it changes. So it takes many pieces at once.
@@ -93,7 +93,7 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
 // copySnapshot takes a follower's snapshot, or else has the next entry start one.
 func (r *Replica) copySnapshot() {
 	defer r.snapshots.writing.Store(false)
-	ctx, cancel := clock.WithTimeout(r.ctx, r.cfg.Clock, copyPatience)
+	ctx, cancel := clock.WithTimeout(r.ctx, r.cfg.Clock, copyTimeout)
 	defer cancel()
 	if r.node.CopySnapshot(ctx) != nil {
 		r.space.freeLog.Store(true)
@@ -128,12 +128,12 @@ func (r *Replica) giveWay() int {
 	if !r.applying.Load() {
 		return 1
 	}
-	patience, cancel := clock.WithTimeout(r.ctx, r.cfg.Clock, giveWayFor)
+	timeout, cancel := clock.WithTimeout(r.ctx, r.cfg.Clock, giveWayFor)
 	defer cancel()
 	select {
 	case <-applied:
 		return 1
-	case <-patience.Done():
+	case <-timeout.Done():
 		return busyPieces
 	}
 }

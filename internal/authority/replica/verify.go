@@ -22,10 +22,10 @@ import (
 
 const (
 	// A verification that nobody has asked about for this long is dropped.
-	verifyPatience = 30 * time.Second
+	verifyTimeout = 30 * time.Second
 	// One that nobody has asked about at all gives way to an erasure after this long.
-	unwantedPatience = 2 * time.Second
-	digestWait       = 500 * time.Millisecond
+	unwantedTimeout = 2 * time.Second
+	digestWait      = 500 * time.Millisecond
 )
 
 // verification is this server's digest at one log index, as it is being worked out.
@@ -46,7 +46,7 @@ type verification struct {
 // beginVerification starts a digest at the entry just applied, in place of any earlier one. The caller holds r.mu.
 func (r *Replica) beginVerification() {
 	ctx, cancel := context.WithCancel(r.ctx)
-	v := &verification{index: r.index, cancel: cancel, expiry: r.cfg.Clock.AfterFunc(verifyPatience, cancel),
+	v := &verification{index: r.index, cancel: cancel, expiry: r.cfg.Clock.AfterFunc(verifyTimeout, cancel),
 		wanted: make(chan struct{}), done: make(chan struct{})}
 	v.want = sync.OnceFunc(func() { close(v.wanted) })
 	if old := r.verifying.Swap(v); old != nil {
@@ -90,10 +90,10 @@ func (r *Replica) beginVerification() {
 // or lagging server has only now applied, so the trimmed events that it keeps must not hold up an erasure.
 func (r *Replica) awaitQuestion(ctx context.Context, v *verification) error {
 	for {
-		patience, cancel := clock.WithTimeout(ctx, r.cfg.Clock, unwantedPatience)
+		timeout, cancel := clock.WithTimeout(ctx, r.cfg.Clock, unwantedTimeout)
 		select {
 		case <-v.wanted:
-		case <-patience.Done():
+		case <-timeout.Done():
 		}
 		cancel()
 		if wake.Fired(v.wanted) || ctx.Err() != nil {
@@ -164,7 +164,7 @@ func (a asked) digest(index uint64) (*pb.Response, error) {
 		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "it was restarted or caught up past log index %d, or another verification has begun: verify again", index)
 	}
 	v.want()
-	v.expiry.Reset(verifyPatience)
+	v.expiry.Reset(verifyTimeout)
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, digestWait)
 	defer cancel()
 	select {

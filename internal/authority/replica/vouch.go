@@ -13,8 +13,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// verdictTimeout is how long a vouch waits for another server to judge its key.
-const verdictTimeout = time.Second
+// keyCheckTimeout is how long a vouch waits for another server to judge its key.
+const keyCheckTimeout = time.Second
 
 // vouch has the server trust its disk. That disk may be empty or old, and there is seldom a leader
 // then, so the key is judged by whichever member that answers has applied the most. The operator's word
@@ -23,20 +23,20 @@ func (a asked) vouch(incarnation uint64) error {
 	if incarnation != a.incarnation {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d has restarted since the vouch was given: check its disk, and vouch again", a.cfg.ID)
 	}
-	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, verdictTimeout)
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, keyCheckTimeout)
 	defer cancel()
 	members := a.raft.Load().Members
-	verdicts := make([]*pb.KeyVerdict, len(members))
+	checks := make([]*pb.KeyVerdict, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
 		if m.GetId() != a.cfg.ID {
-			asking.Go(func() { verdicts[i] = a.askVerdict(ctx, m) })
+			asking.Go(func() { checks[i] = a.askKeyCheck(ctx, m) })
 		}
 	}
 	asking.Wait()
-	own, _ := a.verdict()
+	own, _ := a.checkKey()
 	best := own.GetVerdict()
-	for _, v := range verdicts {
+	for _, v := range checks {
 		if v.GetIndex() > best.GetIndex() {
 			best = v
 		}
@@ -50,8 +50,8 @@ func (a asked) vouch(incarnation uint64) error {
 	return a.node.Vouch()
 }
 
-// verdict says whether the key is an admin's by this server's state, which needs no leader.
-func (a asked) verdict() (*pb.Response, error) {
+// checkKey says whether the key is an admin's by this server's state, which needs no leader.
+func (a asked) checkKey() (*pb.Response, error) {
 	v := new(pb.KeyVerdict)
 	index, err := a.view(func(m *state.Machine) error {
 		if err := m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""); err != nil {
@@ -66,8 +66,8 @@ func (a asked) verdict() (*pb.Response, error) {
 	return &pb.Response{Body: &pb.Response_Verdict{Verdict: v}}, nil
 }
 
-// askVerdict returns another server's verdict, or nil if it gives none.
-func (a asked) askVerdict(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
+// askKeyCheck returns another server's answer, or nil if it gives none.
+func (a asked) askKeyCheck(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
 	conn, err := a.cfg.Net.Dial(ctx, m, transport.Query)
 	if err != nil {
 		return nil
@@ -88,7 +88,7 @@ func (a asked) askVerdict(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
 	return resp.GetVerdict()
 }
 
-// streamEnds lets the server's own node keep the start of a released run whose end the log has lost.
+// streamEnds lets the server's own node keep the start of a run of version 1 whose end the log has lost.
 func (r *Replica) streamEnds() (latest uint64, ends []storage.StreamEnd) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()

@@ -17,7 +17,7 @@ const (
 // waiter is a place in a shard's queue, which is sorted by ticket. A vacant shard has no queue.
 type waiter struct {
 	ticket uint64
-	slot   slot
+	slot   sessionID
 }
 
 func byTicket(a, b waiter) int { return cmp.Compare(a.ticket, b.ticket) }
@@ -106,7 +106,7 @@ func (wl *waitLists) addWaiter(s *session, id wire.ShardID, ticket uint64) {
 		s.waiting = map[wire.ShardID]uint64{}
 	}
 	s.waiting[id] = ticket
-	wl.queues[id] = append(wl.queues[id], waiter{ticket, s.slot})
+	wl.queues[id] = append(wl.queues[id], waiter{ticket, s.id})
 	wl.waiters++
 }
 
@@ -153,7 +153,7 @@ func (m *Machine) release(s *session, r *pb.ReleaseRequest) error {
 	for _, lease := range r.GetLeases() {
 		id := wire.ShardID(lease.GetShardId())
 		sh := m.shard(id)
-		if sh.holder != s.slot || sh.token != wire.Token(lease.GetToken()) || sh.phase == resting {
+		if sh.holder != s.id || sh.token != wire.Token(lease.GetToken()) || sh.phase == resting {
 			continue
 		}
 		if h := m.holdingOf(id); h.member && sh.phase == held {

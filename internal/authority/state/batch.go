@@ -23,8 +23,8 @@ type Batch struct {
 	bytes    int
 	heads    wire.Heads
 
-	lanes []*lane // by set
-	busy  []*lane // those with entries
+	workers []*setWorker // by set
+	busy    []*setWorker // those with entries
 }
 
 type batched struct {
@@ -32,8 +32,8 @@ type batched struct {
 	data  []byte
 }
 
-// lane applies one set's entries of a batch.
-type lane struct {
+// setWorker applies one set's entries of a batch.
+type setWorker struct {
 	appender
 	entries []int // places in the batch
 	// These are lent to each entry's outcome in turn, and so stay in the processor's cache.
@@ -58,7 +58,7 @@ func (b *Batch) Add(index uint64, entry []byte, quiet bool) bool {
 	if place > 0 && (b.bytes >= batchBytes || place == batchEntries || len(b.busy) == 0) {
 		return false
 	}
-	if l := b.laneOf(entry); l != nil {
+	if l := b.workerOf(entry); l != nil {
 		if l.entries = append(l.entries, place); len(l.entries) == 1 {
 			b.busy = append(b.busy, l)
 		}
@@ -72,8 +72,8 @@ func (b *Batch) Add(index uint64, entry []byte, quiet bool) bool {
 	return true
 }
 
-// laneOf returns nil for an entry that must be applied by itself, which with one set is every entry.
-func (b *Batch) laneOf(entry []byte) *lane {
+// workerOf returns nil for an entry that must be applied by itself, which with one set is every entry.
+func (b *Batch) workerOf(entry []byte) *setWorker {
 	m := b.m
 	if len(m.owners) == 0 || m.released != nil {
 		return nil
@@ -87,10 +87,10 @@ func (b *Batch) laneOf(entry []byte) *lane {
 	case e.Kind != wire.KindAppends:
 		return nil
 	}
-	for len(b.lanes) <= int(set) {
-		b.lanes = append(b.lanes, &lane{appender: appender{m: m, step: &step{lane: wire.SetID(len(b.lanes))}}})
+	for len(b.workers) <= int(set) {
+		b.workers = append(b.workers, &setWorker{appender: appender{m: m, step: &step{worker: wire.SetID(len(b.workers))}}})
 	}
-	return b.lanes[set]
+	return b.workers[set]
 }
 
 // Apply does to the machine what Machine.Apply would do with each entry in turn, and returns their outcomes.
@@ -116,10 +116,10 @@ func (b *Batch) Apply(stored func(place int, out *Outcome)) ([]Outcome, error) {
 	return outcomes, nil
 }
 
-func (l *lane) applyEntries(b *Batch, stored func(int, *Outcome)) {
+func (l *setWorker) applyEntries(b *Batch, stored func(int, *Outcome)) {
 	for _, place := range l.entries {
 		entry, out := b.entries[place], &b.outcomes[place]
-		e, _ := wire.ParseEntry(entry.data) // laneOf has read it
+		e, _ := wire.ParseEntry(entry.data) // workerOf has read it
 		out.Bundle.Appends, out.Parts = l.appends, l.parts
 		l.begin(entry.index, out)
 		l.apply(e)

@@ -58,12 +58,12 @@ func newHistory(t *testing.T, seed uint64) *history {
 	h.reportAll()
 	h.must(&pb.SetSteps{WindowBytes: 1 << 20})
 	s := h.open()
-	h.must(&pb.AcquireRequest{Session: s.id(), Counter: 1, Shards: numbered("old/", 0, 64)})
+	h.must(&pb.AcquireRequest{Session: s.ref(), Counter: 1, Shards: numbered("old/", 0, 64)})
 	for id := range wire.ShardID(64) {
 		a := wire.Append{Secret: s.secret, Shard: id, Token: 1, Seq: 1, Count: 2}
 		h.apply(h.entryFor(h.m.setOf(id), 0, []wire.Append{a}))
 	}
-	h.must(&pb.CloseSessionRequest{Session: s.id()})
+	h.must(&pb.CloseSessionRequest{Session: s.ref()})
 	h.deal()
 	h.must(&pb.PoolSpec{Name: "old", Shards: 64, Partitions: 32, Adopt: true})
 	h.must(&pb.PoolSpec{Name: "plain", Shards: 3000, Block: 2})
@@ -97,9 +97,9 @@ func (h *history) open() *session {
 func (h *history) startWorker() *session {
 	s := h.open()
 	for i, pool := range []string{"old", "plain", "parts", "group"} {
-		h.must(&pb.JoinPoolRequest{Session: s.id(), Counter: uint64(i + 1), Pool: pool, Blocks: i%2 == 0, Consumer: pool == "group"})
+		h.must(&pb.JoinPoolRequest{Session: s.ref(), Counter: uint64(i + 1), Pool: pool, Blocks: i%2 == 0, Consumer: pool == "group"})
 	}
-	h.must(&pb.AcquireRequest{Session: s.id(), Counter: 5, Shards: numbered("named-", h.random.IntN(500), 40)})
+	h.must(&pb.AcquireRequest{Session: s.ref(), Counter: 5, Shards: numbered("named-", h.random.IntN(500), 40)})
 	return s
 }
 
@@ -182,7 +182,7 @@ func (h *history) upset() {
 		h.do(request(&pb.SetRequest{Action: action, Set: h.random.Uint32N(4)}))
 	case 1:
 		i := h.random.IntN(len(h.sessions))
-		h.must(&pb.CloseSessionRequest{Session: h.sessions[i].id()})
+		h.must(&pb.CloseSessionRequest{Session: h.sessions[i].ref()})
 		h.sessions[i] = h.startWorker()
 	case 2:
 		h.reportAll()

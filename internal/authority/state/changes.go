@@ -132,7 +132,7 @@ func (m *Machine) update(s *session, have uint64, holdMillis uint32) *pb.Respons
 // harmless. The token is fenced. And the worker cannot have caught up with any confirmation given
 // after the revocation, so its Held() ends by the deadline that the next grant waits for.
 func (m *Machine) page(s *session, have uint64, limit int) *pb.SessionUpdate {
-	u := &pb.SessionUpdate{Session: s.id(), Version: s.log.version()}
+	u := &pb.SessionUpdate{Session: s.ref(), Version: s.log.version()}
 	changes := s.log.after(have)
 	first := u.Version - uint64(len(changes)) + 1
 	messages := make([]pb.Change, min(len(changes), limit))

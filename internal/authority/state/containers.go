@@ -26,15 +26,15 @@ type table[T any] struct {
 }
 
 // A table this large takes its chunks from slabs of huge pages, each as large as the table so far, up to a bound.
-const leastSlab, mostSlab = 4 << 20, 32 << 20
+const minSlab, maxSlab = 4 << 20, 32 << 20
 
 func (t *table[T]) newChunk() (chunk *[chunkSize]T) {
 	size := int(unsafe.Sizeof(*chunk))
-	if t.taken++; t.taken*size < leastSlab {
+	if t.taken++; t.taken*size < minSlab {
 		return new([chunkSize]T)
 	}
 	if len(t.spare) == 0 {
-		t.spare = hugepage.Make[[chunkSize]T](min(t.taken, mostSlab/size))
+		t.spare = hugepage.Make[[chunkSize]T](min(t.taken, maxSlab/size))
 	}
 	chunk, t.spare = &t.spare[0], t.spare[1:]
 	return chunk

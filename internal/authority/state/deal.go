@@ -29,11 +29,11 @@ const (
 	manyNotices = 2048
 
 	// Rebalancing is never urgent, so it recalls one shard in each recallSpacing at most. It also waits
-	// while recallWindow shards, or a 32nd of the pool if that is more, are on their way back. So a busy
+	// while maxRecalling shards, or a 32nd of the pool if that is more, are on their way back. So a busy
 	// cluster, whose workers flush slowly, is rebalanced slowly.
 	recallSpacing = 20 * time.Microsecond
 	recallBurst   = 50 * time.Millisecond // what one tick brings
-	recallWindow  = 16384
+	maxRecalling  = 16384
 
 	// A shard that comes back unasked rests for firstRest, and twice as long with each strike. A grant
 	// that lasts forgiveSeconds clears them, unless it too comes back unasked with nothing stored.
@@ -53,41 +53,41 @@ func (p *pool) noteChurn(now time.Duration, joins bool) {
 	if p.mustRecall(now) {
 		return // rebalancing has begun, and steady churn must not stop it
 	}
-	if now >= p.calm.ends {
-		p.calm.begin(now)
+	if now >= p.settling.ends {
+		p.settling.begin(now)
 	}
-	p.calm.extend(now, p.delay, maxDelays*p.delay)
+	p.settling.extend(now, p.delay, maxDelays*p.delay)
 }
 
 // share returns the blocks that each fit member should have, and how many of them get one more.
 func (p *pool) share() (each, extra int) {
 	blocks := p.blocksOf(int(p.size)) - p.departed
-	return blocks / p.givers.Len(), blocks % p.givers.Len()
+	return blocks / p.mostLoaded.Len(), blocks % p.mostLoaded.Len()
 }
 
 func (p *pool) freeBlocks() int { return p.blocksOf(int(p.size)) - p.busy.count }
 
 func (p *pool) canDeal(now time.Duration) bool {
-	return p.active() && now >= p.warmUp.ends && p.freeBlocks() > 0 && p.takers.Len() > 0
+	return p.active() && now >= p.warmUp.ends && p.freeBlocks() > 0 && p.leastLoaded.Len() > 0
 }
 
 func (p *pool) mustRecall(now time.Duration) bool {
-	return p.active() && now >= p.calm.ends && p.surplus() > 0
+	return p.active() && now >= p.settling.ends && p.surplus() > 0
 }
 
 // recallsNow says whether a recall is needed, and the pace allows it. Entries of version 1 have no pace.
 func (m *Machine) recallsNow(p *pool) bool {
-	paced := m.clock.now < p.recallAt || p.inPhase[recalled] >= max(recallWindow, int(p.size)/32)
+	paced := m.clock.now < p.recallAt || p.inPhase[recalled] >= max(maxRecalling, int(p.size)/32)
 	return (m.upgraded == 0 || !paced) && p.mustRecall(m.clock.now)
 }
 
 // surplus returns how many blocks the most loaded member should give up.
 func (p *pool) surplus() int {
-	if p.givers.Len() == 0 {
+	if p.mostLoaded.Len() == 0 {
 		return 0
 	}
 	each, extra := p.share()
-	load := p.givers.top().filed.load
+	load := p.mostLoaded.top().indexed.load
 	if over := load - min(each+one(extra > 0), p.maxLoad()); over > 0 {
 		return over
 	}
@@ -125,7 +125,7 @@ func (p *pool) blocksPerTurn() int { return p.blocksOf(1024) }
 // members, some take a quarter of a share too much, and rebalancing evens that out at its own pace.
 func (m *Machine) portion(p *pool, load int) int {
 	each, extra := p.share()
-	if m.upgraded == 0 || min(p.freeBlocks(), p.takers.Len()) <= manyNotices {
+	if m.upgraded == 0 || min(p.freeBlocks(), p.leastLoaded.Len()) <= manyNotices {
 		return max(each-load, 1)
 	}
 	return max(each+one(p.atLoad[each+1] < extra)-load, each/4, 1)
@@ -133,9 +133,9 @@ func (m *Machine) portion(p *pool, load int) int {
 
 // dealShare tops up the least loaded member, and returns the number of shards granted.
 func (m *Machine) dealShare(p *pool) (shards int) {
-	h := p.takers.top()
+	h := p.leastLoaded.top()
 	room := p.maxLoad() - p.blocksOf(len(h.shards))
-	blocks := min(m.portion(p, h.filed.load), room, p.freeBlocks(), p.blocksPerTurn())
+	blocks := min(m.portion(p, h.indexed.load), room, p.freeBlocks(), p.blocksPerTurn())
 	h.reserve(blocks * int(p.block))
 	for range blocks {
 		for index, end := p.span(p.busy.lowestMissing()); index < end; index++ {
@@ -150,10 +150,10 @@ func (m *Machine) dealShare(p *pool) (shards int) {
 // recallSurplus asks the most loaded member for its latest blocks, and returns their size. A wary pool
 // picks them all over, so that a worker that dies of its work does not hold up the same ones each time.
 func (m *Machine) recallSurplus(p *pool) (shards int) {
-	h := p.givers.top()
+	h := p.mostLoaded.top()
 	for n := min(p.surplus(), p.blocksPerTurn()); n > 0 && h.kept > 0; n-- {
 		pos := h.kept - 1
-		if p.wary(m.clock.now) {
+		if p.admitsOnProbation(m.clock.now) {
 			pos = int(scatter(p.grants+uint64(shards)) % uint64(h.kept))
 		}
 		_, index := m.poolOf(h.shards[pos])

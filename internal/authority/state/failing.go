@@ -37,25 +37,25 @@ func (st *streams) storedNothing(id wire.ShardID) bool {
 	return sh.last == sh.before && st.Saves(id, sh.token) == 0
 }
 
-// fruitless says whether a shard has come back unasked, and its latest grant has stored nothing. Before version 3, time alone forgave that.
-func (m *Machine) fruitless(id wire.ShardID) bool {
+// failed says whether a shard has come back unasked, and its latest grant has stored nothing. Before version 3, time alone forgave that.
+func (m *Machine) failed(id wire.ShardID) bool {
 	sh := m.shard(id)
 	return sh.strikes > 0 && m.storedNothing(id) && (m.version >= 3 || m.heldFor(sh) < forgiveSeconds*time.Second)
 }
 
 // noteFailure follows the unasked return of a shard.
 func (m *Machine) noteFailure(h *holding, id wire.ShardID) {
-	if m.upgraded == 0 || h.onProbation || !m.fruitless(id) {
+	if m.upgraded == 0 || h.onProbation || !m.failed(id) {
 		return
 	}
 	sample, failed := min(h.kept, failingSample), 0
 	for i := range sample {
-		failed += one(m.fruitless(h.shards[i*h.kept/sample]))
+		failed += one(m.failed(h.shards[i*h.kept/sample]))
 	}
 	if 2*failed <= sample {
 		return
 	}
-	now, others := m.clock.now, h.pool.serving-one(h.filed.serving)
+	now, others := m.clock.now, h.pool.serving-one(h.indexed.serving)
 	took := m.heldFor(m.shard(id)) * time.Duration(one(m.version >= 3))
 	h.failingUntil = now + forgiveSeconds*time.Second + 2*took // past its next failure, however slow
 	penalty := h.penalty * time.Duration(one(h.age() <= longestPenalty+2*took))

@@ -25,8 +25,8 @@ type holding struct {
 	shards []wire.ShardID
 	kept   int
 
-	filed                         filing // what the pool's indexes last saw
-	takerAt, giverAt, probationAt int
+	indexed                                  indexKey // what the pool's indexes last saw
+	leastLoadedAt, mostLoadedAt, probationAt int
 }
 
 // holdingIn returns nil if the session has never joined the pool.
@@ -66,7 +66,7 @@ func (m *Machine) setPhase(h *holding, id wire.ShardID, to phase) *shard {
 	sh := m.editShard(id)
 	from := sh.phase
 	if from == vacant {
-		sh.holder, sh.pos = h.session.slot, uint32(len(h.shards))
+		sh.holder, sh.pos = h.session.id, uint32(len(h.shards))
 		h.shards = append(h.shards, id)
 	}
 	switch {

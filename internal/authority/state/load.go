@@ -85,11 +85,11 @@ func (m *Machine) loadShards(d *decoder) {
 }
 
 func (m *Machine) loadSessions(d *decoder, slots uint64) {
-	for at := slot(1); uint64(at) <= slots && d.item(); at++ {
+	for at := sessionID(1); uint64(at) <= slots && d.item(); at++ {
 		s := m.readSession(d, at)
 		m.sessions, m.writers = append(m.sessions, s), append(m.writers, writer{})
 		if s == nil {
-			m.freeSlots.add(at)
+			m.freeIDs.add(at)
 		} else if !s.ended && d.require(m.bySecret[s.secret] == nil, "two sessions have one secret") {
 			m.bySecret[s.secret] = s
 		}

@@ -62,8 +62,8 @@ type step struct {
 	out     *Outcome
 	judged  []*ledger // with a pending verdict
 	scratch []byte
-	// lane tells apart the steps that may run at once. In a batch it is the set, and otherwise 0.
-	lane wire.SetID
+	// worker tells apart the steps that may run at once. In a batch it is the set, and otherwise 0.
+	worker wire.SetID
 }
 
 func (s *step) begin(index uint64, out *Outcome) {
@@ -180,7 +180,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	case wire.KindTick:
 		if d, err := wire.ParseTick(e.Body); err == nil {
 			m.clock.tick(d, m.fleetIsSilent())
-			m.runAgenda(stepBudget)
+			m.runSchedule(stepBudget)
 			m.timeNewBlocks()
 			m.cutIdle()
 			m.cutForErasure()

@@ -44,7 +44,7 @@ func (c *crew) acquire(i int, name string) {
 func (c *crew) release(i int, wants func(wire.ShardID) bool) {
 	r := &pb.ReleaseRequest{Session: c.ids[i], Counter: c.session(i).counter + 1}
 	for id := range wire.ShardID(c.m.Shards()) {
-		if sh := c.m.shard(id); sh.holder == c.session(i).slot && (sh.phase == recalled || sh.phase == held && wants(id)) {
+		if sh := c.m.shard(id); sh.holder == c.session(i).id && (sh.phase == recalled || sh.phase == held && wants(id)) {
 			r.Leases = append(r.Leases, &pb.LeaseRef{ShardId: uint32(id), Token: uint64(sh.token)})
 		}
 	}

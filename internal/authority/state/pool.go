@@ -40,12 +40,12 @@ type pool struct {
 	maxPerWorker uint32 // 0 for no cap
 	delay        time.Duration
 	grants       uint64
-	// Nothing is dealt before warmUp ends, and nothing recalled for evenness before calm does.
-	warmUp, calm debounce
+	// Nothing is dealt before warmUp ends, and nothing recalled for evenness before settling does.
+	warmUp, settling debounce
 	// recallAt is when the pace of rebalancing allows the next recall.
 	recallAt time.Duration
-	// Whoever joins before waryUntil is on probation.
-	waryUntil time.Duration
+	// Whoever joins before probationUntil is on probation.
+	probationUntil time.Duration
 	// A pool with partitions has an inner one, which comes next in order. See blocks.go.
 	inner, outer *pool
 	// adoptedToken is the highest token of the streams that a pool with partitions has adopted.
@@ -65,22 +65,21 @@ type pool struct {
 	inPhase [phases]int // the count of vacant shards is not kept
 	blocks  table[blockCount]
 	busy    bitmap // blocks with a shard that is not vacant
-	// givers are the members that are fit to work, most loaded first. takers are those of them that
-	// have room under the cap, least loaded first.
-	takers, givers heap[*holding]
-	atLoad         map[int]int // how many givers have each load
-	departed       int         // the load of live sessions that have left
-	// probation has the members that would be fit to work but for that, and established counts such givers.
+	// mostLoaded has the members that are fit to work, and leastLoaded those of them that have room under the cap.
+	leastLoaded, mostLoaded heap[*holding]
+	atLoad                  map[int]int // how many fit members have each load
+	departed                int         // the load of live sessions that have left
+	// probation has the members that would be fit to work but for that, and established counts the fit ones that are established.
 	probation   heap[*holding]
 	established int
-	serving     int // established givers that have room, and whose handlers are not failing
+	serving     int // established members that have room, and whose handlers are not failing
 }
 
 // blockCount counts a block's shards that are not vacant, and those in the held phase.
 type blockCount struct{ busy, held int16 }
 
-// filing is how a holding stands in its pool's indexes.
-type filing struct {
+// indexKey is how a holding stands in its pool's indexes.
+type indexKey struct {
 	load                     int // blocks that it keeps
 	fit, hasRoom, departing  bool
 	established, onProbation bool
@@ -97,12 +96,12 @@ func (l *debounce) extend(now, quiet, bound time.Duration) { l.ends = min(now+qu
 
 func (ps *poolTable) addPool(name string, block uint32) *pool {
 	lighter := func(a, b *holding) bool {
-		return a.filed.load < b.filed.load || (a.filed.load == b.filed.load && a.session.slot < b.session.slot)
+		return a.indexed.load < b.indexed.load || (a.indexed.load == b.indexed.load && a.session.id < b.session.id)
 	}
 	p := &pool{name: name, number: len(ps.pools), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
-		takers:    heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.takerAt }},
-		givers:    heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.giverAt }},
-		probation: heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
+		leastLoaded: heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.leastLoadedAt }},
+		mostLoaded:  heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.mostLoadedAt }},
+		probation:   heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
 	}
 	ps.pools, ps.poolsBy[name] = append(ps.pools, p), p
 	return p
@@ -163,24 +162,24 @@ func (p *pool) countPhase(index uint32, from, to phase) {
 func (p *pool) file(h *holding, fit bool) {
 	onProbation := fit && h.member && h.onProbation
 	fit = fit && h.member && !h.onProbation
-	now := filing{load: p.blocksOf(h.kept), fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
+	now := indexKey{load: p.blocksOf(h.kept), fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
 		departing: !h.member && !h.session.ended, established: fit && h.established(), onProbation: onProbation}
 	now.serving = now.established && now.hasRoom && !h.failing()
 	if onProbation {
 		now.probationLeft = h.probationLeft()
 	}
-	if now == h.filed {
+	if now == h.indexed {
 		return
 	}
-	p.tally(h.filed, -1)
+	p.tally(h.indexed, -1)
 	p.tally(now, +1)
-	h.filed = now
-	p.givers.file(h, now.fit)
-	p.takers.file(h, now.hasRoom)
+	h.indexed = now
+	p.mostLoaded.file(h, now.fit)
+	p.leastLoaded.file(h, now.hasRoom)
 	p.probation.file(h, now.onProbation)
 }
 
-func (p *pool) tally(f filing, n int) {
+func (p *pool) tally(f indexKey, n int) {
 	p.established += n * one(f.established)
 	p.serving += n * one(f.serving)
 	if f.departing {
@@ -207,7 +206,7 @@ func (p *pool) info() *pb.PoolInfo {
 	if p.group != nil {
 		info.Spec.Group = &pb.GroupSpec{Prefix: p.group.Prefix, FromNow: p.group.FromNow}
 	}
-	for i, h := range p.givers.items {
+	for i, h := range p.mostLoaded.items {
 		kept := uint32(h.kept)
 		if i == 0 || kept < info.LeastPerWorker {
 			info.LeastPerWorker = kept

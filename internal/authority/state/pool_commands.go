@@ -94,7 +94,7 @@ func (m *Machine) resize(p *pool, shards, maxPerWorker uint32) {
 	}
 	if p.maxPerWorker != maxPerWorker {
 		p.maxPerWorker = maxPerWorker
-		for _, h := range p.givers.items {
+		for _, h := range p.mostLoaded.items {
 			m.editSession(h.session)
 		}
 	}
@@ -194,7 +194,7 @@ func (m *Machine) setMember(h *holding, member bool) {
 	if h.member != member {
 		now := m.clock.now
 		if member && m.upgraded != 0 {
-			h.since, h.onProbation, h.penalty = now, h.pool.wary(now) && h.pool.established > 0, 0
+			h.since, h.onProbation, h.penalty = now, h.pool.admitsOnProbation(now) && h.pool.established > 0, 0
 		}
 		if !h.onProbation {
 			h.pool.noteChurn(now, member)

@@ -24,17 +24,17 @@ func (h *holding) probationLeft() time.Duration { return h.session.lease*3/2 + h
 
 // probationEndsFirst orders a pool's members on probation.
 func probationEndsFirst(a, b *holding) bool {
-	return a.filed.probationLeft < b.filed.probationLeft ||
-		(a.filed.probationLeft == b.filed.probationLeft && a.session.slot < b.session.slot)
+	return a.indexed.probationLeft < b.indexed.probationLeft ||
+		(a.indexed.probationLeft == b.indexed.probationLeft && a.session.id < b.session.id)
 }
 
-func (p *pool) wary(now time.Duration) bool { return now < p.waryUntil }
+func (p *pool) admitsOnProbation(now time.Duration) bool { return now < p.probationUntil }
 
 // noteSilence follows a session's becoming overdue.
 func (m *Machine) noteSilence(s *session) {
 	for _, h := range s.holdings[1:] {
 		if m.upgraded != 0 && h.member && h.age() < youngLeases*s.lease {
-			h.pool.waryUntil = max(h.pool.waryUntil, m.clock.now+waryLeases*s.lease)
+			h.pool.probationUntil = max(h.pool.probationUntil, m.clock.now+waryLeases*s.lease)
 		}
 	}
 }
@@ -48,8 +48,8 @@ func (p *pool) mustAdmit() bool {
 		return false
 	}
 	h := p.probation.top()
-	return h.probationLeft() <= 0 || p.established == 0 || (p.freeBlocks() > 0 && p.takers.Len() == 0) ||
-		(h.penalty == 0 && h.age() >= h.session.lease/2 && p.probation.Len() > p.givers.Len()+1)
+	return h.probationLeft() <= 0 || p.established == 0 || (p.freeBlocks() > 0 && p.leastLoaded.Len() == 0) ||
+		(h.penalty == 0 && h.age() >= h.session.lease/2 && p.probation.Len() > p.mostLoaded.Len()+1)
 }
 
 // admit ends the first probation. To the rest of the pool, that is when the member joins.

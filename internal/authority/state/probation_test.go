@@ -79,8 +79,8 @@ func TestProbationEnds(t *testing.T) {
 
 	f = waryFleet(t, &pb.PoolSpec{Shards: 1000})
 	f.join(100, 0)
-	if f.run(fleetLease); f.m.pools[0].givers.Len() < 54 {
-		t.Errorf("%d of 110 members do all the work", f.m.pools[0].givers.Len())
+	if f.run(fleetLease); f.m.pools[0].mostLoaded.Len() < 54 {
+		t.Errorf("%d of 110 members do all the work", f.m.pools[0].mostLoaded.Len())
 	}
 
 	f = waryFleet(t, &pb.PoolSpec{Shards: 1000})
@@ -118,7 +118,7 @@ func TestRebalancingWaitsForSlowWorkers(t *testing.T) {
 	f.applied = nil // the workers hear of no recall
 	f.join(400, 0)
 	f.run(defaultRebalanceDelay + 3*time.Second)
-	if n := f.info().Recalling; n < recallWindow || n > recallWindow+1024 {
+	if n := f.info().Recalling; n < maxRecalling || n > maxRecalling+1024 {
 		t.Errorf("%d shards are on their way back", n)
 	}
 }

@@ -28,7 +28,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 		uint64(m.shardCount), uint64(len(m.pools)))
 	for _, p := range m.pools {
 		b = varint.Append(appendBytes(b, p.name), uint64(p.block), uint64(p.maxPerWorker), uint64(p.delay.Milliseconds()), p.grants,
-			uint64(p.warmUp.began), uint64(p.warmUp.ends), uint64(p.calm.began), uint64(p.calm.ends), uint64(p.recallAt), uint64(p.waryUntil),
+			uint64(p.warmUp.began), uint64(p.warmUp.ends), uint64(p.settling.began), uint64(p.settling.ends), uint64(p.recallAt), uint64(p.probationUntil),
 			uint64(one(p.outer != nil)), uint64(p.adoptedToken), uint64(p.state), uint64(p.toRecall), uint64(one(p.group != nil)))
 		if g := p.group; g != nil {
 			b = varint.Append(appendBytes(b, g.Prefix), uint64(g.Shares), uint64(one(g.FromNow)), g.Index, uint64(g.Created))
@@ -55,9 +55,9 @@ func (m *Machine) readHead(d *decoder) counts {
 		}
 		p := m.addPool(name, block)
 		p.maxPerWorker, p.delay, p.grants = d.uint32(), time.Duration(d.uint32())*time.Millisecond, d.count()
-		p.warmUp, p.calm = debounce{d.duration(), d.duration()}, debounce{d.duration(), d.duration()}
+		p.warmUp, p.settling = debounce{d.duration(), d.duration()}, debounce{d.duration(), d.duration()}
 		if d.version >= 2 {
-			p.recallAt, p.waryUntil = d.duration(), d.duration()
+			p.recallAt, p.probationUntil = d.duration(), d.duration()
 			if d.bool() && d.require(p.number > 0, "blocks belong to no pool") {
 				m.pools[p.number-1].setInner(p)
 			}
@@ -149,7 +149,7 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	sh, last := m.editShard(id), d.count()
 	sh.token, sh.last, sh.before = token, wire.Seq(last), wire.Seq(d.upTo(last))
 	trimmed := wire.Seq(d.upTo(last))
-	sh.holder, sh.pos, sh.granted, sh.appended = slot(d.uint32()), d.uint32(), d.uint32(), d.count()
+	sh.holder, sh.pos, sh.granted, sh.appended = sessionID(d.uint32()), d.uint32(), d.uint32(), d.count()
 	if trimmed > 0 && d.version >= 2 {
 		m.loadTrim(id, trimmed, d.upTo(m.index))
 	} else if trimmed > 0 {
@@ -167,13 +167,13 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 	d.require((sh.phase == vacant) == (sh.holder == 0) && (!sh.byName() || sh.phase != vacant && m.extentOf(id) != nil), "a shard's phase does not match its holder")
 }
 
-// appendSession writes one byte for a free slot.
+// appendSession writes one byte for a free id.
 func appendSession(b []byte, s *session) []byte {
 	if s == nil {
 		return append(b, 0)
 	}
 	b = varint.Append(b, uint64(s.secret), s.opened, s.key, uint64(s.lease.Milliseconds()), uint64(s.renewed), s.number,
-		s.heard, uint64(s.deaf), s.rate.millis, uint64(s.rate.at), s.rate.ppm,
+		s.heard, uint64(s.unacknowledgedFor), s.rate.millis, uint64(s.rate.at), s.rate.ppm,
 		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
 	b = varint.Append(appendBytes(b, s.worker), uint64(s.bypassed), uint64(len(s.holdings)-1))
 	for _, h := range s.holdings[1:] {
@@ -197,7 +197,7 @@ func appendSession(b []byte, s *session) []byte {
 	return b
 }
 
-func (m *Machine) readSession(d *decoder, at slot) *session {
+func (m *Machine) readSession(d *decoder, at sessionID) *session {
 	secret := wire.Secret(d.any())
 	if secret == 0 {
 		return nil
@@ -205,7 +205,7 @@ func (m *Machine) readSession(d *decoder, at slot) *session {
 	s, now := newSession(at), uint64(m.clock.now)
 	s.secret, s.opened, s.key = secret, d.any(), d.upTo(uint64(len(m.keys)))
 	s.lease, s.renewed, s.number = time.Duration(d.uint32())*time.Millisecond, time.Duration(d.upTo(now)), d.any()
-	s.heard, s.deaf, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
+	s.heard, s.unacknowledgedFor, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
 	overdue := d.bool()
 	s.ended, s.counter, s.worker = d.bool(), d.count(), d.text(wire.MaxNameBytes)
 	if d.version >= 3 {

@@ -134,7 +134,7 @@ func checkBlocks(tb testing.TB, m *Machine) {
 	tb.Helper()
 	for _, p := range m.pools {
 		for block := range uint32(p.blocksOf(int(p.size))) {
-			var holder slot
+			var holder sessionID
 			var anyVacant, anyHeld bool
 			for index, end := p.span(block); index < end; index++ {
 				sh := m.shard(p.id(index))

@@ -9,35 +9,35 @@ import (
 
 const maxSessions = 1_000_000
 
-// slot is a session's dense number, from 1. It is reused only once no shard or queue refers to it.
-type slot uint32
+// sessionID is a session's dense number, from 1. It is reused only once no shard or queue refers to it.
+type sessionID uint32
 
 // sessionTable has the sessions, and the indexes over them.
 type sessionTable struct {
-	sessions  []*session // by slot; nil for a free one, and for slot 0
-	writers   []writer   // by slot
+	sessions  []*session // by id; nil for a free one, and for id 0
+	writers   []writer   // by id
 	bySecret  map[wire.Secret]*session
-	freeSlots heap[slot]
-	agenda    heap[appointment] // sessions that have not ended, by when each next needs attention
-	ended     heap[*session]    // sessions that still have to be swept, oldest first
+	freeIDs   heap[sessionID]
+	schedule  heap[wakeup]   // sessions that have not ended, by when each next needs attention
+	ended     heap[*session] // sessions that still have to be swept, oldest first
 	overdue   int
 	oddClocks int
 }
 
 func newSessionTable() sessionTable {
 	return sessionTable{
-		sessions:  []*session{nil},
-		writers:   []writer{{}},
-		bySecret:  map[wire.Secret]*session{},
-		freeSlots: heap[slot]{less: func(a, b slot) bool { return a < b }},
-		agenda:    heap[appointment]{less: comesFirst, place: func(a appointment) *int { return &a.session.agendaAt }},
-		ended:     heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
+		sessions: []*session{nil},
+		writers:  []writer{{}},
+		bySecret: map[wire.Secret]*session{},
+		freeIDs:  heap[sessionID]{less: func(a, b sessionID) bool { return a < b }},
+		schedule: heap[wakeup]{less: comesFirst, place: func(a wakeup) *int { return &a.session.scheduleAt }},
+		ended:    heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
 	}
 }
 
 // session is one worker's hold on all of its shards.
 type session struct {
-	slot   slot
+	id     sessionID
 	secret wire.Secret
 	opened uint64
 	key    uint64
@@ -49,8 +49,8 @@ type session struct {
 	renewed time.Duration
 	number  uint64
 	// heard is the highest that the worker has reported, and deaf how long it has renewed without raising it.
-	heard uint64
-	deaf  time.Duration
+	heard             uint64
+	unacknowledgedFor time.Duration
 	// bypassed is how long only datagrams have renewed it.
 	bypassed time.Duration
 	rate     rateMeter
@@ -66,32 +66,32 @@ type session struct {
 	timers   heap[timer]
 
 	// The rest is not part of the record.
-	wake              time.Duration // the key in the agenda, or in the heap of ended sessions
-	agendaAt, endedAt int
-	odd               bool // counted in oddClocks
-	edited, noticed   bool
+	wake                time.Duration // the key in the schedule, or in the heap of ended sessions
+	scheduleAt, endedAt int
+	odd                 bool // counted in oddClocks
+	edited, noticed     bool
 }
 
-func newSession(at slot) *session {
-	s := &session{slot: at, timers: heap[timer]{less: firesFirst}}
+func newSession(at sessionID) *session {
+	s := &session{id: at, timers: heap[timer]{less: firesFirst}}
 	s.holdings = []*holding{{session: s}}
 	return s
 }
 
-func (s *session) appointment() appointment { return appointment{s.wake, s.slot, s} }
+func (s *session) wakeup() wakeup { return wakeup{s.wake, s.id, s} }
 
-func wakesFirst(a, b *session) bool { return comesFirst(a.appointment(), b.appointment()) }
+func wakesFirst(a, b *session) bool { return comesFirst(a.wakeup(), b.wakeup()) }
 
-// appointment is a session in the agenda. It has its own copy of the key, since every renewal passes
+// wakeup is a session in the schedule. It has its own copy of the key, since every renewal passes
 // some thirty others, whose sessions are not in the processor's cache.
-type appointment struct {
+type wakeup struct {
 	wake    time.Duration
-	slot    slot
+	id      sessionID
 	session *session
 }
 
-func comesFirst(a, b appointment) bool {
-	return a.wake < b.wake || (a.wake == b.wake && a.slot < b.slot)
+func comesFirst(a, b wakeup) bool {
+	return a.wake < b.wake || (a.wake == b.wake && a.id < b.id)
 }
 
 func (s *session) overdueAt() time.Duration { return s.renewed + s.lease/2 }
@@ -100,7 +100,7 @@ func (s *session) overdueAt() time.Duration { return s.renewed + s.lease/2 }
 func (m *Machine) editSession(s *session) {
 	if !s.edited {
 		for _, snap := range m.snapshots {
-			snap.saveSession(s.slot)
+			snap.saveSession(s.id)
 		}
 		s.edited = true
 		m.edited = append(m.edited, s)
@@ -125,19 +125,19 @@ func (m *Machine) indexSession(s *session) {
 	if s.timers.Len() > 0 {
 		s.wake = min(s.wake, s.timers.top().at)
 	}
-	m.agenda.file(s.appointment(), !s.ended)
+	m.schedule.file(s.wakeup(), !s.ended)
 	odd := !s.ended && s.rate.odd(m.drift)
 	m.oddClocks += one(odd) - one(s.odd)
 	s.odd = odd
 
-	swept := m.sessions[s.slot] != s
+	swept := m.sessions[s.id] != s
 	m.ended.file(s, s.ended && !swept)
 	if swept {
 		return
 	}
-	m.writers[s.slot] = writer{}
+	m.writers[s.id] = writer{}
 	if m.mayWrite(s) {
-		m.writers[s.slot] = writer{s.secret, s.secret.Bound(wire.BindingOf(m.key(s.key)))}
+		m.writers[s.id] = writer{s.secret, s.secret.Bound(wire.BindingOf(m.key(s.key)))}
 	}
 	for _, h := range s.holdings[1:] {
 		h.pool.file(h, m.fit(s))
@@ -170,7 +170,7 @@ func (m *Machine) findSession(key uint64, id *pb.Session) (*session, error) {
 func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Response, error) {
 	secret, lease := wire.Secret(r.GetSecret()), time.Duration(r.GetLeaseMs())*time.Millisecond
 	if s := m.bySecret[secret]; s != nil {
-		if _, err := m.findSession(key, s.id()); err != nil {
+		if _, err := m.findSession(key, s.ref()); err != nil {
 			return nil, err
 		}
 		return m.update(s, 0, m.holdMillis(s)), nil
@@ -183,7 +183,7 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 		return nil, invalid("a session's secret must be random and not zero")
 	case lease < wire.MinLease || lease > wire.MaxLease:
 		return nil, invalid("a lease lasts from %v to %v, and this one asks for %v", wire.MinLease, wire.MaxLease, lease)
-	case m.freeSlots.Len() == 0 && len(m.sessions) > maxSessions:
+	case m.freeIDs.Len() == 0 && len(m.sessions) > maxSessions:
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the cluster has its limit of %d sessions: close some, or wait for them to end", maxSessions)
 	}
 	if r.GetWorker() != "" {
@@ -194,18 +194,18 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 	s := newSession(m.takeSlot())
 	m.editSession(s)
 	s.secret, s.opened, s.key, s.worker, s.lease, s.renewed = secret, m.index, k.GetId(), r.GetWorker(), lease, m.clock.now
-	m.sessions[s.slot], m.bySecret[secret] = s, s
+	m.sessions[s.id], m.bySecret[secret] = s, s
 	return m.update(s, 0, m.holdMillis(s)), nil
 }
 
-func (s *session) id() *pb.Session { return &pb.Session{Secret: uint64(s.secret), Opened: s.opened} }
+func (s *session) ref() *pb.Session { return &pb.Session{Secret: uint64(s.secret), Opened: s.opened} }
 
-func (ss *sessionTable) takeSlot() slot {
-	if ss.freeSlots.Len() > 0 {
-		return ss.freeSlots.removeAt(0)
+func (ss *sessionTable) takeSlot() sessionID {
+	if ss.freeIDs.Len() > 0 {
+		return ss.freeIDs.removeAt(0)
 	}
 	ss.sessions, ss.writers = append(ss.sessions, nil), append(ss.writers, writer{})
-	return slot(len(ss.sessions) - 1)
+	return sessionID(len(ss.sessions) - 1)
 }
 
 func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Response, error) {
@@ -242,11 +242,11 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 // deafness: a gap between two renewals counts for half a lease at most.
 func (s *session) hears(heard uint64, now time.Duration) bool {
 	if heard > s.heard {
-		s.heard, s.deaf = heard, 0
-	} else if s.deaf < s.lease {
-		s.deaf += min(now-s.renewed, s.lease/2)
+		s.heard, s.unacknowledgedFor = heard, 0
+	} else if s.unacknowledgedFor < s.lease {
+		s.unacknowledgedFor += min(now-s.renewed, s.lease/2)
 	}
-	return s.deaf < s.lease
+	return s.unacknowledgedFor < s.lease
 }
 
 func (ss *sessionTable) setOverdue(s *session, overdue bool) {

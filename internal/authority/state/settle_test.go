@@ -17,7 +17,7 @@ func TestALostLeaseIsSettledWithoutTheHistory(t *testing.T) {
 	// Tokens 1, 4 and 10 store an event each.
 	for token := wire.Token(1); token <= 10; token++ {
 		if token > 1 {
-			r.must(&pb.CloseSessionRequest{Session: r.m.bySecret[wire.Secret(token-1)].id()})
+			r.must(&pb.CloseSessionRequest{Session: r.m.bySecret[wire.Secret(token-1)].ref()})
 		}
 		id := r.must(&pb.OpenSessionRequest{Secret: uint64(token), LeaseMs: 10_000}).GetUpdate().Session
 		r.must(&pb.AcquireRequest{Session: id, Counter: 1, Shards: []string{"s"}})

@@ -39,9 +39,9 @@ type shard struct {
 	// appended is the log index of the last event.
 	appended uint64
 
-	holder  slot   // 0 exactly if the phase is vacant
-	pos     uint32 // in the holder's holding
-	granted uint32 // when, in seconds of service time
+	holder  sessionID // 0 exactly if the phase is vacant
+	pos     uint32    // in the holder's holding
+	granted uint32    // when, in seconds of service time
 
 	cursor    [inlineCursor]byte // the cursor, or the number of its cell if it is longer
 	cursorLen uint8

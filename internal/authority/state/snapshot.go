@@ -13,7 +13,7 @@ import (
 
 // A snapshot is its magic and version, then blocks: length u32, CRC-32C u32, whole items. The items
 // are the head; the keys, retention rules, archived runs and stamps; the sets and their verdicts; the shards by id, a chunk to an
-// item; and the sessions by slot. records.go has their layouts. Version 1 has no stamps, no sets and no indexes of trims.
+// item; and the sessions by id. records.go has their layouts. Version 1 has no stamps, no sets and no indexes of trims.
 // Version 2 does not record the cluster's version.
 const (
 	snapshotMagic   = "DPSTATE"
@@ -39,14 +39,14 @@ type Snapshot struct {
 	extents  []extent
 
 	shards, nextShard int
-	savedShards       [sets.Max][]*savedChunk // by lane, and then by chunk
+	savedShards       [sets.Max][]*savedChunk // by set, and then by chunk
 
-	slots, nextSlot slot
-	savedSessions   map[slot][]byte
+	slots, nextSlot sessionID
+	savedSessions   map[sessionID][]byte
 }
 
 // savedChunk holds the old records of some of a chunk's shards, each as place u16, the index of the entry that
-// changed it u64, length u8, record. Several lanes may have saved one shard, and then the earliest entry's counts.
+// changed it u64, length u8, record. Several sets may have saved one shard, and then the earliest entry's counts.
 type savedChunk struct {
 	has     [chunkSize / 64]uint64
 	records []byte
@@ -63,7 +63,7 @@ func (m *Machine) BeginBackup() *Snapshot { return m.beginSnapshot(true) }
 func (m *Machine) beginSnapshot(backup bool) *Snapshot {
 	s := &Snapshot{m: m, index: m.index, head: m.appendHead(nil), extents: m.extents,
 		shards: m.shardCount,
-		slots:  slot(len(m.sessions)), nextSlot: 1, savedSessions: map[slot][]byte{}}
+		slots:  sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}}
 	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys), m.rules), m.archive), m.stamps.latest)
 	s.messages = append(s.messages, m.setsMessages(backup)...)
 	m.snapshots = append(m.snapshots, s)
@@ -135,16 +135,16 @@ func (s *Snapshot) appendItem(b []byte) []byte {
 func (s *Snapshot) appendChunk(b []byte) []byte {
 	m, c := s.m, s.nextShard/chunkSize
 	var saved [chunkSize][]byte // each from its header on
-	for _, lane := range s.savedShards[:] {
-		if lane == nil || lane[c] == nil {
+	for _, ofSet := range s.savedShards[:] {
+		if ofSet == nil || ofSet[c] == nil {
 			continue
 		}
-		for r := lane[c].records; len(r) > 0; r = r[savedHeader+int(r[savedHeader-1]):] {
+		for r := ofSet[c].records; len(r) > 0; r = r[savedHeader+int(r[savedHeader-1]):] {
 			if old := &saved[binary.LittleEndian.Uint16(r)]; *old == nil || binary.LittleEndian.Uint64(r[2:]) < binary.LittleEndian.Uint64((*old)[2:]) {
 				*old = r
 			}
 		}
-		lane[c] = nil
+		ofSet[c] = nil
 	}
 	for end := min(s.nextShard+chunkSize, s.shards); s.nextShard < end; s.nextShard++ {
 		id := wire.ShardID(s.nextShard)
@@ -168,14 +168,14 @@ func (s *Snapshot) saveShard(by *step, id wire.ShardID) {
 	if int(id) < s.nextShard || int(id) >= s.shards || s.m.LastAppend(id) > s.index { // that append has saved it
 		return
 	}
-	lane := &s.savedShards[by.lane]
-	if *lane == nil {
-		*lane = make([]*savedChunk, s.shards/chunkSize+1)
+	ofSet := &s.savedShards[by.worker]
+	if *ofSet == nil {
+		*ofSet = make([]*savedChunk, s.shards/chunkSize+1)
 	}
-	saved, i := (*lane)[id/chunkSize], id%chunkSize
+	saved, i := (*ofSet)[id/chunkSize], id%chunkSize
 	if saved == nil {
 		saved = &savedChunk{}
-		(*lane)[id/chunkSize] = saved
+		(*ofSet)[id/chunkSize] = saved
 	}
 	if saved.has[i/64]&(1<<(i%64)) == 0 {
 		saved.has[i/64] |= 1 << (i % 64)
@@ -185,7 +185,7 @@ func (s *Snapshot) saveShard(by *step, id wire.ShardID) {
 	}
 }
 
-func (s *Snapshot) saveSession(at slot) {
+func (s *Snapshot) saveSession(at sessionID) {
 	if at < s.nextSlot || at >= s.slots {
 		return
 	}

@@ -21,7 +21,7 @@ const (
 func (m *Machine) HasWork() bool { return m.hasWork }
 
 func (m *Machine) findWork() bool {
-	if m.agendaIsDue() || m.ended.Len() > 0 {
+	if m.sessionIsDue() || m.ended.Len() > 0 {
 		return true
 	}
 	for _, p := range m.pools {
@@ -32,10 +32,10 @@ func (m *Machine) findWork() bool {
 	return false
 }
 
-// work does one step. The agenda comes first, so that nothing is dealt to a worker that is overdue.
+// work does one step. The schedule comes first, so that nothing is dealt to a worker that is overdue.
 // Sweeping comes next, so that there are enough free shards to deal whole shares.
 func (m *Machine) work() {
-	budget := m.runAgenda(stepBudget)
+	budget := m.runSchedule(stepBudget)
 	for budget > 0 && m.ended.Len() > 0 {
 		budget = m.sweep(m.ended.top(), budget) - sessionCost
 		m.reindex()
@@ -46,13 +46,15 @@ func (m *Machine) work() {
 	}
 }
 
-func (m *Machine) agendaIsDue() bool { return m.agenda.Len() > 0 && m.agenda.top().wake <= m.clock.now }
+func (m *Machine) sessionIsDue() bool {
+	return m.schedule.Len() > 0 && m.schedule.top().wake <= m.clock.now
+}
 
-// runAgenda does what service time has made due. Running out of budget only makes an expiry later,
+// runSchedule does what service time has made due. Running out of budget only makes an expiry later,
 // which is safe. Like the other steps, it returns the budget that is left.
-func (m *Machine) runAgenda(budget int) int {
-	for now := m.clock.now; budget > 0 && m.agendaIsDue(); budget -= sessionCost {
-		s := m.agenda.top().session
+func (m *Machine) runSchedule(budget int) int {
+	for now := m.clock.now; budget > 0 && m.sessionIsDue(); budget -= sessionCost {
+		s := m.schedule.top().session
 		m.editSession(s)
 		if m.deadline(s) <= now {
 			m.totals.Expired++
@@ -88,8 +90,8 @@ func (m *Machine) sweep(s *session, budget int) int {
 			m.free(h, h.shards[len(h.shards)-1])
 		}
 	}
-	m.sessions[s.slot] = nil
-	m.freeSlots.add(s.slot)
+	m.sessions[s.id] = nil
+	m.freeIDs.add(s.id)
 	return budget
 }
 

@@ -3,7 +3,7 @@
 //
 // Two ideas carry its recovery.
 //
-// Every sector vouches for itself. A disk writes a sector whole or not at all, so after a power
+// Every sector has its own checksum. A disk writes a sector whole or not at all, so after a power
 // cut each sector of the last write is either the new one or what was there before: zeros, or a
 // valid sector of an older write. A sector that is neither was damaged. That tells a torn write
 // from a damaged one even when nothing follows it, which one checksum over a record cannot.

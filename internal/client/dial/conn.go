@@ -15,7 +15,7 @@ import (
 
 // outboxLimit is above what a client keeps in flight to the most sets that a cluster can have. Only copies for a door that has stopped
 // reading can reach it, and then closing the connection is right.
-const outboxLimit = 64 * wire.MostCredit
+const outboxLimit = 64 * wire.MaxCredit
 
 // Conn is a connection that a door has welcomed.
 type Conn struct {

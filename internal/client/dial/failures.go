@@ -30,9 +30,9 @@ type failures map[string]error
 // refusesKey holds only for the cluster's own doors once its id is known, since a door checks that first.
 func refusesKey(err error) bool { return pb.CodeOf(err) == pb.Code_CODE_UNAUTHENTICATED }
 
-// isStranger reports whether a door belongs to another cluster, or may do so. Such a door says nothing
+// isForeign reports whether a door belongs to another cluster, or may do so. Such a door says nothing
 // of the cluster's other addresses.
-func isStranger(err error) bool {
+func isForeign(err error) bool {
 	code := pb.CodeOf(err)
 	return code == pb.Code_CODE_WRONG_CLUSTER || code == pb.Code_CODE_UNSUPPORTED_VERSION
 }
@@ -43,7 +43,7 @@ func isObstacle(err error) bool {
 	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
 	op, ok := errors.AsType[*net.OpError](err)
 	alerted := ok && op.Op == "remote error" // by the door's side of TLS
-	return unverified || notTLS || alerted || refusesKey(err) || isStranger(err) ||
+	return unverified || notTLS || alerted || refusesKey(err) || isForeign(err) ||
 		errors.Is(err, ErrCleartextKey) || errors.Is(err, wire.ErrVersion) || errors.Is(err, wire.ErrGarbled)
 }
 
@@ -76,7 +76,7 @@ func (fs failures) String() string {
 
 // summary is the error of a client that has tried every address once.
 func (fs failures) summary() error {
-	for _, kind := range []func(error) bool{refusesKey, isStranger} {
+	for _, kind := range []func(error) bool{refusesKey, isForeign} {
 		if refusal := fs.refusal(kind); refusal != nil {
 			return refusal
 		}
@@ -134,8 +134,8 @@ func (f *Finder) Obstacles() string {
 	return f.obstacles.String()
 }
 
-// homes returns the addresses at which the cluster's servers were last known to be.
-func (f *Finder) homes() []string {
+// serverAddrs returns the addresses at which the cluster's servers were last known to be.
+func (f *Finder) serverAddrs() []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.servers) > 0 {

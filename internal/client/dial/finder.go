@@ -41,8 +41,8 @@ const (
 	Uneven   Reason = "a new door needs its share of the clients"
 )
 
-// flees reports whether the client leaves a door that it is connected to for being too slow.
-func (r Reason) flees() bool { return r == Silent || r == CutOff }
+// leavesSlowDoor reports whether the client leaves a door that it is connected to for being too slow.
+func (r Reason) leavesSlowDoor() bool { return r == Silent || r == CutOff }
 
 const (
 	// A door that was listed this recently still has its clients, so it is not new.
@@ -157,7 +157,7 @@ func (f *Finder) faultWith(w *pb.Welcome) Reason {
 // First connects to a door picked at random from all that the cluster has, but for the leader's. It tries
 // each address once, and its error says what went wrong with each.
 func (f *Finder) First(ctx context.Context) (*Conn, error) {
-	once := search{finder: f, once: true, patience: 10 * time.Second, gap: firstGap, longestGap: firstGap}
+	once := search{finder: f, once: true, timeout: 10 * time.Second, gap: firstGap, longestGap: firstGap}
 	among := func(addrs []string) (*Conn, error) {
 		defer func() { f.gate.reset(f.config.Clock.Now()) }()
 		once.addrs = func() []string { return addrs }
@@ -184,7 +184,7 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 // Another looks for a door that is better than the one at from, until it has one or ctx ends.
 // Only for Dead can it fail otherwise, when the cluster refuses the key or has been replaced.
 func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
-	s := search{finder: f, from: from, patience: 10 * time.Second, gap: firstGap, longestGap: 800 * time.Millisecond}
+	s := search{finder: f, from: from, timeout: 10 * time.Second, gap: firstGap, longestGap: 800 * time.Millisecond}
 	clk, jitter := f.config.Clock, 25*time.Millisecond
 	switch why {
 	case Dead:
@@ -199,7 +199,7 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		s.needLeader, s.needListed, s.slow, s.gap, s.longestGap = true, true, true, 2*outageGap, time.Minute
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }
-	for why == Unlisted && f.sheltered(from) {
+	for why == Unlisted && f.staysAtServer(from) {
 		if err := clock.Sleep(ctx, clk, time.Second); err != nil {
 			return nil, err
 		}
@@ -222,7 +222,7 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	if why == Silent {
 		began = c.dialled // a door that answered at once was never silent
 	}
-	if why.flees() && clk.Now().Sub(began) > firstGap/2 {
+	if why.leavesSlowDoor() && clk.Now().Sub(began) > firstGap/2 {
 		if err := clock.Sleep(ctx, clk, grace); err != nil {
 			c.Close()
 			return nil, err
@@ -231,9 +231,9 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	return c, nil
 }
 
-// sheltered reports whether the client is at a server while most gateways are missing. The rest could not carry the whole
+// staysAtServer reports whether the client is at a server while most gateways are missing. The rest could not carry the whole
 // fleet, and a client that fled from one to a server would only be sent back.
-func (f *Finder) sheltered(at string) bool {
+func (f *Finder) staysAtServer(at string) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return slices.Contains(f.servers, at) && f.losses.most(f.config.Clock.Now())

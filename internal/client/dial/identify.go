@@ -12,8 +12,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// pollPatience is how long the given addresses have to dispute the first door's cluster.
-const pollPatience = 2 * time.Second
+// pollTimeout is how long the given addresses have to dispute the first door's cluster.
+const pollTimeout = 2 * time.Second
 
 // A poll decides which cluster a list of addresses means, when no id was given. Another cluster may
 // have taken one of them, so the first to answer is not enough. An address counts for a cluster if it
@@ -38,7 +38,7 @@ func (f *Finder) identify(ctx context.Context, first *Conn) (chosen *Conn, err e
 			}
 		}
 	}()
-	asking, cancel := clock.WithTimeout(ctx, f.config.Clock, pollPatience)
+	asking, cancel := clock.WithTimeout(ctx, f.config.Clock, pollTimeout)
 	defer cancel()
 	others := slices.DeleteFunc(slices.Clone(p.given), first.accountsFor)
 	results := make(chan attempt)

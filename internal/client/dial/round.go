@@ -20,12 +20,12 @@ const (
 // Gateways fail in groups, and the client's list of them is from before the failure. So it tries one,
 // and then the servers: most of them are up whenever the cluster works, and they have the true list.
 // From there it moves to a gateway at leisure, once enough are up. While most gateways are missing, it skips the one.
-func shortRound(addrs, servers []string, mostLost bool) []string {
+func shortRound(addrs, servers []string, maxLost bool) []string {
 	isServer := func(addr string) bool { return slices.Contains(servers, addr) }
 	others := slices.DeleteFunc(slices.Clone(addrs), isServer)
 	others = others[:min(len(others), gatewaysInARound)]
 	before := 0
-	if len(addrs) > 0 && !isServer(addrs[0]) && !mostLost {
+	if len(addrs) > 0 && !isServer(addrs[0]) && !maxLost {
 		before = 1
 	}
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return !isServer(addr) })

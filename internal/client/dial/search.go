@@ -31,8 +31,8 @@ type search struct {
 	slow bool
 	from string // the door that the client has
 
-	needLeader, needListed    bool
-	patience, gap, longestGap time.Duration
+	needLeader, needListed   bool
+	timeout, gap, longestGap time.Duration
 }
 
 type attempt struct {
@@ -45,14 +45,14 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		round   = s.addrs()
-		untried = round
-		failed  = failures{}
-		results = make(chan attempt)
-		due     = wake.NewBell()
-		gap     = s.gap
-		dueAt   clock.Instant                 // of the attempt that is to go beside the last, or 0
-		homely  = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
+		round        = s.addrs()
+		untried      = round
+		failed       = failures{}
+		results      = make(chan attempt)
+		due          = wake.NewBell()
+		gap          = s.gap
+		dueAt        clock.Instant                 // of the attempt that is to go beside the last, or 0
+		notForeignAt = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
 	)
 	timer := s.finder.config.Clock.AfterFunc(time.Hour, due.Ring)
 	defer timer.Stop()
@@ -87,7 +87,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			// If this process is short of CPU, that is probably why the last attempt is slow too.
 			if late := s.finder.config.Clock.Now().Sub(dueAt); dueAt != 0 && late > 0 {
 				dueAt = 0
-				timer.Reset(min(tripsToWait*late, s.patience))
+				timer.Reset(min(tripsToWait*late, s.timeout))
 				continue
 			}
 			if len(untried) == 0 && !s.once {
@@ -107,11 +107,11 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			if a.err == nil {
 				return a.conn, nil
 			}
-			now, homes := s.finder.config.Clock.Now(), s.finder.homes()
-			wasTaken := failed.most(homes, isStranger)
+			now, serverAddrs := s.finder.config.Clock.Now(), s.finder.serverAddrs()
+			wasTaken := failed.most(serverAddrs, isForeign)
 			failed[a.addr] = a.err
-			if !wasTaken || !failed.most(homes, isStranger) || now < homely {
-				homely = now
+			if !wasTaken || !failed.most(serverAddrs, isForeign) || now < notForeignAt {
+				notForeignAt = now
 			}
 			allFailed := !slices.ContainsFunc(round, func(addr string) bool { return failed[addr] == nil })
 			_, unreached := errors.AsType[dialError](a.err)
@@ -120,8 +120,8 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 				return nil, failed.summary()
 			case s.refusable && allFailed && badKey != nil:
 				return nil, badKey
-			case s.refusable && allFailed && now.Sub(homely) >= replacedAfter:
-				return nil, failed.refusal(isStranger)
+			case s.refusable && allFailed && now.Sub(notForeignAt) >= replacedAfter:
+				return nil, failed.refusal(isForeign)
 			case !s.slow || unreached:
 				next()
 			}
@@ -130,7 +130,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 }
 
 func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
-	patient, cancel := clock.WithTimeout(ctx, s.finder.config.Clock, s.patience)
+	patient, cancel := clock.WithTimeout(ctx, s.finder.config.Clock, s.timeout)
 	defer cancel()
 	clk := s.finder.config.Clock
 	began := clk.Now()
@@ -142,7 +142,7 @@ func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 	_, unreached := errors.AsType[dialError](err)
 	switch {
 	case err != nil && patient.Err() != nil:
-		err = fmt.Errorf("no answer within %v", s.patience)
+		err = fmt.Errorf("no answer within %v", s.timeout)
 	case !unreached && !errors.Is(err, errNoTurn):
 		s.finder.gate.answered(clk.Now(), clk.Now().Sub(began), err == nil)
 	}

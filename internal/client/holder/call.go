@@ -36,16 +36,16 @@ type Call struct {
 	// resendAfter is 0 for a call that is sent only once.
 	resendAfter time.Duration
 
-	timer    timer
-	resendUp bool // the timer is set for the next copy, not for becoming overdue
-	overdue  bool
-	atDoor   bool // its latest copy is unanswered
-	pause    time.Duration
-	setback  *pb.Error
+	timer       timer
+	resendUp    bool // the timer is set for the next copy, not for becoming overdue
+	overdue     bool
+	atDoor      bool // its latest copy is unanswered
+	pause       time.Duration
+	lastRefusal *pb.Error
 }
 
-// Setback returns why the service last asked for the call to be sent again, or nil.
-func (call *Call) Setback() *pb.Error { return call.setback }
+// LastRefusal returns why the service last asked for the call to be sent again, or nil.
+func (call *Call) LastRefusal() *pb.Error { return call.lastRefusal }
 
 type callTable struct {
 	byID       map[uint64]*Call
@@ -106,7 +106,7 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 	var err error
 	if e := r.GetError(); e != nil {
 		if e.Code == pb.Code_CODE_UNAVAILABLE || e.Code == pb.Code_CODE_OUT_OF_ORDER {
-			call.setback = e
+			call.lastRefusal = e
 			c.markOverdue(call, true)
 			c.retry(call)
 			return

@@ -19,7 +19,7 @@ func TestACallIsRetriedUntilItHasOneOutcome(t *testing.T) {
 
 	for range 10 {
 		h.core.Reply(take(h, (*pb.Request).GetRead).id, pb.Failure(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no leader")))
-		h.want("it pauses", len(takeAll(h, (*pb.Request).GetRead)) == 0 && call.Setback() != nil)
+		h.want("it pauses", len(takeAll(h, (*pb.Request).GetRead)) == 0 && call.LastRefusal() != nil)
 		h.pass(longestRetry)
 	}
 	id := take(h, (*pb.Request).GetRead).id

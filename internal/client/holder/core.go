@@ -102,7 +102,7 @@ type Core struct {
 func New(host Host, random *rand.Rand) *Core {
 	c := &Core{host: host, rand: random, gridOrigin: clock.Instant(random.Int64N(int64(time.Hour))), bySecret: map[wire.Secret]*Session{}}
 	c.calls.byID = map[uint64]*Call{}
-	c.window.slots = make([]batch, 1) // slot 0 stands for none
+	c.window.batches = make([]batch, 1) // batchID 0 stands for none
 	c.settling.timer.fire = c.settle
 	c.watch.timer.fire = c.checkDoor
 	return c

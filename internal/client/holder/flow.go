@@ -52,7 +52,7 @@ type flow struct {
 func (c *Core) flowTo(set uint8) *flow {
 	w := &c.window
 	for len(w.flows) <= int(set) {
-		f := &flow{credit: windowBytes, allowed: windowBytes, quickest: farthest}
+		f := &flow{credit: sendBufferBytes, allowed: sendBufferBytes, quickest: farthest}
 		f.retry.fire = func() { c.resendStalled(f) }
 		w.flows = append(w.flows, f)
 	}
@@ -83,7 +83,7 @@ func (c *Core) Place(slotSets []byte) {
 
 // newDoor does not forget the quickest answer, or a client that moved during an overload would take its delay for distance.
 func (f *flow) newDoor() {
-	f.allowed, f.turnedBack, f.credited = windowBytes, false, false
+	f.allowed, f.turnedBack, f.credited = sendBufferBytes, false, false
 	f.quickest = min(f.quickest+fartherDoor, farthest)
 }
 
@@ -93,7 +93,7 @@ func (f *flow) answered(sentAt, now clock.Instant) {
 	f.quickest = min(f.quickest, took)
 	f.queued, f.passedUpTo = took-f.quickest, max(f.passedUpTo, sentAt)
 	if !f.credited { // a door that gives credit does so with its first answer
-		f.credit = windowBytes
+		f.credit = sendBufferBytes
 	}
 }
 
@@ -107,7 +107,7 @@ func (f *flow) maySend(now clock.Instant) bool {
 // credit, which is one flight on its way and one gathering. Any further backlog stays with the caller, who
 // can make larger batches of it, and those cost everyone less.
 func (f *flow) fits(quarters int) bool {
-	return f.arena.used < windowBytes*quarters/4 && f.pending <= 2*f.credit*quarters/4
+	return f.arena.used < sendBufferBytes*quarters/4 && f.pending <= 2*f.credit*quarters/4
 }
 
 // admit reports whether the flow has room for one more batch. If not, the session is owed a Writable.

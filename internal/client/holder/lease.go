@@ -39,7 +39,7 @@ type Lease struct {
 
 	// The pending batches are a list from head to tail, in order. Those before unsent have been
 	// sent in this round, and inFlight of them are unanswered.
-	head, tail, unsent slot
+	head, tail, unsent batchID
 	inFlight           int32
 	// stalled says that a copy was refused. Later ones will be too, so none is sent until all are
 	// answered and a pause has passed. Then a new round starts from head.

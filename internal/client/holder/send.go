@@ -30,7 +30,7 @@ const (
 )
 
 // Ticket tells a batch from the others that are pending.
-type Ticket slot
+type Ticket batchID
 
 // Answer is the outcome of the append that has the numbers from Seq on, or of a save, whose Count is 0.
 type Answer struct {
@@ -47,8 +47,8 @@ type Answer struct {
 func (w *window) fetchLeases(acks []byte) {
 	var sum int
 	for ; len(acks) >= wire.AckSize; acks = acks[wire.AckSize:] {
-		if tag := wire.AckTag(acks); uint64(tag) < uint64(len(w.slots)) && w.slots[tag].lease != nil {
-			l := w.slots[tag].lease
+		if tag := wire.AckTag(acks); uint64(tag) < uint64(len(w.batches)) && w.batches[tag].lease != nil {
+			l := w.batches[tag].lease
 			sum += len(l.Shard) + int(l.head) // one from each line
 		}
 	}
@@ -62,10 +62,10 @@ func (c *Core) Ack(ack wire.Ack) {
 		w.movedAt, c.watch.progressAt = c.now, c.now
 		c.watch.leaderless = c.watch.leaderless && ack.Status == wire.DiskFull
 	}
-	if uint64(ack.Tag) >= uint64(len(w.slots)) {
+	if uint64(ack.Tag) >= uint64(len(w.batches)) {
 		return
 	}
-	b := &w.slots[ack.Tag]
+	b := &w.batches[ack.Tag]
 	l := b.lease
 	if l == nil || l.ID != ack.Shard || l.Token != ack.Token || b.seq != ack.Seq {
 		return // about a batch that has had its answer
@@ -78,8 +78,8 @@ func (c *Core) Ack(ack wire.Ack) {
 	switch ack.Status {
 	case wire.Stored:
 		f.pause = min(f.pause, firstPause)
-		for b.lease != nil && !w.slots[l.head].rejected {
-			f.allowed = min(f.allowed+len(w.slots[l.head].item)/4, windowBytes)
+		for b.lease != nil && !w.batches[l.head].rejected {
+			f.allowed = min(f.allowed+len(w.batches[l.head].item)/4, sendBufferBytes)
 			c.answer(l, Stored, nil)
 		}
 	case wire.Fenced:
@@ -126,7 +126,7 @@ func (c *Core) send(l *Lease) {
 			w.movedAt = c.now
 			c.watchBy(c.now.Add(overdueAfter))
 		}
-		b := &w.slots[l.unsent]
+		b := &w.batches[l.unsent]
 		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
 		f.sentAt = c.now
 		l.unsent = b.next
@@ -217,16 +217,16 @@ func (c *Core) land(b *batch) {
 
 // rewind stops waiting for answers to the lease's copies.
 func (c *Core) rewind(l *Lease) {
-	for at := l.head; at != none; at = c.window.slots[at].next {
-		c.land(&c.window.slots[at])
+	for at := l.head; at != none; at = c.window.batches[at].next {
+		c.land(&c.window.batches[at])
 	}
 	l.unsent, l.stalled = l.head, false
 }
 
 // rewindAll has every pending batch sent again on the next connection.
 func (c *Core) rewindAll() {
-	for at := range c.window.slots {
-		if l := c.window.slots[at].lease; l != nil && l.head == slot(at) {
+	for at := range c.window.batches {
+		if l := c.window.batches[at].lease; l != nil && l.head == batchID(at) {
 			c.rewind(l)
 			c.send(l)
 		}
@@ -239,8 +239,8 @@ func (c *Core) sweepForgotten() {
 	if c.window.inFlight == 0 {
 		return
 	}
-	for at := range c.window.slots {
-		if b := &c.window.slots[at]; b.inFlight && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
+	for at := range c.window.batches {
+		if b := &c.window.batches[at]; b.inFlight && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
 			c.refused(b, firstPause)
 			c.send(b.lease)
 		}

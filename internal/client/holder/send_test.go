@@ -16,7 +16,7 @@ func TestAnAckAnswersEveryEarlierBatchOnce(t *testing.T) {
 	copies := h.send(l, 3)
 	h.ack(wire.Stored, copies[1])
 	h.wantOutcomes(Stored, Stored)
-	h.send(l, 2) // these reuse the slots
+	h.send(l, 2) // these reuse the ids
 	h.ack(wire.Stored, copies[0], copies[1], wire.Ack{Tag: 1 << 30}, wire.Ack{})
 	h.wantOutcomes(Stored, Stored)
 }

@@ -43,7 +43,7 @@ func (h *harness) wantNothingLeft() {
 	}
 }
 
-const wholeWindow = windowBytes / (8 << 10)
+const wholeWindow = sendBufferBytes / (8 << 10)
 
 func TestAStoppedSetLeavesTheWindowToOtherShards(t *testing.T) {
 	h := newHarness(t)
@@ -114,7 +114,7 @@ func TestCreditBoundsOnlyItsOwnSet(t *testing.T) {
 	h.credit(1, 0)
 	h.ack(wire.Stored, flight...)
 	h.want("with no credit, one batch at a time", len(h.appends) == 1, len(h.appends))
-	h.credit(1, wire.MostCredit)
+	h.credit(1, wire.MaxCredit)
 	h.ack(wire.Stored, h.copies()...)
 	h.want("then the rest, and each once", len(h.copies()) == taken-4)
 	h.want("the caller is woken, and has a window again", h.count(Writable) == 1 && h.fill(slow) > wholeWindow/2)

@@ -71,7 +71,7 @@ func (c *Core) settled(settlements []*pb.Settlement) {
 		}
 		// From a conflict on, the numbers below the end may hold another writer's bytes.
 		for conflict := false; l.Pending(); {
-			b := &c.window.slots[l.head]
+			b := &c.window.batches[l.head]
 			conflict = conflict || b.rejected
 			switch {
 			case b.rejected || !b.everSent || !b.within(settlements[i]):
@@ -110,7 +110,7 @@ func (c *Core) abandonSettling(cause error) {
 
 func (c *Core) answerUnsettled(l *Lease, cause error) {
 	for l.Pending() {
-		if b := &c.window.slots[l.head]; b.everSent && !b.rejected {
+		if b := &c.window.batches[l.head]; b.everSent && !b.rejected {
 			c.answer(l, Unknown, cause)
 		} else {
 			c.answer(l, NotStored, cause)

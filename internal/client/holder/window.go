@@ -8,26 +8,26 @@ import (
 const (
 	// An append of any size is taken while those pending for its set fill less memory than this, so a large one cannot
 	// starve. The largest then still leaves the total under the 8 MiB that a door allows.
-	windowBytes = 3584 << 10
+	sendBufferBytes = 3584 << 10
 
 	// An item's tag and head are at most this long, apart from the cursor.
 	headRoom = 56
 )
 
-// slot is a batch's place in window.slots, and the tag that its acks echo.
-type slot uint32
+// batchID is a batch's place in window.batches, and the tag that its acks echo.
+type batchID uint32
 
-const none slot = 0
+const none batchID = 0
 
 type batch struct {
-	lease  *Lease // nil while the slot is free
+	lease  *Lease // nil while the id is free
 	chunk  *chunk
 	item   []byte // as it is sent, unchanged for good
 	seq    wire.Seq
 	tag    uint64
 	sentAt clock.Instant
 	count  uint32
-	next   slot // in its lease's list, or in the free list
+	next   batchID // in its lease's list, or in the free list
 
 	// heldBy is the flow whose memory it takes, and sentBy that of its latest copy. They differ if its slot has moved.
 	heldBy, sentBy     uint8
@@ -43,9 +43,9 @@ func (b *batch) isSave() bool { return b.count == 0 }
 
 // window holds the pending batches of all leases. It allocates nothing once it is warm.
 type window struct {
-	slots []batch
-	// Free slots are used again in the order in which they were freed, which is mostly that of memory.
-	firstFree, lastFree slot
+	batches []batch
+	// Free ids are used again in the order in which they were freed, which is mostly that of memory.
+	firstFree, lastFree batchID
 	scratch             []byte
 	fetched             int // keeps the compiler from dropping the reads of fetchLeases
 
@@ -65,9 +65,9 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 	w := &c.window
 	at := w.firstFree
 	if at == none {
-		at, w.slots = slot(len(w.slots)), append(w.slots, batch{})
+		at, w.batches = batchID(len(w.batches)), append(w.batches, batch{})
 	}
-	w.firstFree = w.slots[at].next
+	w.firstFree = w.batches[at].next
 
 	a.Secret, a.Token, a.Shard = l.session.secret, l.Token, l.ID
 	set := c.setOf(l)
@@ -76,27 +76,27 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 	start := len(ch.bytes)
 	head := wire.AppendTagged(ch.bytes, uint32(at), a)
 	ch.bytes = head[:len(head)+int(a.Size)]
-	w.slots[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count, heldBy: set}
-	f.pending += cap(w.slots[at].item)
+	w.batches[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count, heldBy: set}
+	f.pending += cap(w.batches[at].item)
 
 	l.session.pending++
 	if l.head == none {
 		l.head = at
 	} else {
-		w.slots[l.tail].next = at
+		w.batches[l.tail].next = at
 	}
 	l.tail = at
 	if l.unsent == none {
 		l.unsent = at
 	}
-	return &w.slots[at]
+	return &w.batches[at]
 }
 
 // answer ends the lease's first batch with its outcome.
 func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	w := &c.window
 	at := l.head
-	b := &w.slots[at]
+	b := &w.batches[at]
 	c.land(b)
 	a := Answer{Lease: l, Tag: b.tag, Seq: b.seq, Count: b.count, Ticket: Ticket(at), Outcome: outcome, Err: cause}
 	if b.isSave() {
@@ -119,7 +119,7 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	if w.firstFree == none {
 		w.firstFree = at
 	} else {
-		w.slots[w.lastFree].next = at
+		w.batches[w.lastFree].next = at
 	}
 	w.lastFree = at
 	c.host.Answered(a)

@@ -19,13 +19,13 @@ const CreditBytes = CalmBytes
 
 // fairCredit is half of what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even share.
 func (q *queue) fairCredit() int {
-	return min(max((CreditBytes-q.bytes)/2, CreditBytes/max(q.senders, 1)), wire.MostCredit)
+	return min(max((CreditBytes-q.bytes)/2, CreditBytes/max(q.senders, 1)), wire.MaxCredit)
 }
 
 // cutCredit does not wait for an answer to stop a connection that is taking too much. In a surge the answers are
 // seconds behind, and by then the queue would be full. The queue is locked.
 func (q *queue) cutCredit(c *Sender) {
-	if credit := q.fairCredit(); c.out != nil && c.bytes >= credit/2 && credit <= cmp.Or(c.credit, wire.MostCredit)/2 {
+	if credit := q.fairCredit(); c.out != nil && c.bytes >= credit/2 && credit <= cmp.Or(c.credit, wire.MaxCredit)/2 {
 		c.credit = credit
 		c.out.Send(wire.TypeCredit, wire.Credit{Set: q.set, Bytes: credit}.AppendTo)
 	}

@@ -39,7 +39,7 @@ func (s service) checked(api http.Handler) http.Handler {
 			_ = refusals.Write(w, r, err)
 			return
 		}
-		api.ServeHTTP(&impatient{ResponseWriter: w, clock: s.clock}, r)
+		api.ServeHTTP(&timedWriter{ResponseWriter: w, clock: s.clock}, r)
 	})
 }
 

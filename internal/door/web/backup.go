@@ -24,7 +24,7 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Trailer", backup.ErrorTrailer)
-	out := &impatient{ResponseWriter: w, clock: c.Clock}
+	out := &timedWriter{ResponseWriter: w, clock: c.Clock}
 	err = c.Backup(r.Context(), func(ctx context.Context, req *pb.Request) error {
 		_, err := c.Door.Call(ctx, keyOf(ctx), req)
 		return err

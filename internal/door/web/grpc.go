@@ -28,7 +28,7 @@ func serveStandardGRPC(mux *http.ServeMux, d *door.Door, c clock.Clock) {
 	for _, version := range []func(*grpcreflect.Reflector, ...connect.HandlerOption) (string, http.Handler){grpcreflect.NewHandlerV1, grpcreflect.NewHandlerV1Alpha} {
 		path, handler := version(reflector, small)
 		mux.Handle(path, authenticated(d.Authenticate, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			handler.ServeHTTP(&impatient{ResponseWriter: w, clock: c}, r)
+			handler.ServeHTTP(&timedWriter{ResponseWriter: w, clock: c}, r)
 		})))
 	}
 }

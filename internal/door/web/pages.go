@@ -11,11 +11,11 @@ import (
 
 // A page stays in memory until its caller has taken it. Pages of full size may hold roomyPageBytes in
 // all. Past that, callers get small ones, so that those who are stuck slow the others and do not stop
-// them. A small page that turns out large, because an event is, must fit in mostPageBytes.
+// them. A small page that turns out large, because an event is, must fit in maxPageBytes.
 const (
 	smallPageBytes = 32 << 10
 	roomyPageBytes = 64 << 20
-	mostPageBytes  = 256 << 20
+	maxPageBytes   = 256 << 20
 	// eventBytes is what a decoded event takes besides its payload.
 	eventBytes = 112
 )
@@ -26,7 +26,7 @@ type pageBudget struct{ used atomic.Int64 }
 // take counts a page of this cost, unless it does not fit.
 func (b *pageBudget) take(cost int64, askedSmall bool) bool {
 	used := b.used.Add(cost)
-	if used <= roomyPageBytes || cost <= 4*smallPageBytes || askedSmall && used <= mostPageBytes {
+	if used <= roomyPageBytes || cost <= 4*smallPageBytes || askedSmall && used <= maxPageBytes {
 		return true
 	}
 	b.used.Add(-cost)
@@ -56,7 +56,7 @@ func (s service) page(ctx context.Context, req *pb.Request, bytes uint32) (resp 
 		}
 		if small {
 			return nil, nil, connectError(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-				"the door holds %d MiB of pages that their callers have not read: ask again, or add a gateway", mostPageBytes>>20))
+				"the door holds %d MiB of pages that their callers have not read: ask again, or add a gateway", maxPageBytes>>20))
 		}
 	}
 }

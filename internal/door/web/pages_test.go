@@ -8,7 +8,7 @@ func TestStuckCallersHoldABoundedAmountAndLeaveRoomForSmallPages(t *testing.T) {
 	for _, step := range []struct {
 		askedSmall bool
 		want       int64
-	}{{false, roomyPageBytes}, {true, mostPageBytes}} {
+	}{{false, roomyPageBytes}, {true, maxPageBytes}} {
 		for range 2000 {
 			b.take(full, step.askedSmall)
 		}

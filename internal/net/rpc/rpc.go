@@ -28,17 +28,17 @@ const (
 	TypeUser
 
 	// A callee shows this often that it is alive, and a caller gives up after patience with no sign of that.
-	pulse    = 250 * time.Millisecond
-	patience = 8 * pulse
+	pulse   = 250 * time.Millisecond
+	timeout = 8 * pulse
 	// A caller that has another node to ask gives up sooner.
-	shortPatience = 2 * pulse
+	shortTimeout = 2 * pulse
 	// A callee that has asked its caller for something waits this long for a sign of life. A caller that takes
 	// frames gives one after each patience, since it may be slow to get to the question.
-	callerPatience = 5 * patience
+	callerTimeout = 5 * timeout
 	// maxIdle connections to one node are kept. One that has been idle for idleFor is not used again: its
 	// other end may have lost power and come back, and finding that out would fail a call.
 	maxIdle = 48
-	idleFor = patience
+	idleFor = timeout
 	// A larger request may not fit in the socket, so the caller listens for pulses while it is written.
 	smallRequest = 16 << 10
 )
@@ -84,7 +84,7 @@ func (c *Conn) sendPulse() error {
 	}
 	defer c.sending.Unlock()
 	if stuck := c.stuck.Load(); stuck != nil && (*stuck)() {
-		if time.Duration(c.quiet.Add(1))*pulse > patience {
+		if time.Duration(c.quiet.Add(1))*pulse > timeout {
 			return errStuck
 		}
 		return nil
@@ -117,9 +117,9 @@ func ShowArrivals(frames *wire.Reader, clk clock.Clock, sign func()) {
 // Next returns the caller's next frame to a callee. Its body, like the request's, is valid until the next.
 // A caller that has been paused or cut off must not keep what the callee holds, so it may be silent only so long.
 func (c *Conn) Next() (wire.Type, []byte, error) {
-	timer := c.clock.AfterFunc(callerPatience, func() { _ = c.conn.Close() })
+	timer := c.clock.AfterFunc(callerTimeout, func() { _ = c.conn.Close() })
 	defer timer.Stop()
-	for ; ; timer.Reset(callerPatience) {
+	for ; ; timer.Reset(callerTimeout) {
 		if t, body, err := c.frames.Next(); err != nil || t != typeWorking {
 			return t, body, err
 		}
@@ -220,11 +220,11 @@ type Call struct {
 	Result func(body []byte) error
 }
 
-func (c *Call) patience() time.Duration {
+func (c *Call) timeout() time.Duration {
 	if c.Impatient {
-		return shortPatience
+		return shortTimeout
 	}
-	return patience
+	return timeout
 }
 
 // Do makes a call. It returns the callee's error with its code, or that of one of the call's functions.
@@ -234,7 +234,7 @@ func (c *Client) Do(ctx context.Context, to *pb.Member, call Call) error {
 	// Only the first try takes an idle connection. Other calls keep bringing those, and the callee may hang up on each.
 	for conn, reused := c.take(key); ; reused = false {
 		if !reused {
-			dialing, cancel := clock.WithTimeout(ctx, c.Clock, call.patience())
+			dialing, cancel := clock.WithTimeout(ctx, c.Clock, call.timeout())
 			raw, err := c.Net.Dial(dialing, to, c.Service)
 			if cancel(); err != nil {
 				return unreachable(ctx, to, err)
@@ -275,12 +275,12 @@ type exchange struct {
 }
 
 func (x *exchange) run(ctx context.Context, clk clock.Clock) error {
-	patience, hangUp := x.patience(), func() { _ = x.conn.Close() }
-	timer, unwatch := clk.AfterFunc(patience, hangUp), context.AfterFunc(ctx, hangUp)
+	timeout, hangUp := x.timeout(), func() { _ = x.conn.Close() }
+	timer, unwatch := clk.AfterFunc(timeout, hangUp), context.AfterFunc(ctx, hangUp)
 	defer func() { x.ended = unwatch() && x.ended && !x.silent }()
-	x.frames.Partial = func() { timer.Reset(patience) }
+	x.frames.Partial = func() { timer.Reset(timeout) }
 	if x.Frame != nil {
-		defer x.showLife(clk, patience, func() {})() // what has arrived can still be read
+		defer x.showLife(clk, timeout, func() {})() // what has arrived can still be read
 	}
 	var err error
 	if len(x.Request) <= smallRequest {
@@ -304,7 +304,7 @@ func (x *exchange) run(ctx context.Context, clk clock.Clock) error {
 		// The time that the call's own functions take is not the callee's.
 		if x.silent = !timer.Stop(); err != nil {
 			if x.broken = err; x.silent {
-				x.broken = fmt.Errorf("it was silent for %v", patience)
+				x.broken = fmt.Errorf("it was silent for %v", timeout)
 			}
 			return x.broken
 		}
@@ -327,7 +327,7 @@ func (x *exchange) run(ctx context.Context, clk clock.Clock) error {
 				return err
 			}
 		}
-		timer.Reset(patience)
+		timer.Reset(timeout)
 	}
 }
 

@@ -28,7 +28,7 @@ func TestACalleeGivesUpOnACallerThatDoesNotAnswer(t *testing.T) {
 		t.Fatal(err)
 	}
 	for len(failed) == 0 {
-		clk.Advance(callerPatience)
+		clk.Advance(callerTimeout)
 	}
 	if <-failed == nil {
 		t.Error("the callee got a frame that was never sent")

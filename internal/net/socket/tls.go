@@ -11,8 +11,8 @@ import (
 const (
 	// sealAtOnce is how much is encrypted for one system call.
 	sealAtOnce = 256 << 10
-	// mostSealed can be reached only by the answers to a peer that asks for new keys and never reads.
-	mostSealed = 4 * sealAtOnce
+	// maxSealed can be reached only by the answers to a peer that asks for new keys and never reads.
+	maxSealed = 4 * sealAtOnce
 )
 
 // Secure returns a TLS connection over conn. side is tls.Client or tls.Server.
@@ -125,7 +125,7 @@ func (r *records) Write(p []byte) (int, error) {
 	if r.held == nil {
 		r.held = recordBuffers.Get().(*[]byte)
 	}
-	if len(*r.held) > mostSealed {
+	if len(*r.held) > maxSealed {
 		return 0, errRecordsUnread
 	}
 	*r.held = append(*r.held, p...)

@@ -63,22 +63,22 @@ func (c *Catalog) openFile(r Run, name string, pace func(int)) (_ *Handle, err e
 	if err != nil {
 		return nil, &run.Error{Run: r.Info, Err: err}
 	}
-	h := &Handle{File: io.NewSectionReader(window{f, 0, pace}, 0, size), file: f}
+	h := &Handle{File: io.NewSectionReader(offsetReader{f, 0, pace}, 0, size), file: f}
 	h.refs.Store(1)
-	if h.Reader, err = run.Open(r.Info, window{f, r.Bytes - size, pace}); err != nil {
+	if h.Reader, err = run.Open(r.Info, offsetReader{f, r.Bytes - size, pace}); err != nil {
 		return nil, err
 	}
 	return h, nil
 }
 
-// window reads a file that holds a run's bytes from start on.
-type window struct {
+// offsetReader reads a file that holds a run's bytes from start on.
+type offsetReader struct {
 	file  io.ReaderAt
 	start int64
 	pace  func(int)
 }
 
-func (w window) ReadAt(b []byte, offset int64) (int, error) {
+func (w offsetReader) ReadAt(b []byte, offset int64) (int, error) {
 	if offset < w.start {
 		return 0, io.EOF
 	}

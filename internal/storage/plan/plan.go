@@ -393,7 +393,7 @@ func (p *planner) giveUp(after, through uint64) {
 	}
 }
 
-// forget lets go of the sealed windows that runs hold. The newest stays while there is room, for followers and
+// forget lets go of the sealed windows that runs hold. The newest stays while there is room, for tailing readers and
 // for comparing repeated appends. A bundle may count in the window that it names or the next, and in no other.
 func (p *planner) forget() {
 	sealed := 0

@@ -27,8 +27,8 @@ const (
 const (
 	// LinkBacklog bytes may wait for one node. A slower one gets its bundles from its peers.
 	LinkBacklog = 16 << 20
-	// LinkPatience is the time between two looks at a connection. It is given up when it has owed an answer, and shown no progress, at both.
-	LinkPatience = 2 * time.Second
+	// LinkTimeout is the time between two looks at a connection. It is given up when it has owed an answer, and shown no progress, at both.
+	LinkTimeout = 2 * time.Second
 
 	firstRedial, lastRedial = 10 * time.Millisecond, 250 * time.Millisecond
 )
@@ -63,7 +63,7 @@ func NewLink(network *transport.Network, clk clock.Clock, to *pb.SetMember, even
 // Redial gives use one connection after another, until the context ends.
 func Redial(ctx context.Context, network *transport.Network, clk clock.Clock, to *pb.Member, svc transport.Service, use func(net.Conn)) {
 	transport.Redial(ctx, clk, firstRedial, lastRedial, func() time.Duration {
-		dialing, cancel := clock.WithTimeout(ctx, clk, LinkPatience)
+		dialing, cancel := clock.WithTimeout(ctx, clk, LinkTimeout)
 		conn, err := network.Dial(dialing, to, svc)
 		if cancel(); err != nil {
 			return 0
@@ -85,7 +85,7 @@ func (p *Progress) CloseIfSilent(conn net.Conn, clk clock.Clock) (stop func()) {
 	p.Answered.Store(0)
 	ctx, stop := context.WithCancel(context.Background())
 	var owed, heard, arriving uint64
-	go clock.Every(ctx, clk, LinkPatience, func() {
+	go clock.Every(ctx, clk, LinkTimeout, func() {
 		if now := p.Answered.Load(); now == heard && owed > now && p.Arriving.Load() == arriving {
 			_ = conn.Close()
 		}

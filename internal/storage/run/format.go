@@ -7,7 +7,7 @@
 //
 // Everything after the blocks is the index. Only the top is kept in memory. The footer holds the
 // top's checksum, the top holds the pages', and the span pages hold the blocks', so the footer's own
-// checksum, which is part of the run's name, vouches for every byte. All are CRC-32C. Fixed-width
+// checksum, which is part of the run's name, covers every byte. All are CRC-32C. Fixed-width
 // numbers are little-endian.
 //
 // A block is a byte that names its codec, and about 32 KiB of events in that codec:

@@ -93,11 +93,11 @@ func errShort(shard wire.ShardID, index uint64) error {
 // EventBytes returns the size of the coded events.
 func (u *Unpacked) EventBytes() int { return len(u.events) }
 
-// A Cache holds cacheBytes, and shareBytes more for each further share of the widest feed, up to mostCacheBytes.
+// A Cache holds cacheBytes, and shareBytes more for each further share of the widest feed, up to maxCacheBytes.
 // Shares read the same bundles at different moments, and the more there are, the further apart.
-const cacheBytes, shareBytes, mostCacheBytes = 32 << 20, 8 << 20, 256 << 20
+const cacheBytes, shareBytes, maxCacheBytes = 32 << 20, 8 << 20, 256 << 20
 
-// Cache shares unpacked bundles among readers, since followers and feeds all want the newest. It is safe for concurrent use.
+// Cache shares unpacked bundles among readers, since tailing readers and feeds all want the newest. It is safe for concurrent use.
 type Cache struct {
 	mu          sync.Mutex
 	lru         *simplelru.LRU[*pb.Verdict, *Cached]
@@ -107,7 +107,7 @@ type Cache struct {
 // Cached is a bundle that is held. It must only be read.
 type Cached struct {
 	Unpacked
-	// shards has the stream of each of appends. Every follower looks through it, so it is kept small.
+	// shards has the stream of each of appends. Every tailing reader looks through it, so it is kept small.
 	shards  []wire.ShardID
 	appends []counted
 
@@ -121,7 +121,7 @@ type Cached struct {
 	holds, bytes int
 }
 
-// recycled spares the garbage collector every byte that a follower passes over.
+// recycled spares the garbage collector every byte that a tailing reader passes over.
 var recycled = sync.Pool{New: func() any { return new(Cached) }}
 
 // NewCache returns an empty cache.
@@ -138,7 +138,7 @@ func NewCache() *Cache {
 func (c *Cache) MakeRoom(shares uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.room = max(c.room, min(cacheBytes+(int(shares)-1)*shareBytes, mostCacheBytes))
+	c.room = max(c.room, min(cacheBytes+(int(shares)-1)*shareBytes, maxCacheBytes))
 }
 
 // Hold returns a verdict's bundle. The caller releases it.

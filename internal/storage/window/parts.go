@@ -54,8 +54,8 @@ func checkParts(b *wire.Bundle, v *pb.Verdict) (err error) {
 	return err
 }
 
-// mostCounted bounds how many appends eachCounted yields.
-func mostCounted(b *wire.Bundle, v *pb.Verdict) int {
+// maxCounted bounds how many appends eachCounted yields.
+func maxCounted(b *wire.Bundle, v *pb.Verdict) int {
 	numbers := 0
 	for _, c := range v.GetParts() {
 		if c < 0x80 { // it ends a uvarint

@@ -23,9 +23,9 @@ type streamIndex struct {
 	streams atomic.Uint32
 	// latest has each stream's last record.
 	latest [tableParts]table
-	// likelySlots is the size that a part starts with.
-	likelySlots uint32
-	// touched keeps the compiler from dropping the loads that fetch slots early.
+	// likelyBuckets is the size that a part starts with.
+	likelyBuckets uint32
+	// touched keeps the compiler from dropping the loads that fetch buckets early.
 	touched uint32
 }
 
@@ -38,11 +38,11 @@ type record struct {
 
 // table is a hash table with linear probing. It is at most half full.
 type table struct {
-	slots []slot
-	used  int
+	buckets []bucket
+	used    int
 }
 
-type slot struct {
+type bucket struct {
 	shard  wire.ShardID
 	record uint32 // from 1
 }
@@ -54,25 +54,25 @@ type stretch struct {
 	first wire.Seq
 }
 
-// hashOf picks a part with its high bits, and a slot with its low ones.
+// hashOf picks a part with its high bits, and a bucket with its low ones.
 func hashOf(shard wire.ShardID) uint32 { return uint32(uint64(shard) * 0x9e3779b97f4a7c15 >> 32) }
 
 func (x *streamIndex) tableOf(shard wire.ShardID) *table {
 	return &x.latest[hashOf(shard)/(1<<32/tableParts)]
 }
 
-// find returns the stream's slot, or the free one that it would take. The table must have slots.
-func (t *table) find(shard wire.ShardID) *slot {
+// find returns the stream's bucket, or the free one that it would take. The table must have buckets.
+func (t *table) find(shard wire.ShardID) *bucket {
 	for at := int(hashOf(shard)); ; at++ {
-		if s := &t.slots[at&(len(t.slots)-1)]; s.record == 0 || s.shard == shard {
+		if s := &t.buckets[at&(len(t.buckets)-1)]; s.record == 0 || s.shard == shard {
 			return s
 		}
 	}
 }
 
 func (t *table) grow(least int) {
-	old := t.slots
-	t.slots = make([]slot, max(4*len(old), least))
+	old := t.buckets
+	t.buckets = make([]bucket, max(4*len(old), least))
 	for _, s := range old {
 		if s.record != 0 {
 			*t.find(s.shard) = s
@@ -82,7 +82,7 @@ func (t *table) grow(least int) {
 
 // sizeLike spares a new index the growing, by taking it to need what another did.
 func (x *streamIndex) sizeLike(other *streamIndex) {
-	x.likelySlots = 1 << bits.Len32(2*other.streams.Load()/tableParts)
+	x.likelyBuckets = 1 << bits.Len32(2*other.streams.Load()/tableParts)
 }
 
 func recordIn(chunks []*[chunkRecords]record, number uint32) *record {
@@ -91,10 +91,10 @@ func recordIn(chunks []*[chunkRecords]record, number uint32) *record {
 
 // add takes the appends of the verdict with the given number, which is higher than any before.
 func (x *streamIndex) add(verdict uint32, appends []stretch) {
-	// This loop only loads, so its cache misses overlap, and the next finds the slots at hand.
+	// This loop only loads, so its cache misses overlap, and the next finds the buckets at hand.
 	for _, a := range appends {
 		if t := x.tableOf(a.shard); t.used > 0 {
-			x.touched += t.slots[int(hashOf(a.shard))&(len(t.slots)-1)].record
+			x.touched += t.buckets[int(hashOf(a.shard))&(len(t.buckets)-1)].record
 		}
 	}
 	x.mu.Lock()
@@ -102,8 +102,8 @@ func (x *streamIndex) add(verdict uint32, appends []stretch) {
 	start, streams := x.records, x.streams.Load()
 	for _, a := range appends {
 		t := x.tableOf(a.shard)
-		if 2*t.used >= len(t.slots) {
-			t.grow(max(int(x.likelySlots), 8))
+		if 2*t.used >= len(t.buckets) {
+			t.grow(max(int(x.likelyBuckets), 8))
 		}
 		s := t.find(a.shard)
 		if s.record == 0 {

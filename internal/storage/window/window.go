@@ -109,7 +109,7 @@ func (w *Window) Index(b *wire.Bundle, size int) {
 			return true
 		})
 		w.streams.add(uint32(w.indexed), w.stretches)
-		sum = total{sum.eventBytes + b.EventBytes(), sum.appends + mostCounted(b, v)}
+		sum = total{sum.eventBytes + b.EventBytes(), sum.appends + maxCounted(b, v)}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

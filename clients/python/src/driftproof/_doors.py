@@ -106,7 +106,7 @@ class Doors:
         finally:
             polls.cancel()
         if not self.cluster and len(owned) == 1 and not refusals:
-            # A server that knows few of the addresses is probably a stranger, unless TLS vouches for it.
+            # A server that knows few of the addresses is probably a stranger, unless TLS proves who it is.
             ((cluster, addrs),) = owned.items()
             if 2 * len(addrs) == len(seeds) or directory.access.tls or not servers_heard:
                 directory.cluster = cluster

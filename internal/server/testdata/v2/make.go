@@ -114,7 +114,7 @@ func main() {
 	write(4000)
 	check(admin.ResumeSet(ctx, 0))
 	check(admin.DrainSet(ctx, 1))
-	write(4000) // too large to ride in the log
+	write(4000) // too large to go in the log
 	write(2)
 	for _, n := range c.Nodes() {
 		n.Kill()

@@ -11,26 +11,26 @@ import (
 // each of its calls, or with a backup keeps disk space from being freed.
 const stallLimit = 2 * time.Minute
 
-// impatient fails a write that takes longer than stallLimit. The server's WriteTimeout cannot do
+// timedWriter fails a write that takes longer than stallLimit. The server's WriteTimeout cannot do
 // that: it runs from the request's start, and so would end long polls and streams.
-type impatient struct {
+type timedWriter struct {
 	http.ResponseWriter
 	clock   clock.Clock
 	written int64
 }
 
-func (w *impatient) Write(p []byte) (n int, err error) {
+func (w *timedWriter) Write(p []byte) (n int, err error) {
 	w.limit(func() { n, err = w.ResponseWriter.Write(p) })
 	w.written += int64(n)
 	return n, err
 }
 
 // Flush implements http.Flusher, which Connect's streams need. The next write reports a failure.
-func (w *impatient) Flush() {
+func (w *timedWriter) Flush() {
 	w.limit(func() { _ = http.NewResponseController(w.ResponseWriter).Flush() })
 }
 
-func (w *impatient) limit(write func()) {
+func (w *timedWriter) limit(write func()) {
 	expired := make(chan struct{})
 	timer := w.clock.AfterFunc(stallLimit, func() {
 		defer close(expired)
@@ -42,4 +42,4 @@ func (w *impatient) limit(write func()) {
 }
 
 // Unwrap is for http.ResponseController.
-func (w *impatient) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -9,22 +9,22 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
-// Followers are the readers who wait for a stream's next event.
-type Followers struct {
+// Tailers are the readers who wait for a stream's next event.
+type Tailers struct {
 	mu      sync.Mutex
 	streams map[wire.ShardID]*Following
-	// followed counts those streams by a hash of their ids, so that an append to any other seldom needs the lock.
-	followed [1 << filterBits]atomic.Int32
-	total    atomic.Int32
+	// tailed counts those streams by a hash of their ids, so that an append to any other seldom needs the lock.
+	tailed [1 << filterBits]atomic.Int32
+	total  atomic.Int32
 }
 
 const filterBits = 14
 
-func (fs *Followers) countOf(id wire.ShardID) *atomic.Int32 {
-	return &fs.followed[uint32(id)*2654435761>>(32-filterBits)]
+func (fs *Tailers) countOf(id wire.ShardID) *atomic.Int32 {
+	return &fs.tailed[uint32(id)*2654435761>>(32-filterBits)]
 }
 
-func (fs *Followers) remove(id wire.ShardID) {
+func (fs *Tailers) remove(id wire.ShardID) {
 	delete(fs.streams, id)
 	fs.countOf(id).Add(-1)
 	fs.total.Add(-1)
@@ -40,7 +40,7 @@ type Following struct {
 // AwaitEvent reports whether the state machine numbered an event before ctx ended.
 func (r *Readers) AwaitEvent(ctx context.Context, id wire.ShardID, seq wire.Seq) bool {
 	for {
-		f := r.Followers.Join(id)
+		f := r.Tailers.Join(id)
 		// Joining first leaves no gap: an append that the bounds do not count yet will wake f.
 		next := wire.Seq(1)
 		r.server.Peek(func(m *state.Machine) {
@@ -58,13 +58,13 @@ func (r *Readers) AwaitEvent(ctx context.Context, id wire.ShardID, seq wire.Seq)
 			case <-ctx.Done():
 			}
 		}
-		r.Followers.leave(id, f)
+		r.Tailers.leave(id, f)
 		return seq < next
 	}
 }
 
 // Join adds a reader to those who wait on a stream.
-func (fs *Followers) Join(id wire.ShardID) *Following {
+func (fs *Tailers) Join(id wire.ShardID) *Following {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	f := fs.streams[id]
@@ -81,7 +81,7 @@ func (fs *Followers) Join(id wire.ShardID) *Following {
 	return f
 }
 
-func (fs *Followers) leave(id wire.ShardID, f *Following) {
+func (fs *Tailers) leave(id wire.ShardID, f *Following) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if f.waiters--; f.waiters == 0 && fs.streams[id] == f {
@@ -89,8 +89,8 @@ func (fs *Followers) leave(id wire.ShardID, f *Following) {
 	}
 }
 
-// Wake tells the followers of the streams that a bundle stored to.
-func (fs *Followers) Wake(out *state.Outcome) {
+// Wake tells those who tail the streams that a bundle stored to.
+func (fs *Tailers) Wake(out *state.Outcome) {
 	if fs.total.Load() == 0 {
 		return
 	}
@@ -101,7 +101,7 @@ func (fs *Followers) Wake(out *state.Outcome) {
 	}
 }
 
-func (fs *Followers) wakeStream(id wire.ShardID, next wire.Seq) {
+func (fs *Tailers) wakeStream(id wire.ShardID, next wire.Seq) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if f := fs.streams[id]; f != nil {
@@ -111,8 +111,8 @@ func (fs *Followers) wakeStream(id wire.ShardID, next wire.Seq) {
 	}
 }
 
-// wakeAll makes every follower look again.
-func (fs *Followers) wakeAll() {
+// wakeAll makes every tailing reader look again.
+func (fs *Tailers) wakeAll() {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for id, f := range fs.streams {
@@ -121,5 +121,5 @@ func (fs *Followers) wakeAll() {
 	}
 }
 
-// Streams returns how many streams have followers.
-func (fs *Followers) Streams() int { return int(fs.total.Load()) }
+// Streams returns how many streams are tailed.
+func (fs *Tailers) Streams() int { return int(fs.total.Load()) }

@@ -4,36 +4,36 @@ import "time"
 
 const (
 	// Leading is never taken to add more than this many times the peers' time.
-	mostHandicap = 9
+	maxOverhead = 9
 	// The log grows this many times as fast as usual in a surge.
 	surgeFactor = 2
 	// The usual figures move by these parts of the difference in a period: in a surge, and otherwise.
 	surgeShare, usualShare = 4, 32
 )
 
-// handicap is what a server has learned of the time that leading itself adds to an answer.
+// leaderOverhead is what a server has learned of the time that leading itself adds to an answer.
 //
 // A leader sends every entry to every follower and answers every door, so under load it answers later than
 // its peers on equal machines. Any other leader would too.
-type handicap struct {
+type leaderOverhead struct {
 	// These are the usual extra time of a leader, time of its peers, and growth of the log in bytes a second.
 	extra, peers time.Duration
 	rate         float64
 }
 
-// excuses takes a period in which the leader's answers took mean, and the others' took peers. It reports whether
+// explains takes a period in which the leader's answers took mean, and the others' took peers. It reports whether
 // leading explains that. In a surge it explains anything, since a leader's fault neither adds load nor slows its peers.
-func (h *handicap) excuses(mean, peers time.Duration, rate float64, slow bool) bool {
+func (h *leaderOverhead) explains(mean, peers time.Duration, rate float64, slow bool) bool {
 	surge := rate > surgeFactor*h.rate || late(peers, h.peers)
-	excused := surge || !late(mean-min(h.extra, mostHandicap*peers), peers)
+	explained := surge || !late(mean-min(h.extra, maxOverhead*peers), peers)
 	share := time.Duration(usualShare)
 	if surge {
 		share = surgeShare
 	}
 	h.rate += (rate - h.rate) / float64(2*share) // more slowly, so that a surge lasts until the rest is learned
 	h.peers += (peers - h.peers) / share
-	if excused || slow { // a fault must not become usual before there is a verdict on it
-		h.extra += (min(max(mean-peers, 0), mostHandicap*peers) - h.extra) / share
+	if explained || slow { // a fault must not become usual before there is a rating on it
+		h.extra += (min(max(mean-peers, 0), maxOverhead*peers) - h.extra) / share
 	}
-	return excused
+	return explained
 }

@@ -22,14 +22,14 @@ const (
 )
 
 const (
-	flagLapsed = 1 << iota
+	flagSuperseded = 1 << iota
 	flagVouched
 )
 
-func (l lineage) encode() []byte {
+func (l incarnations) encode() []byte {
 	b := make([]byte, lineageHeader+1)
-	if l.lapsed {
-		b[lineageHeader] |= flagLapsed
+	if l.superseded {
+		b[lineageHeader] |= flagSuperseded
 	}
 	if l.vouched {
 		b[lineageHeader] |= flagVouched
@@ -41,7 +41,7 @@ func (l lineage) encode() []byte {
 	return b
 }
 
-func parseLineage(b []byte) (l lineage, ok bool) {
+func parseLineage(b []byte) (l incarnations, ok bool) {
 	if len(b) <= lineageHeader || b[0] != lineageVersion || uint64(le.Uint32(b[1:])) > uint64(len(b)-lineageHeader) {
 		return l, false
 	}
@@ -50,20 +50,20 @@ func parseLineage(b []byte) (l lineage, ok bool) {
 		return l, false
 	}
 	r := varint.Reader{Rest: body[1:]}
-	l = lineage{readRoster(&r), body[0]&flagLapsed != 0, body[0]&flagVouched != 0}
+	l = incarnations{readRoster(&r), body[0]&flagSuperseded != 0, body[0]&flagVouched != 0}
 	return l, !r.Bad && l.Self != 0
 }
 
 // openLineage goes on with the incarnation of the witness's earlier runs, or begins one with a new name.
-func (w *witness) openLineage(id, name uint64, mark wal.Mark, onDisk Roster) (lineage, error) {
+func (w *witness) openLineage(id, name uint64, mark wal.Mark, onDisk Roster) (incarnations, error) {
 	b, err := disk.ReadFile(w.fs, lineageName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return lineage{}, fmt.Errorf("reading the witness: %w", err)
+		return incarnations{}, fmt.Errorf("reading the witness: %w", err)
 	}
 	l, ok := parseLineage(b)
 	switch {
 	case !ok:
-		l = lineage{Roster: Roster{Self: name}, lapsed: len(b) > 0}
+		l = incarnations{Roster: Roster{Self: name}, superseded: len(b) > 0}
 	case mark.Run == 0: // the disk has never run, so the rest could be from an earlier cluster of the same name
 		own := l.of(id)
 		if l.Known = nil; own.Name == l.Self {
@@ -71,11 +71,11 @@ func (w *witness) openLineage(id, name uint64, mark wal.Mark, onDisk Roster) (li
 		}
 	}
 	l.merge(onDisk)
-	l.lapsed = l.lapsed || l.replaced(id, l.Self)
-	return l, w.keepLineage(l)
+	l.superseded = l.superseded || l.replaced(id, l.Self)
+	return l, w.keepIncarnations(l)
 }
 
-func (w *witness) keepLineage(l lineage) error {
+func (w *witness) keepIncarnations(l incarnations) error {
 	file, err := openOrCreate(w.fs, lineageName)
 	if err == nil {
 		_, err = file.WriteAt(l.encode(), 0)

@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	censusEvery = 50 * time.Millisecond
-	copyLimit   = time.Second // for one piece of the freshest log to arrive
+	recoveryEvery = 50 * time.Millisecond
+	copyLimit     = time.Second // for one piece of the freshest log to arrive
 )
 
-// census lets an unsure server trust its disk while nobody leads, as after a power cut.
+// recovery lets an unsure server trust its disk while nobody leads, as after a power cut. It is like the
+// recovery protocol of Viewstamped Replication, but needs no leader.
 //
 // It asks every voter for its term and last entry. A majority is not enough: the only one that
 // still holds a committed entry may be among the rest. A leader gives no report. The server
@@ -27,8 +28,8 @@ const (
 // followers that had answered just before the entry reached them.
 //
 // It must also begin after a majority has synced this server's incarnation. A voter that answers it and
-// then reboots learns the incarnation again from them, in its own census, even if its disk was full.
-type census struct {
+// then reboots learns the incarnation again from them, in its own recovery, even if its disk was full.
+type recovery struct {
 	round   uint64
 	askedAt time.Duration
 	reports map[uint64]Message // of this round
@@ -43,9 +44,9 @@ type census struct {
 	obstacleAt time.Duration
 }
 
-func (s *census) runs(c *Core) bool { return c.trust.doubting() && c.leader == 0 }
+func (s *recovery) runs(c *Core) bool { return c.trust.doubting() && c.leader == 0 }
 
-func (s *census) tick(c *Core) {
+func (s *recovery) tick(c *Core) {
 	switch {
 	case !s.runs(c):
 		s.reports, s.source, s.obstacle = nil, 0, ""
@@ -53,7 +54,7 @@ func (s *census) tick(c *Core) {
 		if c.time.since(s.askedAt) >= copyLimit && !c.snapshot.busy {
 			s.beginRound(c)
 		}
-	case c.time.since(s.askedAt) < censusEvery:
+	case c.time.since(s.askedAt) < recoveryEvery:
 	case s.reports == nil, len(s.unheard(c)) == 0: // the last voter that it waited for may have been removed since
 		s.beginRound(c)
 	default:
@@ -61,20 +62,20 @@ func (s *census) tick(c *Core) {
 	}
 }
 
-func (s *census) beginRound(c *Core) {
+func (s *recovery) beginRound(c *Core) {
 	s.round++
-	s.reports, s.source, s.announced = map[uint64]Message{}, 0, c.lineage.of(c.id)
+	s.reports, s.source, s.announced = map[uint64]Message{}, 0, c.incarnations.of(c.id)
 	s.ask(c)
 	s.decide(c)
 }
 
 // ask asks all whom this server's log names, or a fresher one. Those who have answered are asked
 // again, which tells them what they are waiting for.
-func (s *census) ask(c *Core) {
+func (s *recovery) ask(c *Core) {
 	s.askedAt = c.time.age
 	for _, m := range union(c.knownMembers(), s.freshest(c).Members) {
 		if m.Id != c.id {
-			c.send(Message{Kind: KindCensus, To: m.Id, Echo: c.nonce, Round: s.round})
+			c.send(Message{Kind: KindRecovery, To: m.Id, Echo: c.nonce, Round: s.round})
 		}
 	}
 }
@@ -89,18 +90,18 @@ func (c *Core) report() Message {
 	return Message{Kind: KindReport, From: c.id, Term: c.state.Term, Index: last.index, LogTerm: last.term, Lost: c.state.Lost, Members: voters}
 }
 
-func (c *Core) answerCensus(m *Message) {
+func (c *Core) answerRecovery(m *Message) {
 	if !c.leading() || find(c.members.Members, m.From) == nil {
 		r := c.report()
 		r.To, r.Echo, r.Round, r.Reject = m.From, m.Echo, m.Round, c.leading()
-		if in := c.lineage.of(m.From); slices.Contains(c.writer.savedRoster.Known, in) {
+		if in := c.incarnations.of(m.From); slices.Contains(c.writer.savedRoster.Known, in) {
 			r.Matched = in.Name
 		}
 		c.send(r)
 	}
 }
 
-func (s *census) takeReport(c *Core, m *Message) {
+func (s *recovery) takeReport(c *Core, m *Message) {
 	switch {
 	case !s.runs(c) || s.reports == nil || s.source != 0 || m.Echo != c.nonce || m.Round != s.round:
 	case m.Reject:
@@ -115,7 +116,7 @@ func (s *census) takeReport(c *Core, m *Message) {
 }
 
 // freshest returns the report of the freshest log so far. This server's own wins a tie.
-func (s *census) freshest(c *Core) Message {
+func (s *recovery) freshest(c *Core) Message {
 	best := c.report()
 	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
 		r := s.reports[id]
@@ -130,7 +131,7 @@ func (s *census) freshest(c *Core) Message {
 
 // otherSource returns whom to copy from while a snapshot cannot be had, or zero. The freshest log may begin
 // at a damaged one, and a log that is only fresher than this server's can bring it that far.
-func (s *census) otherSource(c *Core) (id uint64) {
+func (s *recovery) otherSource(c *Core) (id uint64) {
 	if !c.snapshot.lacking(c) {
 		return 0
 	}
@@ -143,8 +144,8 @@ func (s *census) otherSource(c *Core) (id uint64) {
 	return id
 }
 
-// unheard returns the voters whom the census still waits for.
-func (s *census) unheard(c *Core) (ids []uint64) {
+// unheard returns the voters whom the recovery still waits for.
+func (s *recovery) unheard(c *Core) (ids []uint64) {
 	for _, m := range orElse(s.freshest(c).Members, c.seeds) {
 		if _, answered := s.reports[m.Id]; !answered && m.Id != c.id {
 			ids = append(ids, m.Id)
@@ -154,7 +155,7 @@ func (s *census) unheard(c *Core) (ids []uint64) {
 }
 
 // decide acts on a round once it is complete.
-func (s *census) decide(c *Core) {
+func (s *recovery) decide(c *Core) {
 	if len(s.unheard(c)) > 0 {
 		return
 	}
@@ -167,7 +168,7 @@ func (s *census) decide(c *Core) {
 		}
 	}
 	syncedBefore := s.synced == s.announced
-	if majority(best.Members, func(id uint64) bool { return id == c.id || s.reports[id].Matched == c.lineage.Self }) {
+	if majority(best.Members, func(id uint64) bool { return id == c.id || s.reports[id].Matched == c.incarnations.Self }) {
 		s.synced = s.announced
 	}
 	s.reports, s.obstacle, s.obstacleAt = nil, "", c.time.age
@@ -177,10 +178,10 @@ func (s *census) decide(c *Core) {
 		s.obstacle = "no server has any data, and an empty folder never founds a cluster: found one, or restore a backup"
 	case find(best.Members, c.id) == nil:
 		s.obstacle = "it is not a voter, so only a leader can admit it"
-	case !c.lineage.entered(c):
-		c.lineage.enterSelf(c)
+	case !c.incarnations.entered(c):
+		c.incarnations.enterSelf(c)
 		s.beginRound(c)
-	case !deciding || s.announced != c.lineage.of(c.id):
+	case !deciding || s.announced != c.incarnations.of(c.id):
 		s.beginRound(c)
 	case allLost:
 		s.obstacle = "every voter knows that its disk has lost writes" + remedy
@@ -198,14 +199,14 @@ func (s *census) decide(c *Core) {
 	}
 }
 
-func (s *census) copyNext(c *Core) {
+func (s *recovery) copyNext(c *Core) {
 	s.askedAt = c.time.age
 	c.send(Message{Kind: KindWant, To: s.source, Index: s.copied, Hint: ^uint64(0), Echo: c.nonce, Round: s.round})
 }
 
-// takeCopy takes a piece of the freshest log. No leader vouches for these entries, but every prefix of
+// takeCopy takes a piece of the freshest log. No leader has sent these entries, but every prefix of
 // a valid log is valid, and what they replace is not committed, or the fresher log would hold it.
-func (s *census) takeCopy(c *Core, m *Message) {
+func (s *recovery) takeCopy(c *Core, m *Message) {
 	if !s.runs(c) || m.From != s.source || m.Round != s.round || m.Index != s.copied {
 		return
 	}

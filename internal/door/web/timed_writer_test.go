@@ -14,7 +14,7 @@ func TestAClientThatTakesNothingIsGivenUp(t *testing.T) {
 		clk, answered, ended := new(clock.Manual), make(chan struct{}), make(chan struct{})
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			defer close(ended)
-			out := &impatient{ResponseWriter: w, clock: clk}
+			out := &timedWriter{ResponseWriter: w, clock: clk}
 			out.Flush()
 			<-answered
 			for page := make([]byte, 1<<20); ; out.Flush() {
