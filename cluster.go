@@ -241,6 +241,7 @@ func (a Admin) RemoveSetInto(ctx context.Context, set, into int) error {
 var errSetID = invalid(errors.New("a set's id is negative or too large"))
 
 // CancelSetChange ends the replacement or removal that is under way in a set, if any. The set keeps the nodes that it had.
+// A replacement is over once the new node has copied the events or the old one has failed, so ask Sets which nodes remain.
 func (a Admin) CancelSetChange(ctx context.Context, set int) error {
 	return a.changeWholeSet(ctx, pb.ChangeSetsRequest_ACTION_CANCEL, set)
 }

@@ -21,7 +21,7 @@ type setCmd struct {
 	Drain      setDrainCmd   `cmd:"" help:"Send a set's new appends to the other sets. It keeps its events."`
 	Resume     setResumeCmd  `cmd:"" help:"Give a drained set a share of new appends again."`
 	Remove     setRemoveCmd  `cmd:"" help:"Have the servers or another set copy a drained set's events, and wait until its nodes can go."`
-	Cancel     setCancelCmd  `cmd:"" help:"End a replacement or a removal that is under way. The set keeps the nodes that it had."`
+	Cancel     setCancelCmd  `cmd:"" help:"End a replacement or a removal that is under way, so that the set keeps the nodes that it had. A replacement is over once the new node has copied the events, or the old one has failed."`
 	AcceptLoss acceptLossCmd `cmd:"" help:"Give up events that are gone from every disk of their set, so that the set goes on."`
 }
 
@@ -226,8 +226,24 @@ func (c setRemoveCmd) Run(a *app) error {
 
 type setCancelCmd struct{ setID }
 
+// Run names the nodes, since the change may have ended first, and then the new node is among them.
 func (c setCancelCmd) Run(a *app) error {
-	return c.act(a, driftproof.Admin.CancelSetChange, "has no change under way. `driftproof set list` shows the nodes that it needs")
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		if err := client.Admin().CancelSetChange(ctx, c.Set); err != nil {
+			return err
+		}
+		s, err := client.Admin().Status(ctx)
+		if err != nil || s.Totals != driftproof.TotalsCurrent || c.Set >= len(s.Sets) {
+			a.out.printf("Set %d has no change under way. Before you stop any node, see in `driftproof set list` which it needs.\n", c.Set)
+			return nil //nolint:nilerr // the cancel is done
+		}
+		var ids []string
+		for _, n := range s.Sets[c.Set].Nodes {
+			ids = append(ids, fmt.Sprint(n.ID))
+		}
+		a.out.printf("Set %d has no change under way, and needs the nodes %s. A replacement that had already ended is not undone.\n", c.Set, strings.Join(ids, ", "))
+		return nil
+	})
 }
 
 type setView struct {

@@ -39,9 +39,25 @@ func (v View) hasCopied(s *pb.SetReport) bool { return s.GetComplete() >= v.Chan
 
 // copiedBy reports whether a change can end once some nodes have the set's events. A majority is safe. But the operator
 // deletes all of a removed set's disks at once, so that takes every node.
-func (v View) copiedBy(nodes []wire.Receipt) bool {
-	next := Receipts(v.GetNext())
-	return Majority(next, nodes) && (!v.Removing || !slices.ContainsFunc(next, func(n wire.Receipt) bool { return !slices.Contains(nodes, n) }))
+//
+// The nodes that stay are a majority at once. So a replacement waits for the new node, which keeps every copy and lets the operator
+// cancel. It does not wait once the old node fails: both lists are in force, and the next failure would stop appends.
+func (v View) copiedBy(nodes []wire.Receipt, reports map[uint64]Report) bool {
+	lacks := func(m *pb.SetMember) bool {
+		return !slices.Contains(nodes, wire.Receipt{Node: m.GetId(), Incarnation: m.GetIncarnation()})
+	}
+	joinsAndLacks := func(m *pb.SetMember) bool { return Find(v.GetMembers(), m.GetId()) == nil && lacks(m) }
+	leavesAndFails := func(m *pb.SetMember) bool {
+		r, asked := reports[m.GetId()]
+		return Find(v.GetNext(), m.GetId()) == nil && asked && v.Trouble(m, r) != ""
+	}
+	switch {
+	case !Majority(Receipts(v.GetNext()), nodes):
+		return false
+	case v.Removing:
+		return !slices.ContainsFunc(v.GetNext(), lacks)
+	}
+	return v.OnServers || !slices.ContainsFunc(v.GetNext(), joinsAndLacks) || slices.ContainsFunc(v.GetMembers(), leavesAndFails)
 }
 
 // DescribeChange says what a change of a set's members is waiting for.

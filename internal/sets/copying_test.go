@@ -37,6 +37,27 @@ func TestARemovalEndsOnlyOnceEveryServerHasCopiedTheSet(t *testing.T) {
 	}
 }
 
+func TestAReplacementWaitsForTheNewNodeUnlessTheOldOneFails(t *testing.T) {
+	v := View{ID: 1, SetState: &pb.SetState{Members: listed(1, 2, 4), Next: listed(1, 2, 3)}, ChangeBegan: 50, Due: 40}
+	silent := completeThrough(50, 50, 10)
+	silent[4] = Report{}
+	for name, c := range map[string]struct {
+		reports map[uint64]Report
+		ends    bool
+	}{
+		"the new node is copying":          {completeThrough(50, 50, 10, 50), false},
+		"the old one has not been asked":   {completeThrough(50, 50, 10), false},
+		"the new node has copied":          {completeThrough(10, 50, 50, 50), true},
+		"the old one does not answer":      {silent, true},
+		"the old one has lost its events":  {completeThrough(50, 50, 10, 0), true},
+		"only one of the next ones has it": {completeThrough(50, 10, 10, 0), false},
+	} {
+		if ends := len(Decide([]View{v}, nil, c.reports).GetCopied()) > 0; ends != c.ends {
+			t.Errorf("%s, and the change ends: %v", name, ends)
+		}
+	}
+}
+
 func TestARemovedServerIsNeededWhileMostOthersLackEvents(t *testing.T) {
 	views := []View{{ID: 1, SetState: &pb.SetState{Members: listed(1, 2, 3)}, Due: 40, OnServers: true}}
 	if why := StillNeeded(4, views, completeThrough(50, 0, 0)); !strings.Contains(why, "most of the others") {

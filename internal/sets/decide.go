@@ -82,7 +82,7 @@ func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb
 		}
 		if len(v.GetNext()) > 0 && !v.guestsAreChanging(views) {
 			step := v.reached(v.ChangeBegan, reports, v.hasCopied)
-			if v.copiedBy(Receipts(step.GetNodes())) {
+			if v.copiedBy(Receipts(step.GetNodes()), reports) {
 				steps.Copied = append(steps.Copied, step)
 			}
 		}

@@ -144,6 +144,36 @@ func TestAReplacementThatCannotEndCanBeCancelled(t *testing.T) {
 	readAll(t, client, "a")
 }
 
+func TestAReplacementCanBeCancelledUntilTheNewNodeHasCopiedOrTheOldOneFails(t *testing.T) {
+	c, client := startOneSet(t)
+	nodes, spare := c.Sets[0], c.spare()
+	replaceAndStall := func() {
+		faultsOf(t, spare).SetNetwork(fault.Network{Delay: 150 * time.Millisecond}) // so that it has copied nothing when it is killed
+		_, err := client.Admin().ReplaceStorageNode(deadline(t), nodes[0].ID, driftproof.StorageNode{ID: spare.ID, PeerAddr: spare.Peer})
+		check(t, err)
+		spare.Kill()
+		put(t, client, "a", 20)
+		time.Sleep(time.Second) // the two nodes that stay are a majority of the new ones, and have long said so
+	}
+	replaceAndStall()
+	check(t, contains(c.set("cancel", "1"), fmt.Sprintf("needs the nodes %d, %d, %d.", nodes[0].ID, nodes[1].ID, nodes[2].ID)))
+	c.healthy()
+
+	check(t, spare.Start(deadline(t)))
+	replaceAndStall()
+	nodes[0].Kill()
+	eventually(t, func() error {
+		if sets, err := client.Admin().Sets(deadline(t)); err != nil || len(sets[1].Nodes) != 3 {
+			return fmt.Errorf("the sets are %+v: %w", sets, err)
+		}
+		return nil
+	})
+	check(t, contains(c.set("cancel", "1"), fmt.Sprintf("needs the nodes %d, %d, %d.", nodes[1].ID, nodes[2].ID, spare.ID)))
+	if info := readAll(t, client, "a"); info.Next != 61 {
+		t.Errorf("the stream ends before %d", info.Next)
+	}
+}
+
 func TestAnEmptiedServerIsNotReadyUntilItHasItsEvents(t *testing.T) {
 	c := startSets(t, local.Config{})
 	put(t, c.client(), "a", 20000)
