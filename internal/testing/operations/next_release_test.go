@@ -28,8 +28,8 @@ func (r *Replica) withNewTicks(entries [][]byte) [][]byte {
 	}
 	return entries
 }`},
-	{old: "func (u *upstream) submit(number uint64, entry []byte, b bundle) {",
-		new: "func (u *upstream) submit(number uint64, entry []byte, b bundle) {\nentry[0] = u.door.cfg.Net.Versions().Current()"},
+	{old: "func (u *Upstream) Submit(number uint64, entry []byte, b Bundle) {",
+		new: "func (u *Upstream) Submit(number uint64, entry []byte, b Bundle) {\nentry[0] = u.cfg.Net.Versions().Current()"},
 	{old: "wire.ParseTick(e.Body); err == nil {\n\t\t\tm.", new: "wire.ParseTick(m.tickOf(e)); err == nil {\n\t\t\tm.", added: `
 func (m *Machine) tickOf(e wire.Entry) []byte {
 	if e.Version < 4 {
