@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -62,7 +63,9 @@ func (s *set) retryUnread(ctx context.Context) {
 	u.mu.Unlock()
 	for _, r := range slices.SortedFunc(maps.Keys(tried), func(a, b catalog.Run) int { return run.Compare(a.Info, b.Info) }) {
 		if err := s.reach(ctx, r); err != nil {
-			_ = s.problems.report(fetching, err)
+			// Another caller may have found it sound meanwhile, and only a noted failure is ever tried again.
+			failed, _ := errors.AsType[*run.Error](err)
+			s.noteUnread(r, cmp.Or(failed, tried[r]))
 			return
 		}
 		u.mu.Lock()

@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"context"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
@@ -59,6 +62,37 @@ func TestAReadThatFailsInTheArchiveIsReportedUntilTheSameBytesReadWell(t *testin
 			t.Error(n.problem())
 		}
 		n.check()
+	}
+}
+
+// failsLate is a bucket whose next read first does something else, and then fails for good.
+type failsLate struct {
+	archive.Bucket
+	meanwhile atomic.Pointer[func()]
+}
+
+func (b *failsLate) Get(ctx context.Context, name string, data []byte, offset int64) error {
+	if meanwhile := b.meanwhile.Swap(nil); meanwhile != nil {
+		(*meanwhile)()
+		return fs.ErrPermission
+	}
+	return b.Bucket.Get(ctx, name, data, offset)
+}
+
+func TestAFailureThatEndsAfterAnotherRetryHasSucceededIsRetriedToo(t *testing.T) {
+	t.Parallel()
+	h, bucket := newHistory(7, 40), &failsLate{Bucket: archive.Folder{FS: newMem(9)}}
+	n := newNode(t, h, newMem(1), withBucket(bucket))
+	h.grow(400)
+	n.settle()
+	must(t, n.tryArchive(new(record), true))
+	n.set.noteUnread(n.runs()[0], &run.Error{Run: n.runs()[0].Info, Err: io.ErrUnexpectedEOF})
+	bucket.meanwhile.Store(new(func() { n.set.retryUnread(t.Context()) }))
+	if n.set.retryUnread(t.Context()); n.problem() == "" {
+		t.Error("the read that failed last is not reported")
+	}
+	if n.set.retryUnread(t.Context()); n.problem() != "" {
+		t.Errorf("the object reads well, and the problem is %q", n.problem())
 	}
 }
 
