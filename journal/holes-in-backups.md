@@ -51,3 +51,13 @@ The marks made the streams look whole to `accept-loss`, which an existing test c
 - A gap of one event in a rebuilt bundle is reported by reads and feeds, but `accept-loss` does not list it.
 - Nodes that had freed different amounts rebuild different bundles. One that mixes them may be unable to sort the window, and must copy it from the others.
 - A span that is cut at a backup's index takes that index, so a restored group that had already read those events may be told that it missed them.
+
+A read of such a hole fails, and a restore counts each stream's events, so neither can pass one. A feed can, in two of these cases, and that is **not fixed**: for the stream that moved, and when it takes one page from a node that has marked a gap
+late in the window and the next from a node that had freed nothing. These ways to close them were reasoned, and none was built.
+
+| Option | Why not |
+| --- | --- |
+| Mark the moved stream's gap anyway | The mark may cover events that another set holds. Reads, `accept-loss`, backups and retention all believe a mark, and two of them delete |
+| Have the server ask the other sets which numbers they hold | It is exact. But a set can say "not here" only once it has set its own lost run aside, so two sets would wait for each other |
+| Refuse to move slots until every set has dealt with its lost runs | It forbids draining a dead set after a disaster, and misses a move that was itself lost |
+| Commit each gap to the state, and report it from the server | It would close both, and replace the stand-ins. But the state could gain an entry for each stream, and a position cannot point into such a list. This is the one to build |
