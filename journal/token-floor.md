@@ -68,3 +68,19 @@ The floor is now the highest of the time, `--above`, and 2^21 (2 s) above the kn
 a clock that is behind, is forgiven 2 million grants of one shard instead of a billion. Three expected values in the floor's tests changed for that. A restore whose floor is ahead of its clock now fails if it can write neither record.
 
 What remains needs a wrong input: a clock or an `--above` that is ahead of the true time, and then a restore with no record. Starting the folders of an earlier restore after a later one has served also goes down, since the floor is fixed when the folders are made.
+
+## Why the last case stays
+
+A bucket of backups kept no record at all, so there the case needed only a fresh machine. Each restore now leaves an empty object with its floor in the name. Any restore from the same folder or bucket
+thus learns of a floor that is ahead, unless the first could not write there. What is left needs a wrong input, a fresh machine, and a copy of the backup in another place.
+
+No rule can close that and still do a first restore unaided. Take two worlds. In one, backup A has never been restored. In the other it was restored elsewhere, with a clock that was ahead by X. Now restore a copy of A on a fresh
+machine with a right clock. The command has the same file, the same clock and no record in both, so it does the same in both. If it picks a floor F, the second world with an X past F has tokens that fall. So it must refuse in both.
+
+| Way out | Why not |
+| --- | --- |
+| Refuse the first restore, whose clock is ahead | It has no true time to compare with. The backup's date bounds the time only from below |
+| Refuse an `--above` that is ahead of the clock | That is the only case in which `--above` changes the floor. If such tokens exist, the cluster would stay down until the clock reached them |
+| Require `--above` wherever there is no record | It stops every first restore, in an emergency, until someone has the highest token of 2 million shards. Whoever does not know of the other restore would give 1, and the tokens would fall all the same |
+
+The second world does not go unnoticed where it matters: a database that fences by token refuses the new holders, and another restore with that token as `--above` mends it.

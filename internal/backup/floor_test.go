@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -178,4 +179,25 @@ func TestAFamilyKnowsItsDescendantsAndNoStranger(t *testing.T) {
 	restore("grandchild", 200, 200, 300)
 	restore("parent", 0, 300, 400)
 	restore("child", 100, 400, 500)
+}
+
+func TestARestoreOnAnotherMachineFindsAFloorInTheBucket(t *testing.T) {
+	clk := hurried{new(clock.Manual)}
+	clk.StepWall(noon.Sub(clk.Wall()))
+	notes, ahead := BucketNotes{archive.New(archive.Folder{FS: disk.Dir(t.TempDir())}, new(clock.Manual))}, ClockToken(noon.Add(24*time.Hour))
+	for _, floor := range []wire.Token{ahead, ClockToken(noon.Add(-time.Hour))} {
+		if err := notes.NoteRestore(t.Context(), NewRecord(clk, floor)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	last, err := notes.LastRestore(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if floor, err := backupOf(t, "a", 0, noon).Renew(t.Context(), clk, last, 0); !errors.Is(err, ErrNeedsAbove) {
+		t.Errorf("with no --above, the floor is %d (%v)", floor, err)
+	}
+	if floor, err := backupOf(t, "a", 0, noon).Renew(t.Context(), clk, last, 1); err != nil || floor <= ahead {
+		t.Errorf("the floor is %d after %d (%v)", floor, ahead, err)
+	}
 }

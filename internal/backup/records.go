@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -88,6 +90,45 @@ func WriteNote(folder disk.FS, r Record) error {
 		return err
 	}
 	return r.write(folder, noteTimeFile)
+}
+
+// Notes is the record of restores that lies with the backups, where a restore on any machine finds it.
+type Notes interface {
+	// LastRestore returns the one with the highest floor.
+	LastRestore(context.Context) (Record, error)
+	// NoteRestore must be called before the new cluster can exist.
+	NoteRestore(context.Context, Record) error
+}
+
+// FolderNotes are those of a folder of backups.
+type FolderNotes struct{ disk.FS }
+
+// LastRestore implements Notes.
+func (f FolderNotes) LastRestore(context.Context) (Record, error) { return ReadNote(f.FS) }
+
+// NoteRestore implements Notes.
+func (f FolderNotes) NoteRestore(_ context.Context, r Record) error { return WriteNote(f.FS, r) }
+
+// BucketNotes are those of a bucket. Each is an empty object with a floor in its name, so no restore can overwrite another's.
+type BucketNotes struct{ *archive.Archive }
+
+const bucketNotePrefix = "driftproof-restore."
+
+// LastRestore implements Notes.
+func (b BucketNotes) LastRestore(ctx context.Context) (last Record, _ error) {
+	names, err := b.List(ctx)
+	for _, name := range names {
+		number, isNote := strings.CutPrefix(name, bucketNotePrefix)
+		if floor, err := strconv.ParseUint(number, 10, 53); isNote && err == nil {
+			last = last.Or(Record{Floor: wire.Token(floor)})
+		}
+	}
+	return last, err
+}
+
+// NoteRestore implements Notes.
+func (b BucketNotes) NoteRestore(ctx context.Context, r Record) error {
+	return b.Put(ctx, fmt.Sprint(bucketNotePrefix, uint64(r.Floor)), io.NewSectionReader(strings.NewReader(""), 0, 0))
 }
 
 // Family is what one machine remembers of the restores of a cluster, and of the clusters that descend from it.

@@ -98,7 +98,7 @@ func (c restoreCmd) Run(a *app) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	return c.restore(a, b, disk.Dir(filepath.Dir(c.File)))
+	return c.restore(a, b, backup.FolderNotes{FS: disk.Dir(filepath.Dir(c.File))})
 }
 
 func (c restoreCmd) fromRepository(a *app) error {
@@ -119,13 +119,12 @@ func (c restoreCmd) fromRepository(a *app) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	} else if isFolder(c.File) {
-		return c.restore(a, b, disk.Dir(c.File))
+		return c.restore(a, b, backup.FolderNotes{FS: disk.Dir(c.File)})
 	}
-	return c.restore(a, b, nil)
+	return c.restore(a, b, backup.BucketNotes{Archive: repository.Objects})
 }
 
-// restore takes the folder that has the backup, or nil for a bucket.
-func (c restoreCmd) restore(a *app, b *backup.Backup, beside disk.FS) error {
+func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error {
 	if err := c.judge(a, b); err != nil {
 		return err
 	}
@@ -208,12 +207,10 @@ func restoresDir() string {
 	return filepath.Join(dir, "driftproof", "restores")
 }
 
-func (c restoreCmd) renew(a *app, b *backup.Backup, beside disk.FS) (err error) {
-	var last backup.Record
-	if beside != nil {
-		if last, err = backup.ReadNote(beside); err != nil {
-			return err
-		}
+func (c restoreCmd) renew(a *app, b *backup.Backup, beside backup.Notes) error {
+	last, err := beside.LastRestore(a.ctx)
+	if err != nil {
+		return err
 	}
 	dir := restoresDir()
 	var family backup.Family
@@ -227,10 +224,7 @@ func (c restoreCmd) renew(a *app, b *backup.Backup, beside disk.FS) (err error) 
 		return err
 	}
 	record := backup.NewRecord(a.clock, floor)
-	noted, kept := errors.New("a bucket keeps no record"), errors.New("the user has no home")
-	if beside != nil {
-		noted = backup.WriteNote(beside, record)
-	}
+	noted, kept := beside.NoteRestore(a.ctx, record), errors.New("the user has no home")
 	if dir != "" {
 		kept = family.Add(record)
 	}
