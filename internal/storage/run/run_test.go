@@ -280,3 +280,19 @@ func TestALargeIndexWaitsInAScratchFile(t *testing.T) {
 		t.Errorf("too little of %d bytes went through the scratch file: %v", len(want), err)
 	}
 }
+
+func TestARunIsKnownWithoutItsName(t *testing.T) {
+	list, _ := sample(20)
+	for _, digest := range []uint64{0, 7} {
+		header := sampleHeader
+		header.Digest = digest
+		var file bytes.Buffer
+		want, err := Write(t.Context(), &file, Contents{Header: header, Spans: &pieces{list: list}, Ended: each(nil)})
+		if got, ok := Identify(file.Bytes()); err != nil || !ok || got != want {
+			t.Errorf("the run %v was taken for %v: %v", want, got, err)
+		}
+		if got, ok := Identify(file.Bytes()[:file.Len()-1]); ok {
+			t.Errorf("a broken run was taken for %v", got)
+		}
+	}
+}
