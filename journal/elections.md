@@ -15,7 +15,7 @@ for 50 election timeouts and more.
   gives way, for at most a second. Having the better one refuse instead could deadlock a partly connected cluster.
 - A server with a fresher log than a candidate's does not wait for its turn.
 - A pre-vote that comes just before its receiver notices the closed connection is kept and answered then.
-- A real election gets 200 ms, doubled after each failure, so that slow disks and long links still elect.
+- A real election gets 200 ms, doubled after each failure, so that slow disks and long links still elect. From the second on, up to half as much again is added at random.
 - A leader whose write has taken 300 ms, or whose disk is full, hands over, but only to a healthy voter that has
   synced what it has not. When all disks are slow alike, nothing happens.
 - Timers run on the sum of ticks, each capped at 20 ms. An idle server sleeps through up to five, so a pause counts for at most 70 ms. A paused or starved server does not blame the leader.
@@ -48,6 +48,11 @@ events/s, with no election for the delay. After all three lost power, it was 415
   batches are compared now.
 - A frozen leader took 278 ms to go instead of 150. Heartbeats carried its count of ticks, which had moved once more
   between its last heartbeat and the freeze. They now carry its count of timed heartbeats.
+- The order of turns had no chance in it, and could tie for good. The last leader is left out of the order, so with two voters both can have the first turn,
+  and after a second neither gives way. Once they had split a vote, both waited equally long and split the next. In the whole-node simulation (seed 40400284) that went on for
+  17 terms and 75 s, until the run gave up. It takes timers within about one hop of each other, which is likelier on long links.
+  Counting the last leader again after a failure would have left the tie of two unfit voters. So each later election adds a random wait, as in plain Raft.
+  It is drawn once for each term: a draw at each tick of a slow sync would push every server to the top of the range. The first election is unchanged, and so is the table above.
 - Two tests were wrong. One demanded that a follower hold an entry in the same millisecond in which it was proposed.
   One timed a full disk from when it filled, though the log's prepared files took writes for another 120 ms.
 

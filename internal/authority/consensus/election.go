@@ -30,7 +30,8 @@ const (
 // election times the campaigns of a server that does not lead.
 //
 // Raft avoids split votes by long random timeouts. Here the voters instead campaign in order of
-// id, and if two do overlap, the one with the staler log or the higher id gives way.
+// id, and if two do overlap, the one with the staler log or the higher id gives way. That order can fail,
+// since voters may disagree about it, so each election after a failed one adds a random wait.
 type election struct {
 	heardAt time.Duration // from the leader
 	// beat is from the leader's last heartbeat, and last changed at beatAt.
@@ -42,7 +43,8 @@ type election struct {
 	lostAt     time.Duration
 	attempts   int // terms begun since lostAt
 	campaignAt time.Duration
-	yielded    bool // this server's own pre-vote no longer counts
+	jitter     time.Duration // of this term's timeout
+	yielded    bool          // this server's own pre-vote no longer counts
 	// early is a pre-vote that came just before this server, too, noticed that the leader was gone.
 	early   *Message
 	earlyAt time.Duration
@@ -112,11 +114,13 @@ func (e *election) retime(c *Core, term, leader uint64) {
 		return
 	}
 	if leader != 0 {
-		e.lostAt, e.attempts = c.time.age, 0
+		e.lostAt, e.attempts, e.jitter = c.time.age, 0, 0
 		e.campaignAt = c.time.age + e.turn(c)
 	}
 	if term != c.state.Term {
-		e.attempts++
+		if e.attempts++; e.attempts > 1 {
+			e.jitter = time.Duration(c.rand.Int64N(int64(e.timeout() / 2)))
+		}
 	}
 	if c.writer.voteUnsynced(c) {
 		e.await(c)
@@ -125,8 +129,11 @@ func (e *election) retime(c *Core, term, leader uint64) {
 
 // await leaves time for the election under way to finish.
 func (e *election) await(c *Core) {
-	timeout := firstTimeout << min(max(e.attempts-1, 0), maxDoublings)
-	e.campaignAt = max(e.campaignAt, c.time.age+timeout+e.turn(c))
+	e.campaignAt = max(e.campaignAt, c.time.age+e.timeout()+e.jitter+e.turn(c))
+}
+
+func (e *election) timeout() time.Duration {
+	return firstTimeout << min(max(e.attempts-1, 0), maxDoublings)
 }
 
 // turn returns how long this server lets the others go first.

@@ -307,3 +307,18 @@ func TestQueuedMessagesAreNoSignOfAFrozenClock(t *testing.T) {
 		t.Error("one batch of messages made time pass")
 	}
 }
+
+// With the last leader left out of the order, both voters have the first turn.
+func TestTwoVotersDoNotSplitTheVoteForEver(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		w := newWorld(t, 2, seed)
+		w.load = 0
+		w.run(50 * ms)
+		a, b := w.servers[1], w.servers[2]
+		a.cut, a.delay, b.delay = true, 30*ms, 30*ms
+		w.run(2*yieldFor + time.Duration(seed)*10*ms)
+		a.cut = false
+		w.until("one leads", func() bool { return w.leader() != nil })
+	}
+}
