@@ -52,6 +52,32 @@ func (fs failures) most(addrs []string, way func(error) bool) bool {
 	return 2*count(addrs, func(addr string) bool { return way(fs[addr]) }) > len(addrs)
 }
 
+// strangers are the addresses whose latest answers have all been another cluster's.
+type strangers map[string]stranger
+
+// stranger says when the first of those answers came, and how long after that the last attempt began. Time
+// alone proves nothing: an address may have fallen silent since, or this process may have been paused.
+type stranger struct {
+	since  clock.Instant
+	lasted time.Duration
+}
+
+func (s strangers) note(a attempt, now clock.Instant) {
+	switch known, ok := s[a.addr]; {
+	case !isForeign(a.err):
+		delete(s, a.addr)
+	case !ok || now < known.since:
+		s[a.addr] = stranger{since: now}
+	default:
+		s[a.addr] = stranger{known.since, max(known.lasted, a.began.Sub(known.since))}
+	}
+}
+
+// haveTaken reports whether more than half of the addresses have answered as strangers for replacedAfter.
+func (s strangers) haveTaken(addrs []string) bool {
+	return 2*count(addrs, func(addr string) bool { return s[addr].lasted >= replacedAfter }) > len(addrs)
+}
+
 // refusal returns the first answer of one kind, or nil.
 func (fs failures) refusal(kind func(error) bool) error {
 	for _, addr := range slices.Sorted(maps.Keys(fs)) {

@@ -145,6 +145,23 @@ func TestAReplacedClusterEndsTheSearch(t *testing.T) {
 	})
 }
 
+func TestOneAnswerOfAStrangerDoesNotEndTheSearchLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, f, from := connect(t, false)
+		for addr := range c.doors {
+			c.set(addr, down)
+		}
+		c.set("s:1", foreign)
+		time.AfterFunc(time.Second, func() { c.set("s:1", paused) })
+		time.AfterFunc(2*replacedAfter, func() { c.set("s:1", well) })
+		conn, err := f.Another(t.Context(), from, Dead)
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	})
+}
+
 func TestOnlyANewDoorsShareOfClientsMoves(t *testing.T) {
 	clk := new(clock.Manual)
 	welcome := func(doors ...string) *pb.Welcome { return &pb.Welcome{Self: "a", Doors: doors} }

@@ -45,7 +45,7 @@ func (f *Finder) identify(ctx context.Context, first *Conn) (chosen *Conn, err e
 	for _, addr := range others {
 		go func() {
 			conn, err := f.open(asking, addr, false, false)
-			deliver(asking, results, attempt{addr, conn, err})
+			deliver(asking, results, attempt{addr: addr, conn: conn, err: err})
 		}()
 	}
 	for range others {

@@ -36,23 +36,24 @@ type search struct {
 }
 
 type attempt struct {
-	addr string
-	conn *Conn
-	err  error
+	addr  string
+	conn  *Conn
+	err   error
+	began clock.Instant
 }
 
 func (s search) run(ctx context.Context) (*Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		round        = s.addrs()
-		untried      = round
-		failed       = failures{}
-		results      = make(chan attempt)
-		due          = wake.NewBell()
-		gap          = s.gap
-		dueAt        clock.Instant                 // of the attempt that is to go beside the last, or 0
-		notForeignAt = s.finder.config.Clock.Now() // when most servers' addresses were last not strangers
+		round   = s.addrs()
+		untried = round
+		failed  = failures{}
+		results = make(chan attempt)
+		due     = wake.NewBell()
+		gap     = s.gap
+		dueAt   clock.Instant // of the attempt that is to go beside the last, or 0
+		foreign = strangers{}
 	)
 	timer := s.finder.config.Clock.AfterFunc(time.Hour, due.Ring)
 	defer timer.Stop()
@@ -107,12 +108,8 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 			if a.err == nil {
 				return a.conn, nil
 			}
-			now, serverAddrs := s.finder.config.Clock.Now(), s.finder.serverAddrs()
-			wasTaken := failed.most(serverAddrs, isForeign)
 			failed[a.addr] = a.err
-			if !wasTaken || !failed.most(serverAddrs, isForeign) || now < notForeignAt {
-				notForeignAt = now
-			}
+			foreign.note(a, s.finder.config.Clock.Now())
 			allFailed := !slices.ContainsFunc(round, func(addr string) bool { return failed[addr] == nil })
 			_, unreached := errors.AsType[dialError](a.err)
 			switch badKey := failed.refusal(refusesKey); {
@@ -120,7 +117,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 				return nil, failed.summary()
 			case s.refusable && allFailed && badKey != nil:
 				return nil, badKey
-			case s.refusable && allFailed && now.Sub(notForeignAt) >= replacedAfter:
+			case s.refusable && allFailed && foreign.haveTaken(s.finder.serverAddrs()):
 				return nil, failed.refusal(isForeign)
 			case !s.slow || unreached:
 				next()
@@ -146,7 +143,7 @@ func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 	case !unreached && !errors.Is(err, errNoTurn):
 		s.finder.gate.answered(clk.Now(), clk.Now().Sub(began), err == nil)
 	}
-	deliver(ctx, results, attempt{addr, conn, err})
+	deliver(ctx, results, attempt{addr, conn, err, began})
 }
 
 // deliver closes a connection that nobody waits for any more.
