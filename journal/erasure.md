@@ -65,6 +65,27 @@ The first two have tests that failed every time. Checking in each caller would h
 The floor is kept in `erased-below`, and only a current ledger moves it. It cannot just rise, since a cluster that goes back to an old log uses earlier windows again.
 There was another way: a door that still waited for a bundle stored it anew under the open window, which no floor refuses. [Doors no longer do](slow-door.md).
 
+## A trimmed event in a spare file
+
+One run of the simulation (seed 22400837) reported a trimmed event in `spare/1` of a server that had just joined. Its story was not kept, and 600 repeats passed.
+The first guesses were a file that had been retired after the purge, and a reused spare's tail. The name rules out the second, since a spare gets a new number each time it is set aside.
+
+**The likeliest cause is the search itself.** It knew a run by its file's name. A spare is a run under another name, so it was searched as plain text,
+where zstd's literals can spell a label that no event in the run has. We counted both ingredients in 400 runs of that seed. In 13, a whole run lay in `spare` at the end.
+In 8, a clean run spelled the label of a trimmed event. No run had both in one file, so this remains an inference.
+The same mistake hid real leaks, since a spare was never decompressed. The search now knows a run by its footer.
+
+Reading every way to a file found four real leaks. Each has a test that failed every time, and the search had found none of them.
+
+| Leak | Now |
+| --- | --- |
+| A draft of a run or snapshot whose removal had failed stayed until the next start | `disk.Drafts` knows which temporary files are in use, and an erasure removes all others |
+| A spare that could not be opened, or cut to its new size, kept its old bytes, and could become a spare again after the purge | The recycler remembers each such file until it has been cut. It never keeps one, and a purge removes it |
+| An old snapshot that a peer was still sending was discarded into `spare` after the purge | The log's rewrite waits for the snapshots that are being written |
+| After a disk had been purged, reclaiming could write an archived run back to it, with trims that were older than the erasure or held back for a backup. The erasure then cleaned that run, and left the copy in `spare` | From its last step on a disk, only the erasure may claim a run that is not known to be clean |
+
+For the last, a second purge after the archive's step would have been simpler to reason about. But it adds a round of reports to every erasure, and peers could have copied the run meanwhile.
+
 ## A bug on the way
 
 `TestArchivingGoesOnThroughRestartsAndAWipe` failed once in some 40 runs: trimmed events never left the archive. Surveys of runs are cached by name. If a run was

@@ -128,4 +128,11 @@ The 120 fixed seeds and the stories cover these shares of the statements. The se
 ## The last rounds
 
 At 551acfa, 2 of 3,941 runs failed, and one more in a round that was cut short. Seed 22800018 was the false "is copying", and 22500575 an `accept-loss` that did not end.
-**Seed 22400837 is new, and is not fixed:** after an erasure had ended, `spare/1` on a server that had just joined still held a trimmed event. We have not found how that file outlived the purge of spares.
+Seed 22400837 reported a trimmed event in `spare/1` after an erasure. That was [probably the check's mistake, but looking for it found four real leaks](erasure.md#a-trimmed-event-in-a-spare-file).
+
+Searches on many machines then found these.
+
+| Seed | Seen as | Cause | Fix |
+| --- | --- | --- | --- |
+| 40400284 | Two sound voters elected nobody for 75 s | They split every vote, since both had the first turn and equal timeouts | [A random wait](elections.md#bugs-found) after a failed election |
+| 40900198 | A worker gave up, as if its cluster had been replaced | Two of three addresses had led to a stranger for about a second together. They then hung and the worker was paused, and those old answers counted until 5 s had passed | An address counts only once an attempt that began 5 s after its first such answer has had one too |
