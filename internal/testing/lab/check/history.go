@@ -200,7 +200,7 @@ func (h *history) note(at record.Time, n record.Note) {
 		h.probes[n.Probe.Shard] = append(h.probes[n.Probe.Shard], probe{*n.Probe, at})
 	case n.Durations != nil:
 		h.durations[n.Durations.Metric].AddAll(n.Durations)
-		if m := n.Durations.Metric; (m == record.FeedLag || m == record.GroupLag) && at >= h.timed {
+		if n.Durations.Metric.BySecond() && at >= h.timed {
 			h.lagsIn(at.Sub(h.timed).Truncate(time.Second)).AddAll(n.Durations)
 		}
 	default:

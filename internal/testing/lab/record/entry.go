@@ -100,6 +100,9 @@ const (
 	Metrics // how many there are
 )
 
+// BySecond reports whether the timeline shows the metric, so that the times of its notes matter.
+func (m Metric) BySecond() bool { return m == FeedLag || m == GroupLag }
+
 // Durations are a metric's measurements since its previous note.
 type Durations struct {
 	Metric Metric

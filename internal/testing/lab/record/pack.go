@@ -135,7 +135,7 @@ func (p *packer) pack(from, to string, encoder *zstd.Encoder) error {
 		},
 		End: func(at Time, l Lease, how End) { leases[l].end = timed[End]{at, how} },
 		Note: func(at Time, n Note) {
-			if n.Durations != nil {
+			if n.Durations != nil && !n.Durations.Metric.BySecond() {
 				durations[n.Durations.Metric].AddAll(n.Durations)
 			} else {
 				p.putNote(at, n)
