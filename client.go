@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/client/driver"
@@ -53,6 +54,8 @@ type Client struct {
 	hooks  hookQueue
 	// session is the default one, or nil.
 	session *Session
+
+	earlyPages atomic.Int32 // of all feeds; see maxEarlyPages
 }
 
 // Dial connects to a cluster. It tries each address once, so it fails at once if nothing listens

@@ -3,11 +3,13 @@ package driftproof
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -70,77 +72,161 @@ func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, er
 		Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), BlockSplit: o.BlockSplit}, o.Follow, o.SkipTrimmed, nil)
 }
 
-// quickPage is the longest that the loop's body may take for the next page to be fetched meanwhile. The service sizes a share's
-// page by how soon it was asked for, and counts any time below one tick as a tick. So within this time, asking early changes nothing.
-const quickPage = 50 * time.Millisecond
+const (
+	// quickPage is the longest that the loop's body may take for the next pages to be fetched meanwhile. The service sizes a share's
+	// page by how soon it was asked for, and counts any time below one tick as a tick. So within this time, asking early changes nothing.
+	quickPage = 50 * time.Millisecond
+	// A feed that is behind has up to pagesAhead pages on their way, and all of a client's feeds together up to maxEarlyPages.
+	pagesAhead, maxEarlyPages = 4, 16
+	// After a claim has failed, a feed gets its payloads through a server for this long.
+	avoidClaimsFor = 5 * time.Second
+)
 
-// askedPage is a request for a page of the feed. The rest is set once done is closed.
+// askedPage is a server's answer to a request for a page of the feed.
 type askedPage struct {
-	cancel context.CancelFunc
-	done   chan struct{}
-	began  clock.Instant
-	reply  *pb.Response
-	err    error
+	reply *pb.FeedResponse
+	began clock.Instant
+	// early says that it was asked for before the page before it was handled, and followed that the next page is early.
+	early, followed bool
+
+	ready chan struct{} // closed once the rest is set
+	page  FeedPage
+	err   error
 }
 
-// askPage returns at once. If the request waits for events, it follows the one before by at least pollGap.
-func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, before *askedPage) *askedPage {
-	ctx, cancel := context.WithCancel(ctx)
-	p := &askedPage{cancel: cancel, done: make(chan struct{})}
-	var last clock.Instant
-	if r.WaitMs > 0 {
-		last = before.began
-	}
+var errUnclaimed = errors.New("a page's payloads could not be claimed")
+
+// askPage returns once it has the page's position. The events are fetched and unpacked in the background.
+func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, refs bool) *askedPage {
+	p := &askedPage{began: c.clock.Now(), ready: make(chan struct{})}
+	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs}, r.WaitMs)
+	p.reply = reply.GetFeed()
 	go func() {
-		defer close(p.done)
-		defer cancel()
+		defer close(p.ready)
+		if p.err = err; p.err == nil {
+			p.err = c.claimPayloads(ctx, reply.GetPacked())
+		}
+		if p.err == nil {
+			p.page, p.err = feedPageOf(reply)
+		}
+	}()
+	return p
+}
+
+// claimPayloads fills in the blocks that a page has left on storage nodes.
+func (c *Client) claimPayloads(ctx context.Context, packed *pb.PackedEvents) error {
+	var claims errgroup.Group
+	refs := packed.GetRefs()
+	for i, block := range packed.GetPayloads() {
+		if len(block) > 0 || len(refs) == 0 {
+			continue
+		}
+		claim := &pb.Request{Body: &pb.Request_Claim{Claim: refs[0]}}
+		refs = refs[1:]
+		claims.Go(func() error {
+			reply, err := c.call(ctx, claim, 0)
+			if err != nil || len(reply.GetPacked().GetPayloads()) != 1 {
+				return errUnclaimed // asking for the page again meets any cause that lasts
+			}
+			packed.Payloads[i] = reply.GetPacked().GetPayloads()[0]
+			return nil
+		})
+	}
+	return claims.Wait()
+}
+
+// pageRun is consecutive pages, each asked for as soon as the position of the one before is known.
+type pageRun struct {
+	pages chan *askedPage // closed after the last
+	stop  func()
+}
+
+// askPages asks for a page, and if ahead is set for those that follow, until the feed has caught up.
+// If the request waits for events, it follows the one that began at last by at least pollGap.
+func (c *Client) askPages(ctx context.Context, r *pb.FeedRequest, last clock.Instant, ahead, refs bool) pageRun {
+	ctx, cancel := context.WithCancel(ctx)
+	pages := make(chan *askedPage, pagesAhead-1)
+	go func() {
+		defer close(pages)
 		if r.WaitMs > 0 {
 			c.pace(ctx, last)
 		}
-		p.began = c.clock.Now()
-		p.reply, p.err = c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true}, r.WaitMs)
+		for early := false; ; early = true {
+			p := c.askPage(ctx, r, refs)
+			p.early, p.followed = early, ahead && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
+			if pages <- p; !p.followed {
+				return
+			}
+			r = requestAfter(r, p.reply)
+		}
 	}()
-	return p
+	return pageRun{pages, func() {
+		cancel()
+		for p := range pages {
+			c.settleEarlyPage(p)
+		}
+	}}
+}
+
+func (c *Client) takeEarlyPage() bool {
+	if c.earlyPages.Add(1) > maxEarlyPages {
+		c.earlyPages.Add(-1)
+		return false
+	}
+	return true
+}
+
+func (c *Client) settleEarlyPage(p *askedPage) {
+	if p.early {
+		c.earlyPages.Add(-1)
+	}
+}
+
+func requestAfter(r *pb.FeedRequest, page *pb.FeedResponse) *pb.FeedRequest {
+	r = proto.CloneOf(r)
+	r.Position, r.FromNow, r.WaitMs = page.GetPosition(), false, 0
+	return r
 }
 
 // feed yields the page that a request asks for, and those that follow it. After each, it calls save, unless that is nil,
 // while the next page is on its way.
 func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTrimmed bool, save func(position []byte) error) iter.Seq2[FeedPage, error] {
 	return iterate(func(yield func(FeedPage) bool) error {
-		next := c.askPage(ctx, proto.CloneOf(first), nil)
-		defer func() { next.cancel() }()
-		for quick, early := false, false; ; {
-			asked := next
-			if <-asked.done; asked.err != nil {
+		r, refsFrom := proto.CloneOf(first), c.clock.Now() // r asks for the next page to yield
+		run := c.askPages(ctx, r, 0, false, true)
+		defer func() { run.stop() }()
+		var last clock.Instant
+		quick := false
+		askAgain := func() {
+			run.stop()
+			run = c.askPages(ctx, r, last, quick, c.clock.Now() >= refsFrom)
+		}
+		for {
+			asked := <-run.pages
+			c.settleEarlyPage(asked)
+			switch <-asked.ready; {
+			case errors.Is(asked.err, errUnclaimed):
+				refsFrom = c.clock.Now().Add(avoidClaimsFor)
+				askAgain()
+				continue
+			case asked.err != nil:
 				return asked.err
-			} else if early && ctx.Err() != nil {
+			case asked.early && ctx.Err() != nil:
 				return context.Cause(ctx)
+			case asked.reply.Gap() != nil && !skipTrimmed:
+				return public(asked.reply.Gap())
 			}
-			reply := asked.reply.GetFeed()
-			if gap := reply.Gap(); gap != nil && !skipTrimmed {
-				return public(gap)
-			}
-			r := proto.CloneOf(first)
-			r.Position, r.FromNow = reply.GetPosition(), false
 			// A page that was asked for early may lack what was confirmed while the page before it was handled.
-			caughtUp := reply.GetCaughtUp() && !early
-			if early = quick && !reply.GetCaughtUp(); early {
-				next = c.askPage(ctx, r, asked)
-			}
-			page, err := feedPageOf(asked.reply)
-			if err != nil {
-				return err
-			}
-			began := c.clock.Now()
-			if page.CaughtUp = caughtUp; !yield(page) || caughtUp && !follow {
+			caughtUp, began := asked.reply.GetCaughtUp() && !asked.early, c.clock.Now()
+			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || caughtUp && !follow {
 				return nil
 			}
-			if quick = c.clock.Now().Sub(began) <= quickPage; !early || !quick {
-				next.cancel()
-				if r, early = proto.CloneOf(r), false; caughtUp { // no wait may delay the news that the feed has caught up
-					r.WaitMs = uint32(pollWait.Milliseconds())
-				}
-				next = c.askPage(ctx, r, asked)
+			quick, last, r = c.clock.Now().Sub(began) <= quickPage, asked.began, requestAfter(r, asked.reply)
+			if caughtUp { // no wait may delay the news that the feed has caught up
+				r.WaitMs = uint32(pollWait.Milliseconds())
+			}
+			if !quick || !asked.followed {
+				askAgain()
 			}
 			if save != nil {
 				if err := save(r.Position); err != nil {
@@ -167,8 +253,8 @@ func feedPageOf(reply *pb.Response) (FeedPage, error) {
 	if packed == nil {
 		return page, nil
 	}
-	const headBytes = 8 // compressed
-	page.Events = slices.Grow(page.Events, len(packed.GetHeads())/headBytes)
+	const likelyEvents = 1 << 17 // the count is only a hint
+	page.Events = slices.Grow(page.Events, int(min(packed.GetCount(), likelyEvents)))
 	var name string
 	err := wire.UnpackPage(packed.GetHeads(), packed.GetPayloads(), func(h wire.PageHead, data []byte) {
 		if len(h.Name) > 0 {

@@ -202,7 +202,7 @@ func (c *conn) onRequest(body []byte) error {
 	if err := wire.ParseMessage(body, req); err != nil {
 		return err
 	}
-	paged := req.GetRead() != nil || req.GetFeed() != nil
+	paged := req.GetRead() != nil || req.GetFeed() != nil || req.GetClaim() != nil
 	counted := !isReading(req) // reads have their own limit, so that they cannot crowd out sessions
 	reply := func(response []byte) {
 		if counted {

@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/fault"
 )
@@ -77,6 +78,7 @@ type Door struct {
 
 	upstream                  *upstream.Upstream
 	bundler                   *bundler.Bundler
+	claims                    claims
 	keys                      *keys
 	sessions                  sessions
 	passes                    datagram.Issuer
@@ -102,7 +104,7 @@ func Start(cfg Config) *Door {
 	d.upstream = upstream.New(d.ctx, upstream.Config{Server: cfg.Server, Addr: cfg.Addr, Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger})
 	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock})
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
-	d.keys = &keys{door: d}
+	d.keys, d.claims.Claims = &keys{door: d}, remote.NewClaims(cfg.Net, cfg.Clock)
 	d.announce(&pb.Topology{Members: cfg.Seeds})
 	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onTopology, Members: d.announce, RolledBack: d.bundler.RollBack, Notices: d.sessions.notify})
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
@@ -147,6 +149,7 @@ func (d *Door) accept(raw net.Conn) {
 func (d *Door) Close() {
 	d.stop()
 	d.bundler.Close()
+	d.claims.Close()
 	d.mu.Lock()
 	for c := range d.conns {
 		_ = c.raw.Close()
@@ -160,6 +163,7 @@ func (d *Door) Close() {
 func (d *Door) onTopology(t *pb.Topology) {
 	d.learnPassSecrets(t)
 	d.bundler.OnTopology(t)
+	d.claims.onTopology(t)
 }
 
 func (d *Door) onBeat() {

@@ -207,6 +207,8 @@ type Request struct {
 	PageBytes uint32 `protobuf:"varint,91,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// Asks for the events of a page of the feed in Response.packed, and not in its streams.
 	Packed bool `protobuf:"varint,92,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Lets such a page leave large blocks of payloads on their storage nodes, for the caller to claim.
+	PayloadRefs bool `protobuf:"varint,93,opt,name=payload_refs,json=payloadRefs,proto3" json:"payload_refs,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_OpenSession
@@ -251,6 +253,7 @@ type Request struct {
 	//	*Request_Digest
 	//	*Request_Activity
 	//	*Request_Incarnation
+	//	*Request_Claim
 	//	*Request_Authenticate
 	//	*Request_MemberStatus
 	//	*Request_CheckAdmin
@@ -342,6 +345,13 @@ func (x *Request) GetPageBytes() uint32 {
 func (x *Request) GetPacked() bool {
 	if x != nil {
 		return x.Packed
+	}
+	return false
+}
+
+func (x *Request) GetPayloadRefs() bool {
+	if x != nil {
+		return x.PayloadRefs
 	}
 	return false
 }
@@ -731,6 +741,15 @@ func (x *Request) GetIncarnation() *IncarnationRequest {
 	return nil
 }
 
+func (x *Request) GetClaim() *PayloadRef {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAuthenticate() *AuthenticateRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Authenticate); ok {
@@ -942,6 +961,10 @@ type Request_Incarnation struct {
 	Incarnation *IncarnationRequest `protobuf:"bytes,63,opt,name=incarnation,proto3,oneof"` // stamp
 }
 
+type Request_Claim struct {
+	Claim *PayloadRef `protobuf:"bytes,94,opt,name=claim,proto3,oneof"` // no body, but packed with one block of payloads
+}
+
 type Request_Authenticate struct {
 	// Queries that only a node sends.
 	Authenticate *AuthenticateRequest `protobuf:"bytes,50,opt,name=authenticate,proto3,oneof"` // key
@@ -1042,6 +1065,8 @@ func (*Request_Digest) isRequest_Body() {}
 func (*Request_Activity) isRequest_Body() {}
 
 func (*Request_Incarnation) isRequest_Body() {}
+
+func (*Request_Claim) isRequest_Body() {}
 
 func (*Request_Authenticate) isRequest_Body() {}
 
@@ -1424,9 +1449,12 @@ func (*Response_Compared) isResponse_Body() {}
 
 // PackedEvents are the events of a page of the feed, compressed. wire/packed.go has the layout.
 type PackedEvents struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heads         []byte                 `protobuf:"bytes,1,opt,name=heads,proto3" json:"heads,omitempty"`
-	Payloads      [][]byte               `protobuf:"bytes,2,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Heads []byte                 `protobuf:"bytes,1,opt,name=heads,proto3" json:"heads,omitempty"`
+	// An empty block stands for the next of refs.
+	Payloads      [][]byte      `protobuf:"bytes,2,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	Refs          []*PayloadRef `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	Count         uint32        `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1475,6 +1503,73 @@ func (x *PackedEvents) GetPayloads() [][]byte {
 	return nil
 }
 
+func (x *PackedEvents) GetRefs() []*PayloadRef {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *PackedEvents) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// PayloadRef names a block of payloads that a storage node holds for a few seconds. Whoever has it may claim the block, once.
+type PayloadRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Secret        []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayloadRef) Reset() {
+	*x = PayloadRef{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayloadRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayloadRef) ProtoMessage() {}
+
+func (x *PayloadRef) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayloadRef.ProtoReflect.Descriptor instead.
+func (*PayloadRef) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PayloadRef) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *PayloadRef) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // Pass lets a client send renewals to any door as datagrams, with no handshake. See internal/net/datagram.
 type Pass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1487,7 +1582,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1594,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1607,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pass) GetTicket() []byte {
@@ -1539,7 +1634,7 @@ type Commands struct {
 
 func (x *Commands) Reset() {
 	*x = Commands{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1646,7 @@ func (x *Commands) String() string {
 func (*Commands) ProtoMessage() {}
 
 func (x *Commands) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1659,7 @@ func (x *Commands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commands.ProtoReflect.Descriptor instead.
 func (*Commands) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Commands) GetRequests() []*Request {
@@ -1584,7 +1679,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1691,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1704,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -1629,7 +1724,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1736,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1749,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuthenticateRequest) GetHash() []byte {
@@ -1677,7 +1772,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1784,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1797,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyVerdict) GetIndex() uint64 {
@@ -1732,7 +1827,7 @@ type TrimMany struct {
 
 func (x *TrimMany) Reset() {
 	*x = TrimMany{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1839,7 @@ func (x *TrimMany) String() string {
 func (*TrimMany) ProtoMessage() {}
 
 func (x *TrimMany) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1852,7 @@ func (x *TrimMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimMany.ProtoReflect.Descriptor instead.
 func (*TrimMany) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TrimMany) GetShardIds() []uint32 {
@@ -1792,7 +1887,7 @@ type MemberTurn struct {
 
 func (x *MemberTurn) Reset() {
 	*x = MemberTurn{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1899,7 @@ func (x *MemberTurn) String() string {
 func (*MemberTurn) ProtoMessage() {}
 
 func (x *MemberTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1912,7 @@ func (x *MemberTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
 func (*MemberTurn) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemberTurn) GetOver() bool {
@@ -1839,7 +1934,7 @@ type ClusterVersion struct {
 
 func (x *ClusterVersion) Reset() {
 	*x = ClusterVersion{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1946,7 @@ func (x *ClusterVersion) String() string {
 func (*ClusterVersion) ProtoMessage() {}
 
 func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1959,7 @@ func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
 func (*ClusterVersion) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterVersion) GetVersion() uint32 {
@@ -1891,7 +1986,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1998,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2011,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -1940,7 +2035,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2047,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2060,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -2002,7 +2097,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2109,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2122,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -2063,7 +2158,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2170,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2183,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -2123,7 +2218,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2230,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2243,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -2167,7 +2262,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2274,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2287,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -2206,7 +2301,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2313,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2326,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -2269,7 +2364,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2376,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2389,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -2367,7 +2462,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2474,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2487,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -2436,7 +2531,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2543,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2556,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -2491,7 +2586,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2598,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2611,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -2567,7 +2662,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2674,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2687,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -2715,7 +2810,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2822,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2835,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2776,7 +2871,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2883,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2896,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -2834,7 +2929,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
-	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\xb1\x18\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\x8d\x19\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2845,7 +2940,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06caller\x18Z \x01(\x04R\x06caller\x12\x1d\n" +
 	"\n" +
 	"page_bytes\x18[ \x01(\rR\tpageBytes\x12\x16\n" +
-	"\x06packed\x18\\ \x01(\bR\x06packed\x12F\n" +
+	"\x06packed\x18\\ \x01(\bR\x06packed\x12!\n" +
+	"\fpayload_refs\x18] \x01(\bR\vpayloadRefs\x12F\n" +
 	"\fopen_session\x18\x03 \x01(\v2!.driftproof.v1.OpenSessionRequestH\x00R\vopenSession\x123\n" +
 	"\x05renew\x18\x04 \x01(\v2\x1b.driftproof.v1.RenewRequestH\x00R\x05renew\x12I\n" +
 	"\rclose_session\x18\x05 \x01(\v2\".driftproof.v1.CloseSessionRequestH\x00R\fcloseSession\x129\n" +
@@ -2898,7 +2994,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"getErasure\x12<\n" +
 	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
 	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12K\n" +
-	"\vincarnation\x18? \x01(\v2'.driftproof.internal.IncarnationRequestH\x00R\vincarnation\x12N\n" +
+	"\vincarnation\x18? \x01(\v2'.driftproof.internal.IncarnationRequestH\x00R\vincarnation\x127\n" +
+	"\x05claim\x18^ \x01(\v2\x1f.driftproof.internal.PayloadRefH\x00R\x05claim\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x126\n" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
@@ -2928,10 +3025,16 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x129\n" +
 	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packedB\x06\n" +
-	"\x04body\"@\n" +
+	"\x04body\"\x8b\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
-	"\bpayloads\x18\x02 \x03(\fR\bpayloads\"0\n" +
+	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +
+	"\x04refs\x18\x03 \x03(\v2\x1f.driftproof.internal.PayloadRefR\x04refs\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"8\n" +
+	"\n" +
+	"PayloadRef\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"0\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"D\n" +
@@ -3037,175 +3140,178 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
 	(*Request)(nil),               // 2: driftproof.internal.Request
 	(*Response)(nil),              // 3: driftproof.internal.Response
 	(*PackedEvents)(nil),          // 4: driftproof.internal.PackedEvents
-	(*Pass)(nil),                  // 5: driftproof.internal.Pass
-	(*Commands)(nil),              // 6: driftproof.internal.Commands
-	(*Responses)(nil),             // 7: driftproof.internal.Responses
-	(*AuthenticateRequest)(nil),   // 8: driftproof.internal.AuthenticateRequest
-	(*KeyVerdict)(nil),            // 9: driftproof.internal.KeyVerdict
-	(*TrimMany)(nil),              // 10: driftproof.internal.TrimMany
-	(*MemberTurn)(nil),            // 11: driftproof.internal.MemberTurn
-	(*ClusterVersion)(nil),        // 12: driftproof.internal.ClusterVersion
-	(*IncarnationRequest)(nil),    // 13: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                // 14: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),           // 15: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 16: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 17: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 18: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 19: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 20: driftproof.internal.Digest
-	(*CopyDigest)(nil),            // 21: driftproof.internal.CopyDigest
-	(*Genesis)(nil),               // 22: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 23: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 24: driftproof.internal.Topology
-	(*Membership)(nil),            // 25: driftproof.internal.Membership
-	(*Memberships)(nil),           // 26: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 27: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 28: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 29: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 30: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 31: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 32: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 33: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 34: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),   // 35: driftproof.v1.SetPoolStateRequest
-	(*SeekRequest)(nil),           // 36: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),           // 37: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),           // 38: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 39: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 40: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 41: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 42: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 43: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),          // 44: driftproof.v1.EraseRequest
-	(*SetSteps)(nil),              // 45: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 46: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 47: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 48: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 49: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 50: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 51: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 52: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 53: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 54: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 55: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 56: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 57: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),   // 58: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),     // 59: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 60: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 61: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 62: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 63: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 64: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 65: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 66: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 67: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 68: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 69: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 70: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 71: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 72: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 73: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 74: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 75: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 76: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 77: driftproof.v1.Erasure
-	(*NodeProgram)(nil),           // 78: driftproof.v1.NodeProgram
-	(*Member)(nil),                // 79: driftproof.v1.Member
-	(*Layout)(nil),                // 80: driftproof.internal.Layout
+	(*PayloadRef)(nil),            // 5: driftproof.internal.PayloadRef
+	(*Pass)(nil),                  // 6: driftproof.internal.Pass
+	(*Commands)(nil),              // 7: driftproof.internal.Commands
+	(*Responses)(nil),             // 8: driftproof.internal.Responses
+	(*AuthenticateRequest)(nil),   // 9: driftproof.internal.AuthenticateRequest
+	(*KeyVerdict)(nil),            // 10: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),              // 11: driftproof.internal.TrimMany
+	(*MemberTurn)(nil),            // 12: driftproof.internal.MemberTurn
+	(*ClusterVersion)(nil),        // 13: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),    // 14: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                // 15: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),           // 16: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),         // 17: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),            // 18: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),         // 19: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 20: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 21: driftproof.internal.Digest
+	(*CopyDigest)(nil),            // 22: driftproof.internal.CopyDigest
+	(*Genesis)(nil),               // 23: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 24: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 25: driftproof.internal.Topology
+	(*Membership)(nil),            // 26: driftproof.internal.Membership
+	(*Memberships)(nil),           // 27: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 28: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 29: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 30: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 31: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 32: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 33: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 34: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 35: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),   // 36: driftproof.v1.SetPoolStateRequest
+	(*SeekRequest)(nil),           // 37: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),           // 38: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),           // 39: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 40: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 41: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 42: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 43: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 44: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),          // 45: driftproof.v1.EraseRequest
+	(*SetSteps)(nil),              // 46: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 47: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 48: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 49: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 50: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 51: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 52: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 53: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 54: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 55: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 56: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 57: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 58: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),   // 59: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),     // 60: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 61: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 62: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 63: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 64: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 65: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 66: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 67: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 68: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 69: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 70: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 71: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 72: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 73: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 74: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 75: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 76: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 77: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 78: driftproof.v1.Erasure
+	(*NodeProgram)(nil),           // 79: driftproof.v1.NodeProgram
+	(*Member)(nil),                // 80: driftproof.v1.Member
+	(*Layout)(nil),                // 81: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	27, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	28, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	29, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	30, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	31, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	32, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	33, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	34, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	35, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	36, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	37, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	38, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	39, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	40, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	41, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	17, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	18, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	42, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	43, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	44, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	10, // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	16, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	11, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	45, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	12, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	46, // 25: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	47, // 26: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	48, // 27: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	49, // 28: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	50, // 29: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	51, // 30: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	52, // 31: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	53, // 32: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	54, // 33: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	55, // 34: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	56, // 35: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	57, // 36: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	58, // 37: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	59, // 38: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	19, // 39: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	60, // 40: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	13, // 41: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	8,  // 42: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	55, // 43: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	61, // 44: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	62, // 45: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	63, // 46: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	64, // 47: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	65, // 48: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	66, // 49: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	67, // 50: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	68, // 51: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	69, // 52: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	70, // 53: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	71, // 54: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	40, // 55: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	72, // 56: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	73, // 57: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	20, // 58: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	74, // 59: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	75, // 60: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	9,  // 61: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	76, // 62: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	77, // 63: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	5,  // 64: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	4,  // 65: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	2,  // 66: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 67: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	63, // 68: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	15, // 69: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	21, // 70: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	20, // 71: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	40, // 72: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	78, // 73: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	79, // 74: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	80, // 75: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	12, // 76: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	79, // 77: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	25, // 78: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	28, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	29, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	30, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	31, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	32, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	33, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	34, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	35, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	36, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	37, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	38, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	39, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	40, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	41, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	42, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	18, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	19, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	43, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	44, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	45, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	11, // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	17, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	12, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	46, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	13, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	47, // 25: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	48, // 26: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	49, // 27: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	50, // 28: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	51, // 29: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	52, // 30: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	53, // 31: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	54, // 32: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	55, // 33: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	56, // 34: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	57, // 35: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	58, // 36: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	59, // 37: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	60, // 38: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	20, // 39: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	61, // 40: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	14, // 41: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	5,  // 42: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	9,  // 43: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	56, // 44: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	62, // 45: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	63, // 46: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	64, // 47: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	65, // 48: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	66, // 49: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	67, // 50: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	68, // 51: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	69, // 52: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	70, // 53: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	71, // 54: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	72, // 55: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	41, // 56: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	73, // 57: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	74, // 58: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	21, // 59: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	75, // 60: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	76, // 61: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	10, // 62: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	77, // 63: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	78, // 64: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	6,  // 65: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	4,  // 66: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	5,  // 67: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	2,  // 68: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	3,  // 69: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	64, // 70: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	16, // 71: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	22, // 72: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	21, // 73: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	41, // 74: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	79, // 75: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	80, // 76: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	81, // 77: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	13, // 78: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	80, // 79: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	26, // 80: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3258,6 +3364,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Digest)(nil),
 		(*Request_Activity)(nil),
 		(*Request_Incarnation)(nil),
+		(*Request_Claim)(nil),
 		(*Request_Authenticate)(nil),
 		(*Request_MemberStatus)(nil),
 		(*Request_CheckAdmin)(nil),
@@ -3284,14 +3391,14 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Erasure)(nil),
 		(*Response_Compared)(nil),
 	}
-	file_driftproof_internal_protocol_proto_msgTypes[10].OneofWrappers = []any{}
+	file_driftproof_internal_protocol_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

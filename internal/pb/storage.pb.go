@@ -1076,16 +1076,17 @@ type HistoryCall struct {
 	Token    uint64                 `protobuf:"varint,8,opt,name=token,proto3" json:"token,omitempty"`
 	Lead     bool                   `protobuf:"varint,9,opt,name=lead,proto3" json:"lead,omitempty"`
 	// Of a page of the feed.
-	Place     *FeedPlace `protobuf:"bytes,10,opt,name=place,proto3" json:"place,omitempty"`
-	Share     uint32     `protobuf:"varint,11,opt,name=share,proto3" json:"share,omitempty"`
-	Shares    uint32     `protobuf:"varint,12,opt,name=shares,proto3" json:"shares,omitempty"`
-	InBlocks  bool       `protobuf:"varint,13,opt,name=in_blocks,json=inBlocks,proto3" json:"in_blocks,omitempty"`
-	WideFirst uint32     `protobuf:"varint,50,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
-	WideCount uint32     `protobuf:"varint,51,opt,name=wide_count,json=wideCount,proto3" json:"wide_count,omitempty"`
-	Ranged    bool       `protobuf:"varint,14,opt,name=ranged,proto3" json:"ranged,omitempty"`
-	Ranges    []uint32   `protobuf:"varint,15,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	Bytes     uint32     `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	NameBytes uint32     `protobuf:"varint,52,opt,name=name_bytes,json=nameBytes,proto3" json:"name_bytes,omitempty"`
+	Place       *FeedPlace `protobuf:"bytes,10,opt,name=place,proto3" json:"place,omitempty"`
+	Share       uint32     `protobuf:"varint,11,opt,name=share,proto3" json:"share,omitempty"`
+	Shares      uint32     `protobuf:"varint,12,opt,name=shares,proto3" json:"shares,omitempty"`
+	InBlocks    bool       `protobuf:"varint,13,opt,name=in_blocks,json=inBlocks,proto3" json:"in_blocks,omitempty"`
+	WideFirst   uint32     `protobuf:"varint,50,opt,name=wide_first,json=wideFirst,proto3" json:"wide_first,omitempty"`
+	WideCount   uint32     `protobuf:"varint,51,opt,name=wide_count,json=wideCount,proto3" json:"wide_count,omitempty"`
+	Ranged      bool       `protobuf:"varint,14,opt,name=ranged,proto3" json:"ranged,omitempty"`
+	Ranges      []uint32   `protobuf:"varint,15,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Bytes       uint32     `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	NameBytes   uint32     `protobuf:"varint,52,opt,name=name_bytes,json=nameBytes,proto3" json:"name_bytes,omitempty"`
+	PayloadRefs bool       `protobuf:"varint,53,opt,name=payload_refs,json=payloadRefs,proto3" json:"payload_refs,omitempty"`
 	// Of retention, in nanoseconds.
 	Now      int64    `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
 	Archived []string `protobuf:"bytes,20,rep,name=archived,proto3" json:"archived,omitempty"`
@@ -1261,6 +1262,13 @@ func (x *HistoryCall) GetNameBytes() uint32 {
 	return 0
 }
 
+func (x *HistoryCall) GetPayloadRefs() bool {
+	if x != nil {
+		return x.PayloadRefs
+	}
+	return false
+}
+
 func (x *HistoryCall) GetNow() int64 {
 	if x != nil {
 		return x.Now
@@ -1403,7 +1411,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\x89\x05\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xac\x05\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1427,7 +1435,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x06ranges\x18\x0f \x03(\rR\x06ranges\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\rR\x05bytes\x12\x1d\n" +
 	"\n" +
-	"name_bytes\x184 \x01(\rR\tnameBytes\x12\x10\n" +
+	"name_bytes\x184 \x01(\rR\tnameBytes\x12!\n" +
+	"\fpayload_refs\x185 \x01(\bR\vpayloadRefs\x12\x10\n" +
 	"\x03now\x18\x11 \x01(\x03R\x03now\x12\x1a\n" +
 	"\barchived\x18\x14 \x03(\tR\barchived\x12\x14\n" +
 	"\x05erase\x18( \x01(\x04R\x05erase\x12\x10\n" +

@@ -79,9 +79,8 @@ type PageQuery struct {
 	Bytes, NameBytes int
 	// A local node, which can ask, also ends it once Full, unless nil, says so.
 	Full func() bool
-	// Placed, unless nil, is told by a remote node where a large page ends and how many events it has, before the page is
-	// compressed and sent. The call may still fail.
-	Placed func(next *pb.FeedPlace, events int)
+	// Refs lets Fetch leave the payloads on the node.
+	Refs bool
 }
 
 // PageSink takes a page. The node does not know what is trimmed, so the sink leaves that out.

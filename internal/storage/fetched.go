@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -10,8 +11,8 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// This file is a page of the feed between a node and a server. It is the count of events, then the packed items and the
-// packed payloads, each after its size, and then a pb.FeedPlace.
+// This file is a page of the feed between a node and a server. It is the count of events, and then, each after its size, the packed
+// items, the packed payloads and the secret with which to claim those. One of the last two is empty. Then comes a pb.FeedPlace.
 
 // Items of a page.
 const (
@@ -19,9 +20,6 @@ const (
 	itemGone           // shard, before
 	itemStretch        // after, through and the service time
 )
-
-// placedFrom bytes of payloads take long enough to send that the caller should hear first where the page ends.
-const placedFrom = 256 << 10
 
 // pageCoder is the PageSink of a node that answers a server.
 type pageCoder struct {
@@ -50,14 +48,18 @@ func (c *pageCoder) Stretch(after, through uint64, serviceMilli int64) {
 	c.items = varint.Append(c.items, itemStretch, after, through, uint64(serviceMilli))
 }
 
-func (c *pageCoder) finish(next *pb.FeedPlace) []byte {
-	b := varint.Append(nil, uint64(c.events))
-	for _, part := range [...][]byte{c.items, c.payloads} {
-		c.packed = wire.Pack(c.packed[:0], part)
-		b = append(varint.Append(b, uint64(len(c.packed))), c.packed...)
-	}
-	return wire.AppendMessage(b, next)
+// pack returns a block that is valid until the next.
+func (c *pageCoder) pack(part []byte) []byte {
+	c.packed = wire.Pack(c.packed[:0], part)
+	return c.packed
 }
+
+// begin returns the page as far as its items.
+func (c *pageCoder) begin() []byte {
+	return appendSized(varint.Append(nil, uint64(c.events)), c.pack(c.items))
+}
+
+func appendSized(b, part []byte) []byte { return append(varint.Append(b, uint64(len(part))), part...) }
 
 func (c *historyCall) page(ctx context.Context) error {
 	a := c.args
@@ -70,13 +72,21 @@ func (c *historyCall) page(ctx context.Context) error {
 		}
 	}
 	coder := newPageCoder()
-	defer pageCoders.Put(coder)
 	place, err := c.Page(ctx, c.at, q, coder)
-	if err == nil && len(coder.payloads) >= placedFrom {
-		err = c.conn.Send(typePlace, wire.AppendMessage(varint.Append(nil, uint64(coder.events)), place))
+	if err != nil {
+		return err
 	}
-	c.result = coder.finish(place)
-	return err
+	b := coder.begin()
+	var payloads, secret []byte
+	if a.GetPayloadRefs() {
+		secret = c.node.hold(coder)
+	}
+	if secret == nil {
+		defer pageCoders.Put(coder)
+		payloads = coder.pack(coder.payloads)
+	}
+	c.result = wire.AppendMessage(appendSized(appendSized(b, payloads), secret), place)
+	return nil
 }
 
 // Fetcher is a History in another process.
@@ -89,36 +99,35 @@ type Fetcher interface {
 type Fetched struct {
 	Place  *pb.FeedPlace // after it
 	Events int
-	// Payloads is those of all the events, as a block of wire.Pack.
+	// Payloads is those of all the events, as a block of wire.Pack. It is empty while they wait on the node under Ref.
 	Payloads []byte
-	items    []byte
+	Ref      *pb.PayloadRef
+
+	items []byte
+	from  *Remote
 }
 
 func (h remoteSet) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, error) {
 	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
 		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount,
-		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes), NameBytes: uint32(q.NameBytes)}
+		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes), NameBytes: uint32(q.NameBytes), PayloadRefs: q.Refs}
 	for _, id := range q.Ranges {
 		args.Ranges = append(args.Ranges, uint32(id))
 	}
-	r, err := h.call(ctx, typePage, at, args, nil, func(t wire.Type, body []byte) error {
-		r, next := varint.Reader{Rest: body}, new(pb.FeedPlace)
-		events := int(r.Next())
-		err := errors.Join(garbledUnless(t == typePlace && !r.Bad), wire.ParseMessage(r.Rest, next))
-		if err == nil && q.Placed != nil {
-			q.Placed(next, events)
-		}
-		return err
-	})
+	r, err := h.call(ctx, typePage, at, args, nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	p := &Fetched{Place: new(pb.FeedPlace), Events: int(r.Next())}
+	p := &Fetched{Place: new(pb.FeedPlace), Events: int(r.Next()), from: h.Remote}
 	p.items, p.Payloads = r.Bytes(r.Next()), r.Bytes(r.Next())
+	if secret := r.Bytes(r.Next()); len(secret) > 0 {
+		p.Ref = &pb.PayloadRef{Node: h.to.GetId(), Secret: secret}
+	}
 	return p, errors.Join(garbledUnless(!r.Bad), wire.ParseMessage(r.Rest, p.Place))
 }
 
 func (h remoteSet) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
+	q.Refs = false
 	p, err := h.Fetch(ctx, at, q)
 	if err != nil {
 		return nil, err
@@ -126,8 +135,18 @@ func (h remoteSet) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*
 	return p.Place, p.replay(q.Match, to, true)
 }
 
-// Replay gives the page to a sink.
-func (p *Fetched) Replay(to PageSink) error { return p.replay(nil, to, true) }
+// Replay gives the page to a sink. It claims the payloads if need be.
+func (p *Fetched) Replay(ctx context.Context, to PageSink) error {
+	if p.Ref != nil {
+		if err := away(ctx, func() error {
+			return p.from.claims.Claim(ctx, p.from.to, p.Ref.GetSecret(), func(block []byte) { p.Payloads = slices.Clone(block) })
+		}); err != nil {
+			return err
+		}
+		p.Ref = nil
+	}
+	return p.replay(nil, to, true)
+}
 
 // ReplayHeads is Replay with payloads that have the right sizes, but hold only zeros.
 func (p *Fetched) ReplayHeads(to PageSink) error { return p.replay(nil, to, false) }

@@ -89,7 +89,7 @@ func FuzzAnswer(f *testing.F) {
 	page.Event(1, Event{Seq: 2, Data: []byte("scan")})
 	for call := range uint8(8) {
 		f.Add(call, call, []byte{}, event)
-		f.Add(call, call, []byte{}, page.finish(nil))
+		f.Add(call, call, []byte{}, appendSized(appendSized(page.begin(), page.pack(page.payloads)), nil))
 		f.Add(call, call, appendHolding(nil, Holding{Spans: []run.Span{{Shard: 1, First: 1, End: 2}}}), []byte{})
 	}
 	f.Fuzz(func(t *testing.T, call, kind uint8, frame, result []byte) {

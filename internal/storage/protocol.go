@@ -33,7 +33,6 @@ const (
 	typeRows   // the node sends pairs of a first id and a count, tableRows in all at most, and the caller answers with those rows
 	typeTrims  // repeated: shard, first, end and bytes of a stretch; or with a first of 0, a trim below end
 	typeBytes  // of a run
-	typePlace  // a page's count of events and its pb.FeedPlace, ahead of the page
 	typeRunEnd // its name
 )
 

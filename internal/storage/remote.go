@@ -30,6 +30,7 @@ const feedBacklog = 256 << 20
 type Remote struct {
 	to     *pb.Member
 	client rpc.Client
+	claims *remote.Claims
 	ctx    context.Context
 	stop   context.CancelFunc
 
@@ -44,7 +45,7 @@ type Remote struct {
 
 // Dial returns a node, which it connects to as needed.
 func Dial(network *transport.Network, clk clock.Clock, to *pb.SetMember) *Remote {
-	r := &Remote{to: remote.Peer(to), client: rpc.Client{Net: network, Clock: clk, Service: transport.Storage}}
+	r := &Remote{to: remote.Peer(to), client: rpc.Client{Net: network, Clock: clk, Service: transport.Storage}, claims: remote.NewClaims(network, clk)}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	return r
 }
@@ -55,6 +56,7 @@ func (r *Remote) Close() {
 	r.feeding.Do(func() {})
 	r.done.Wait()
 	r.client.Close()
+	r.claims.Close()
 }
 
 // Feed implements Host. Updates are dropped while the node cannot be reached, and the first one after that is refused.
@@ -103,9 +105,13 @@ func (r *Remote) feedOver(conn net.Conn) {
 	}
 }
 
-// do makes a call without holding a reader's turn.
 func (r *Remote) do(ctx context.Context, call rpc.Call) error {
-	err := turns.Away(ctx, func() error { return r.client.Do(ctx, r.to, call) })
+	return away(ctx, func() error { return r.client.Do(ctx, r.to, call) })
+}
+
+// away waits for a node without holding a reader's turn. If another node may do better, the error has CODE_UNAVAILABLE.
+func away(ctx context.Context, wait func() error) error {
+	err := turns.Away(ctx, wait)
 	silent := errors.Is(err, rpc.ErrUnreachable)
 	if !silent && !errors.Is(err, turns.ErrTooManyAside) {
 		return err

@@ -62,7 +62,7 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if err := wire.ParseMessage(request, args); err != nil {
 		return nil, err
 	}
-	call := historyCall{History: n.Set(wire.SetID(args.GetSet())), args: args, at: At{args.GetAtIndex(), args.GetAtDigest()}, conn: c}
+	call := historyCall{node: n, History: n.Set(wire.SetID(args.GetSet())), args: args, at: At{args.GetAtIndex(), args.GetAtDigest()}, conn: c}
 	if t > typePage {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
@@ -103,6 +103,7 @@ func (n *Node) servePeer(ctx context.Context, t wire.Type, request []byte) ([]by
 // historyCall is a server's call, on the node that answers it.
 type historyCall struct {
 	History
+	node   *Node
 	args   *pb.HistoryCall
 	at     At
 	conn   *rpc.Conn

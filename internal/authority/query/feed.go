@@ -50,7 +50,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
 		grew := a.grew.Wait()
-		f := &feedPage{Call: a, group: group, missed: map[wire.ShardID]wire.Seq{}, skipped: map[wire.ShardID]wire.Seq{}}
+		f := &feedPage{Call: a, group: group}
 		if err := f.begin(req); err != nil {
 			return err
 		}
@@ -65,7 +65,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 				return false, nil
 			}
 			if a.packed && len(p.body) > 0 {
-				p.packHeads()
+				p.packHeads(f.events)
 			}
 			p.body = wire.AppendMessage(p.body, rest)
 			return true, authorize() // the key may have been revoked during the wait

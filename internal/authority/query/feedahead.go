@@ -13,7 +13,7 @@ import (
 )
 
 // A feed that is behind would wait in turn for the storage node, for the server and for two transfers. So the server
-// fetches its next pages ahead, each as soon as a node has said where the one before ends. That is the set's history
+// fetches its next pages ahead, each as soon as it has the heads of the one before. That is the set's history
 // as it is stored, which never changes. Trims, limits and the caller's key are applied only when the feed asks.
 // journal/reading-roofline.md has the figures.
 const (
@@ -25,18 +25,18 @@ const (
 type aheadKey struct {
 	set    wire.SetID
 	from   place
-	goal   uint64
 	share  storage.Share
 	prefix prefix.Prefix
+	refs   bool
 }
 
 type pageAhead struct {
 	ctx    context.Context // ends when the leader changes, since a vouch can change history
 	cancel context.CancelFunc
-	// next is set before placed is closed, and fetched before done is. The feed meets any failure again by itself.
-	placed, done chan struct{}
-	next         *pb.FeedPlace
-	fetched      *storage.Fetched
+	goal   uint64
+	// fetched is set before done is closed, or stays nil after a failure. The feed meets that again by itself.
+	done    chan struct{}
+	fetched *storage.Fetched
 }
 
 type pagesAhead struct {
@@ -45,16 +45,16 @@ type pagesAhead struct {
 }
 
 func (f *feedPage) aheadKey(set wire.SetID, query storage.PageQuery) aheadKey {
-	return aheadKey{set, placeOf(query.From), query.Goal, query.Share, f.prefix}
+	return aheadKey{set, placeOf(query.From), query.Share, f.prefix, query.Refs}
 }
 
 // fetchAhead sees to it that so many pages from a place on are fetched, unless too many wait already.
 func (r *Readers) fetchAhead(key aheadKey, src Source, query storage.PageQuery, from *pb.FeedPlace, pages int) {
-	if from.GetAfter() >= query.Goal {
+	if from.GetAfter() >= query.Goal || from.GetThrough() > query.Goal {
 		return
 	}
 	key.from, query.From = placeOf(from), from
-	p, isNew := r.ahead.add(r.server.UnderLeader(), key)
+	p, isNew := r.ahead.add(r.server.UnderLeader(), key, query.Goal)
 	if isNew {
 		go func() {
 			r.fetchInto(p, src, query)
@@ -65,8 +65,10 @@ func (r *Readers) fetchAhead(key aheadKey, src Source, query storage.PageQuery, 
 	if p != nil && pages > 1 {
 		go func() {
 			select {
-			case <-p.placed:
-				r.fetchAhead(key, src, query, p.next, pages-1)
+			case <-p.done:
+				if p.fetched != nil {
+					r.fetchAhead(key, src, query, p.fetched.Place, pages-1)
+				}
 			case <-p.ctx.Done():
 			}
 		}()
@@ -75,22 +77,19 @@ func (r *Readers) fetchAhead(key aheadKey, src Source, query storage.PageQuery, 
 
 func (r *Readers) fetchInto(p *pageAhead, src Source, query storage.PageQuery) {
 	defer close(p.done)
-	query.Placed = func(next *pb.FeedPlace, _ int) {
-		if p.next == nil {
-			p.next = next
-			close(p.placed)
-		}
-	}
 	_ = r.server.Ask(p.ctx, src, false, func(h storage.History) (err error) {
 		if fetcher, ok := h.(storage.Fetcher); ok {
-			p.fetched, err = fetcher.Fetch(p.ctx, src.At, query)
+			var fetched *storage.Fetched
+			if fetched, err = fetcher.Fetch(p.ctx, src.At, query); err == nil {
+				p.fetched = fetched
+			}
 		}
 		return err
 	})
 }
 
 // add returns the page with a key, or nil if there is none and no room for one.
-func (all *pagesAhead) add(ctx context.Context, key aheadKey) (_ *pageAhead, isNew bool) {
+func (all *pagesAhead) add(ctx context.Context, key aheadKey, goal uint64) (_ *pageAhead, isNew bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if p := all.byKey[key]; p != nil || len(all.byKey) >= maxAhead {
@@ -99,7 +98,7 @@ func (all *pagesAhead) add(ctx context.Context, key aheadKey) (_ *pageAhead, isN
 	if all.byKey == nil {
 		all.byKey = map[aheadKey]*pageAhead{}
 	}
-	p := &pageAhead{placed: make(chan struct{}), done: make(chan struct{})}
+	p := &pageAhead{goal: goal, done: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	all.byKey[key] = p
 	return p, true

@@ -22,37 +22,43 @@ func (f *feedPage) take(ctx context.Context, src Source, query storage.PageQuery
 	}
 	query.From, query.Goal, query.Bytes = f.at.At.message(), f.at.To.Index, f.room(f.page.size(), f.events)
 	src.Together = query.Share.Of >= manyShares && !f.behind()
-	ahead, err := f.awaitAhead(ctx, src, query)
-	if err != nil {
+	ahead := f.awaitAhead(ctx, src, query)
+	if err := ctx.Err(); err != nil || ahead != nil && f.takeFetched(ctx, src, query, ahead) == nil {
 		return err
 	}
-	query.Placed = func(next *pb.FeedPlace, events int) { f.askAhead(src, query, next, events) }
-	return f.server.Ask(ctx, src, f.local, func(h storage.History) (err error) {
-		before, fetched := f.contents(), ahead
-		if fetcher, ok := h.(storage.Fetcher); ok && fetched == nil {
-			if fetched, err = fetcher.Fetch(ctx, src.At, query); err != nil {
-				return err
-			}
+	return f.server.Ask(ctx, src, f.local, func(h storage.History) error {
+		fetcher, ok := h.(storage.Fetcher)
+		if !ok {
+			return f.takeFrom(func() (*pb.FeedPlace, error) { return h.Page(ctx, src.At, query, f) })
 		}
-		var next *pb.FeedPlace
-		if fetched == nil {
-			next, err = h.Page(ctx, src.At, query, f)
-		} else {
-			f.askAhead(src, query, fetched.Place, fetched.Events)
-			next, err = fetched.Place, f.replay(fetched, before)
-		}
-		switch f.endStream(); {
-		case f.cut != nil:
-			f.at.At = *f.cut
-		case err != nil:
-			f.goBackTo(before)
+		fetched, err := fetcher.Fetch(ctx, src.At, query)
+		if err != nil {
 			return err
-		default:
-			f.at.At = placeOf(next)
 		}
-		f.page.packPayloads()
-		return nil
+		return f.takeFetched(ctx, src, query, fetched)
 	})
+}
+
+func (f *feedPage) takeFetched(ctx context.Context, src Source, query storage.PageQuery, fetched *storage.Fetched) error {
+	f.askAhead(src, query, fetched.Place, fetched.Events)
+	return f.takeFrom(func() (*pb.FeedPlace, error) { return fetched.Place, f.replay(ctx, fetched) })
+}
+
+// takeFrom keeps the events that yield gives the page, and moves to the place that it returns. After a failure it keeps none.
+func (f *feedPage) takeFrom(yield func() (*pb.FeedPlace, error)) error {
+	before := f.contents()
+	next, err := yield()
+	switch f.endStream(); {
+	case f.cut != nil:
+		f.at.At = *f.cut
+	case err != nil:
+		f.goBackTo(before)
+		return err
+	default:
+		f.at.At = placeOf(next)
+	}
+	f.page.packPayloads()
+	return nil
 }
 
 // room returns how many bytes to ask a node for, if the page has so much already.
@@ -65,22 +71,25 @@ func (f *feedPage) room(size, events int) int {
 
 // askAhead starts on what follows a fetched page of so many events, unless the feed's next page is likely to begin elsewhere.
 func (f *feedPage) askAhead(src Source, query storage.PageQuery, next *pb.FeedPlace, events int) {
-	if f.packed && len(f.sources) > 1 && (f.limit == 0 || f.events+2*events <= f.limit) {
+	if f.packed && (f.limit == 0 || f.events+2*events <= f.limit) {
 		query.Bytes = f.room(0, 0)
 		f.fetchAhead(f.aheadKey(src.Set, query), src, query, next, aheadOfAFeed)
 	}
 }
 
-// awaitAhead returns the query's answer if it has been asked for already, and otherwise nil.
-func (f *feedPage) awaitAhead(ctx context.Context, src Source, query storage.PageQuery) (fetched *storage.Fetched, err error) {
+// awaitAhead returns the query's answer if it has been asked for already, and otherwise nil. An answer for an earlier goal will do.
+func (f *feedPage) awaitAhead(ctx context.Context, src Source, query storage.PageQuery) (fetched *storage.Fetched) {
 	if !f.packed || f.local && f.server.AnswersItself(src, true) {
-		return nil, nil
+		return nil
 	}
 	p := f.ahead.take(f.aheadKey(src.Set, query))
-	if p == nil || p.ctx.Err() != nil {
-		return nil, nil
+	if p == nil {
+		return nil
 	}
 	defer p.cancel()
+	if p.ctx.Err() != nil || p.goal > query.Goal {
+		return nil
+	}
 	_ = turns.Away(ctx, func() error { // if too many wait, so that this is refused, the node is asked as usual
 		select {
 		case <-p.done:
@@ -89,22 +98,25 @@ func (f *feedPage) awaitAhead(ctx context.Context, src Source, query storage.Pag
 		}
 		return nil
 	})
-	return fetched, ctx.Err()
+	return fetched
 }
 
-// replay adds a fetched page's events. If the feed takes them all, their payloads go on as the node compressed them.
-func (f *feedPage) replay(fetched *storage.Fetched, before contents) error {
+// replay adds a fetched page's events. If the feed takes them all, their payloads go on as the node compressed them, or stay there.
+func (f *feedPage) replay(ctx context.Context, fetched *storage.Fetched) error {
 	if f.packed {
+		before := f.contents()
+		f.page.headsOnly = true
 		err := fetched.ReplayHeads(f)
+		f.page.headsOnly = false
 		switch taken := f.events - before.events; {
 		case err == nil && taken == 0:
 			return nil
 		case err == nil && taken == fetched.Events:
-			f.page.addPayloads(fetched.Payloads)
+			f.page.addPayloads(fetched.Payloads, fetched.Ref)
 			return nil
 		}
 		f.goBackTo(before)
 		f.cut = nil
 	}
-	return fetched.Replay(f)
+	return fetched.Replay(ctx, f)
 }

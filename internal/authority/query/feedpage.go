@@ -42,21 +42,22 @@ type feedPage struct {
 	ranges  []wire.ShardID
 
 	// The feed passed over events, all below these numbers: trimmed ones, and those that an operator let the group skip.
-	missed, skipped map[wire.ShardID]wire.Seq
+	missed, skipped passedOver
 	// The stream of the last event, its first kept number, and whether it is under the prefix. Its name is in the page.
-	shard  wire.ShardID
-	kept   wire.Seq
-	wanted bool
+	shard        wire.ShardID
+	kept         wire.Seq
+	wanted       bool
+	lookUpStream func(*state.Machine) // nameStream, bound once and not for each event
 }
 
 // fill codes the page's events, and returns its other fields.
 func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (*pb.FeedResponse, error) {
-	f.page, f.kept, query.Ranges = p, 0, f.ranges
+	f.page, f.kept, f.lookUpStream, query.Ranges = p, 0, f.nameStream, f.ranges
 	if len(f.ranges) > 0 && f.behind() {
 		query.Ranges = f.narrow(f.prefix, f.ranges)
 	}
 	if query.Share, query.Full = f.at.Share, f.full; f.packed {
-		query.NameBytes = packedNameBytes
+		query.NameBytes, query.Refs = packedNameBytes, f.refs
 	}
 	// What came before a failure is delivered. The next page meets the failure again.
 	if err := f.advance(ctx, query); err != nil && len(p.body) == 0 {
@@ -72,7 +73,7 @@ func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (
 	return rest, nil
 }
 
-func (f *feedPage) named(before map[wire.ShardID]wire.Seq) (list []*pb.MissedEvents) {
+func (f *feedPage) named(before passedOver) (list []*pb.MissedEvents) {
 	for _, id := range slices.Sorted(maps.Keys(before)) {
 		list = append(list, &pb.MissedEvents{Shard: string(f.appendName(f.page.name[:0], id)), Before: uint64(before[id])})
 	}

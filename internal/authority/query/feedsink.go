@@ -11,21 +11,30 @@ import (
 
 // This file is feedPage as a storage.PageSink. It leaves out what is trimmed or skipped, and ends the page at its limit.
 
+// passedOver has, for some streams, a number below which the feed has passed over events. It is nil while it is empty.
+type passedOver map[wire.ShardID]wire.Seq
+
+func (p *passedOver) raise(id wire.ShardID, before wire.Seq) {
+	if *p == nil {
+		*p = passedOver{}
+	}
+	(*p)[id] = max((*p)[id], before)
+}
+
 // contents is how much a page held at some moment.
 type contents struct {
-	size, payloads, events int
-	missed                 map[wire.ShardID]wire.Seq
-	skipped                map[wire.ShardID]wire.Seq
+	size, payloads, payloadBytes, events int
+	missed, skipped                      passedOver
 }
 
 func (f *feedPage) contents() contents {
 	f.endStream()
-	return contents{len(f.page.body), len(f.page.payloads), f.events, maps.Clone(f.missed), maps.Clone(f.skipped)}
+	return contents{len(f.page.body), len(f.page.payloads), f.page.payloadBytes, f.events, maps.Clone(f.missed), maps.Clone(f.skipped)}
 }
 
 func (f *feedPage) goBackTo(c contents) {
 	f.endStream()
-	f.page.body, f.page.payloads = f.page.body[:c.size], f.page.payloads[:c.payloads]
+	f.page.body, f.page.payloads, f.page.payloadBytes = f.page.body[:c.size], f.page.payloads[:c.payloads], c.payloadBytes
 	f.events, f.missed, f.skipped = c.events, maps.Clone(c.missed), maps.Clone(c.skipped)
 }
 
@@ -41,10 +50,17 @@ func (f *feedPage) look(id wire.ShardID) bool {
 	if f.kept == 0 || id != f.shard {
 		f.endStream()
 		f.shard = id
-		f.page.name, f.kept = f.nameAndFirst(f.page.name[:0], id)
+		f.server.Peek(f.lookUpStream)
 		f.wanted = prefix.Covers(f.prefix, f.page.name)
 	}
 	return f.wanted
+}
+
+// nameStream notes the name and the first kept number of the present stream.
+func (f *feedPage) nameStream(m *state.Machine) {
+	if f.page.name, f.kept = m.AppendName(f.page.name[:0], f.shard), 1; m.LastTrim() != 0 && int(f.shard) < m.Shards() {
+		f.kept, _ = m.Bounds(f.shard)
+	}
 }
 
 // Stretch implements storage.PageSink.
@@ -64,7 +80,7 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 		f.cutBefore(id, e)
 	case f.group != nil && f.group.Skips(id, e.Seq):
 		f.endStream() // a StreamEvents has consecutive events
-		f.skipped[id] = max(f.skipped[id], e.Seq+1)
+		f.skipped.raise(id, e.Seq+1)
 	case f.packed:
 		f.page.addPacked(e)
 		f.events++
@@ -95,26 +111,16 @@ func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
 	if f.cut != nil || !f.look(id) {
 		return
 	}
-	trim, list := f.lastTrimOf(id), f.missed
+	trim, list := f.lastTrimOf(id), &f.missed
 	if before > f.kept { // they were lost, and the trim that admits it is still to come
 		trim = f.index + 1
 	}
 	if f.group != nil && f.group.SkipsTrim(trim) {
-		list = f.skipped
+		list = &f.skipped
 	}
 	if trim > f.at.Began {
-		list[id] = max(list[id], before, f.kept)
+		list.raise(id, max(before, f.kept))
 	}
-}
-
-// nameAndFirst appends a stream's name, and returns its first kept number.
-func (r *Readers) nameAndFirst(b []byte, id wire.ShardID) (name []byte, first wire.Seq) {
-	r.server.Peek(func(m *state.Machine) {
-		if name, first = m.AppendName(b, id), 1; m.LastTrim() != 0 && int(id) < m.Shards() {
-			first, _ = m.Bounds(id)
-		}
-	})
-	return name, first
 }
 
 func (r *Readers) lastTrimOf(id wire.ShardID) (index uint64) {

@@ -64,6 +64,8 @@ var (
 	responsePacked = field(&pb.Response{}, "packed")
 	packedHeads    = field(&pb.PackedEvents{}, "heads")
 	packedPayloads = field(&pb.PackedEvents{}, "payloads")
+	packedRefs     = field(&pb.PackedEvents{}, "refs")
+	packedCount    = field(&pb.PackedEvents{}, "count")
 )
 
 // page is a ReadResponse or FeedResponse being coded, with room to build its parts.
@@ -71,9 +73,10 @@ type page struct {
 	body, stream, name, block []byte
 
 	// While a packed page is filled, body has its heads. The payloads that are not yet compressed are in payloads, and
-	// those that are, which had packedFrom bytes, are fields in packed.
+	// the others are fields in packed. All of them together have payloadBytes.
 	payloads, packed []byte
-	packedFrom       int
+	payloadBytes     int
+	headsOnly        bool // the payloads of the events that are being added will come as a block
 	named            bool // the last head is of the stream in name
 }
 
@@ -86,7 +89,7 @@ func newPage() *page {
 }
 
 // size is before compression.
-func (p *page) size() int { return len(p.body) + len(p.stream) + len(p.payloads) + p.packedFrom }
+func (p *page) size() int { return len(p.body) + len(p.stream) + p.payloadBytes }
 
 // addPacked adds an event of the stream in name.
 func (p *page) addPacked(e storage.Event) {
@@ -94,25 +97,29 @@ func (p *page) addPacked(e storage.Event) {
 	if !p.named {
 		head.Name, p.named = p.name, true
 	}
-	p.body, p.payloads = head.Append(p.body), append(p.payloads, e.Data...)
+	if p.body, p.payloadBytes = head.Append(p.body), p.payloadBytes+len(e.Data); !p.headsOnly {
+		p.payloads = append(p.payloads, e.Data...)
+	}
 }
 
-// addPayloads replaces the payloads that are not yet compressed by a block.
-func (p *page) addPayloads(block []byte) {
-	p.packed, p.packedFrom, p.payloads = appendBytes(p.packed, packedPayloads, block), p.packedFrom+len(p.payloads), p.payloads[:0]
+// addPayloads replaces the payloads that are not yet compressed by a block, or by a reference and an empty block.
+func (p *page) addPayloads(block []byte, ref *pb.PayloadRef) {
+	if p.packed, p.payloads = appendBytes(p.packed, packedPayloads, block), p.payloads[:0]; ref != nil {
+		p.packed = appendBytes(p.packed, packedRefs, wire.AppendMessage(nil, ref))
+	}
 }
 
 func (p *page) packPayloads() {
 	if len(p.payloads) > 0 {
 		p.block = wire.Pack(p.block[:0], p.payloads)
-		p.addPayloads(p.block)
+		p.addPayloads(p.block, nil)
 	}
 }
 
 // packHeads completes packed, which leaves the body free for the FeedResponse's other fields.
-func (p *page) packHeads() {
+func (p *page) packHeads(events int) {
 	p.block = wire.Pack(p.block[:0], p.body)
-	p.packed, p.body = appendBytes(p.packed, packedHeads, p.block), p.body[:0]
+	p.packed, p.body = appendNumber(appendBytes(p.packed, packedHeads, p.block), packedCount, uint64(events)), p.body[:0]
 }
 
 func appendBytes(b []byte, n protowire.Number, v []byte) []byte {

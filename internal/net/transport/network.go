@@ -26,7 +26,7 @@ import (
 // Service is what a connection is for. Each has connections of its own, so none queues behind another.
 type Service uint8
 
-// The services of a server. A gateway may use only Link, Query, Renewal and Bundles.
+// The services of a server. A gateway may use only Link, Query, Renewal, Bundles and Payloads.
 const (
 	Raft Service = 1 + iota
 	RaftBulk
@@ -43,10 +43,12 @@ const (
 	Ledger
 	Storage
 	Blob
+	// Payloads carries the payloads of a page of the feed from a storage node to a door.
+	Payloads
 )
 
 func (s Service) openToGateways() bool {
-	return s == Link || s == Query || s == Renewal || s == Bundles
+	return s == Link || s == Query || s == Renewal || s == Bundles || s == Payloads
 }
 
 const (

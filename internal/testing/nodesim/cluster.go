@@ -162,7 +162,7 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	if n.id == 0 {
 		return supervise(server.StartGateway(server.GatewayConfig{Node: common}))
 	}
-	store := storage.Options{SegmentBytes: s.SegmentBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second}
+	store := storage.Options{SegmentBytes: s.SegmentBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second, RefBytes: 200}
 	if s.Archive {
 		store.Bucket, store.KeepLocal = archive.Folder{FS: mount{p: p, drive: w.archive}, Dir: n.c.id}, time.Second
 	}

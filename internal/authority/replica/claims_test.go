@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// largePage has a page with one event that is large enough to wait on its node, and the event "scan".
+func largePage(r *rig, refs bool) (*pb.PackedEvents, string) {
+	event := strings.Repeat("large ", 100_000)
+	large := r.acquire("large")
+	r.until("the event is stored", func() bool { return r.append(large, 1, event) == wire.Stored })
+	return r.call(&pb.Request{Body: feed(&pb.FeedRequest{}).Body, Packed: true, PayloadRefs: refs}).GetPacked(), event
+}
+
+func (r *rig) claim(ref *pb.PayloadRef) (*pb.Response, error) {
+	return r.try(r.root, &pb.Request{Body: &pb.Request_Claim{Claim: ref}})
+}
+
+func eventsOf(heads []byte, payloads [][]byte) (events []string) {
+	must(0, wire.UnpackPage(heads, payloads, func(_ wire.PageHead, data []byte) { events = append(events, string(data)) }))
+	return events
+}
+
+func TestALargePagesPayloadsComeStraightFromTheirNodeAndOnlyOnce(t *testing.T) {
+	r := startWithASet(t)
+	page, event := largePage(r, true)
+	if len(page.GetRefs()) != 1 || proto.Size(page) > 200 {
+		t.Fatalf("the server sent %d bytes, with %d references", proto.Size(page), len(page.GetRefs()))
+	}
+	ref := page.GetRefs()[0]
+	for _, wrong := range []*pb.PayloadRef{{Node: ref.GetNode()}, {Node: 99, Secret: ref.GetSecret()}} {
+		if _, err := r.claim(wrong); pb.CodeOf(err) != pb.Code_CODE_NOT_FOUND {
+			t.Errorf("claiming %v: %v", wrong, err)
+		}
+	}
+	if got := eventsOf(page.GetHeads(), must(r.claim(ref)).GetPacked().GetPayloads()); !slices.Equal(got, []string{"scan", event}) {
+		t.Errorf("got %.20q", got)
+	}
+	if _, err := r.claim(ref); pb.CodeOf(err) != pb.Code_CODE_NOT_FOUND {
+		t.Errorf("a second claim: %v", err)
+	}
+}
+
+func TestAPageThatLeavesOutAnEventGivesNoReferenceToIt(t *testing.T) {
+	r := startWithASet(t)
+	_, event := largePage(r, false)
+	r.call(trim("far", 2))
+	page := r.call(&pb.Request{Body: feed(&pb.FeedRequest{}).Body, Packed: true, PayloadRefs: true}).GetPacked()
+	if got := eventsOf(page.GetHeads(), page.GetPayloads()); len(page.GetRefs()) > 0 || !slices.Equal(got, []string{event}) {
+		t.Errorf("got %.20q, and %d references", got, len(page.GetRefs()))
+	}
+}
