@@ -3,6 +3,8 @@ package storage
 import (
 	"cmp"
 	"context"
+	"math"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -109,7 +111,7 @@ func (p *pager) advance(l *layout) (err error) {
 		w, end := l.window(p.at.After)
 		r, inRun := l.runs.Next(p.at.After)
 		switch {
-		case w != nil && (!inRun || len(w.Unindexed()) == 0):
+		case w != nil && (!inRun || len(w.Unindexed()) == 0 && !p.runIsCheaper(l, w, r)):
 			if err = p.inLogOrder(w, min(p.Goal, end)); err != nil && inRun {
 				p.at.Through, err = min(r.Through, p.Goal), nil
 			}
@@ -122,6 +124,14 @@ func (p *pager) advance(l *layout) (err error) {
 	return err
 }
 
+// runIsCheaper reports whether a reader is better off in a window's run. In the window, a share that is on its own unpacks
+// every other share's events too. In the run it passes only over its own, but also over those that it has had.
+// Until the run is sealed, the node that is asked next may lack it.
+func (p *pager) runIsCheaper(l *layout, w *held, r catalog.Run) bool {
+	end := w.Header().Through
+	return r.Through <= l.chain.Sealed && r.Extent == w.Header().Extent && 2*(end-p.at.After)*uint64(max(p.Share.Of, 1)) > end-w.After
+}
+
 func (p *pager) inLogOrder(w *held, through uint64) error {
 	// Unpacking is the work of the reader that does it. The others find the bundle in the cache.
 	var unpacked bool
@@ -130,11 +140,13 @@ func (p *pager) inLogOrder(w *held, through uint64) error {
 		return p.loadLocal(v, buf)
 	}, p.loader(p.ctx)
 	split := p.Share.split()
-	for _, v := range w.Verdicts(p.at.After, through) {
+	verdicts := w.Verdicts(p.at.After, through)
+	foreign := w.Foreign(verdicts, p.Ranges)
+	for i, v := range verdicts {
 		if p.full() {
 			return nil
 		}
-		if p.work++; window.HasBundle(v) {
+		if p.work++; window.HasBundle(v) && (foreign == nil || !foreign[i]) {
 			unpacked = false
 			b, err := p.node.cache.Hold(v, local, slow)
 			if err != nil {
@@ -171,6 +183,7 @@ func (p *pager) takeBundle(v *pb.Verdict, share window.Share) error {
 // inRunOrder goes on through the place's stretch of the log. That is one run where it began, but
 // here and now it may be several, or part of one.
 func (p *pager) inRunOrder(l *layout) error {
+	l = p.awaitRun(l)
 	ss, err := l.sources(p.at.After, p.at.Through)
 	if err != nil {
 		return err
@@ -208,6 +221,17 @@ func (p *pager) inRunOrder(l *layout) error {
 		p.pass(p.at.Through, endMilli)
 	}
 	return spans.Err()
+}
+
+// awaitRun gives this node a moment to get the run in which another node left the reader. Without that run, it sorts the window for each page.
+func (p *pager) awaitRun(l *layout) *layout {
+	const fewVerdicts, timeout = 64, time.Second
+	w, end := l.window(p.at.Through - 1)
+	if w == nil || end == math.MaxUint64 || l.inRuns(w) || len(w.Verdicts(p.at.After, p.at.Through)) <= fewVerdicts {
+		return l
+	}
+	_ = p.await(p.ctx, timeout, func() bool { return p.layout.Load().inRuns(w) }) // or else the window will do
+	return p.layout.Load()
 }
 
 func (p *pager) takeSpan(spans run.Cursor) error {

@@ -53,3 +53,40 @@ func TestAFeedPassesOverOtherStreamsWithoutReadingThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedOfAFewStreamsUnpacksOnlyTheBundlesThatHoldThem(t *testing.T) {
+	t.Parallel()
+	h := newHistory(5, 100)
+	h.windowWeight = 1 << 30
+	n := newNode(t, h, newMem(1), Options{})
+	for i := range 60 {
+		h.bundle(1, func() (wire.ShardID, [][]byte) {
+			if i%20 == 10 {
+				return 7, [][]byte{[]byte("scan")}
+			}
+			return 8, [][]byte{make([]byte, 200<<10)}
+		})
+	}
+	n.apply()
+	if pages := pagesOf(n, PageQuery{Ranges: []wire.ShardID{7, 8}}, func(id wire.ShardID) bool { return id == 7 }); pages != 1 {
+		t.Errorf("three events took %d pages", pages)
+	}
+}
+
+func TestAShareThatIsBehindReadsAWindowsRun(t *testing.T) {
+	t.Parallel()
+	h := newHistory(5, 100)
+	h.windowWeight = 1 << 20
+	n := newNode(t, h, newMem(1), Options{})
+	for range 12 {
+		h.bundle(1, func() (wire.ShardID, [][]byte) { return 7, [][]byte{make([]byte, 100<<10)} })
+	}
+	n.seal()
+	if l := n.layout.Load(); len(l.windows) != 2 || !l.inRuns(l.windows[0]) {
+		t.Fatalf("the node has %d windows", len(l.windows))
+	}
+	next, err := n.call().Page(t.Context(), n.latest(), PageQuery{Goal: n.applied.Load(), Bytes: 1}, anySink{})
+	if err != nil || next.GetThrough() == 0 {
+		t.Errorf("the page ends at %v: %v", next, err)
+	}
+}

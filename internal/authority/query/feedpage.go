@@ -53,8 +53,8 @@ type feedPage struct {
 // fill codes the page's events, and returns its other fields.
 func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (*pb.FeedResponse, error) {
 	f.page, f.kept, f.lookUpStream, query.Ranges = p, 0, f.nameStream, f.ranges
-	if len(f.ranges) > 0 && f.behind() {
-		query.Ranges = f.narrow(f.prefix, f.ranges)
+	if len(f.ranges) > 0 {
+		query.Ranges = f.narrow(f.prefix, f.ranges, f.behind())
 	}
 	if query.Share, query.Full = f.at.Share, f.full; f.packed {
 		query.NameBytes, query.Refs = packedNameBytes, f.refs
@@ -158,7 +158,8 @@ func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 		if at.To.Index == 0 {
 			f.beginRound()
 		}
-		if src := f.sources[at.Set]; src.At.Index <= at.At.After { // it has had no verdict since
+		noStreams := query.Ranges != nil && len(query.Ranges) == 0
+		if src := f.sources[at.Set]; src.At.Index <= at.At.After || noStreams { // the set has nothing more for this feed
 			at.At = place{After: at.To.Index, Milli: at.At.Milli}
 		} else if !f.full() {
 			if err := f.take(ctx, src, query); err != nil {

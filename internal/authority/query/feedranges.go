@@ -10,14 +10,14 @@ import (
 	"github.com/driftproof/driftproof/internal/prefix"
 )
 
-// The state can rule out whole pools for a prefix, but not single streams, and a node does not know names. So for a
-// feed that is behind, the server goes through the names once, and tells the node which ids are worth reading.
+// The state can rule out whole pools for a prefix, but not single streams, and a node does not know names. So the
+// server goes through the names once for each prefix, and tells the node which ids are worth reading.
 const (
-	// Each turn of such a feed takes namesPerTurn, with the lock held for namesAtOnce.
-	namesPerTurn, namesAtOnce = 1 << 18, 1 << 10
+	// Each turn of a feed checks namesPerTurn, or namesIfBehind, with the lock held for namesAtOnce.
+	namesPerTurn, namesIfBehind, namesAtOnce = 1 << 13, 1 << 18, 1 << 10
 	// Ranges that lie closer than minGap are joined, and so are all after maxRanges.
 	minGap, maxRanges = 16, 1024
-	maxPrefixes       = 256
+	maxPrefixes       = 4096
 )
 
 type prefixRanges struct {
@@ -38,8 +38,14 @@ func (p *prefixRanges) of(ctx context.Context, want prefix.Prefix) *narrowed {
 	defer p.mu.Unlock()
 	n := p.byPrefix[want]
 	if n == nil || n.ctx.Err() != nil {
-		if len(p.byPrefix)%maxPrefixes == 0 {
+		if p.byPrefix == nil {
 			p.byPrefix = map[prefix.Prefix]*narrowed{}
+		}
+		for other := range p.byPrefix { // any will do
+			if len(p.byPrefix) < maxPrefixes {
+				break
+			}
+			delete(p.byPrefix, other)
 		}
 		n = &narrowed{ctx: ctx}
 		p.byPrefix[want] = n
@@ -48,8 +54,12 @@ func (p *prefixRanges) of(ctx context.Context, want prefix.Prefix) *narrowed {
 }
 
 // narrow returns ranges that are no wider than the given ones from the state, and still hold every stream under a prefix.
-func (r *Readers) narrow(want prefix.Prefix, wide []wire.ShardID) []wire.ShardID {
-	return r.prefixes.of(r.server.UnderLeader(), want).extend(wide, func(first, end wire.ShardID, yield func(wire.ShardID)) {
+func (r *Readers) narrow(want prefix.Prefix, wide []wire.ShardID, behind bool) []wire.ShardID {
+	budget := namesPerTurn
+	if behind {
+		budget = namesIfBehind
+	}
+	return r.prefixes.of(r.server.UnderLeader(), want).extend(wide, budget, func(first, end wire.ShardID, yield func(wire.ShardID)) {
 		r.server.Peek(func(m *state.Machine) {
 			var name []byte
 			for id := first; id < end; id++ {
@@ -61,12 +71,11 @@ func (r *Readers) narrow(want prefix.Prefix, wide []wire.ShardID) []wire.ShardID
 	})
 }
 
-// extend checks some more ids with eachUnder, which yields those from first up to end that are under the prefix.
-func (n *narrowed) extend(wide []wire.ShardID, eachUnder func(first, end wire.ShardID, yield func(wire.ShardID))) []wire.ShardID {
+// extend checks about budget more ids with eachUnder, which yields those from first up to end that are under the prefix.
+func (n *narrowed) extend(wide []wire.ShardID, budget int, eachUnder func(first, end wire.ShardID, yield func(wire.ShardID))) []wire.ShardID {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var unchecked []wire.ShardID
-	budget := namesPerTurn
 	for pair := range slices.Chunk(wide, 2) {
 		for ; budget > 0 && n.checked < pair[1]; budget -= namesAtOnce {
 			first := max(n.checked, pair[0])

@@ -20,11 +20,11 @@ func TestAPrefixIsNarrowedToItsStreamsAsTheyCome(t *testing.T) {
 	var want []wire.ShardID
 	for end := wire.ShardID(step); end <= 3*step; end += step {
 		want = append(want, end-1, end)
-		if got := few.extend([]wire.ShardID{0, end}, lastOfEachStep); !slices.Equal(got, want) {
+		if got := few.extend([]wire.ShardID{0, end}, namesPerTurn, lastOfEachStep); !slices.Equal(got, want) {
 			t.Fatalf("the ranges are %v, want %v", got, want)
 		}
 	}
-	if got := new(narrowed).extend([]wire.ShardID{0, 9}, lastOfEachStep); got == nil || len(got) > 0 {
+	if got := new(narrowed).extend([]wire.ShardID{0, 9}, namesPerTurn, lastOfEachStep); got == nil || len(got) > 0 {
 		t.Errorf("a prefix with no streams has the ranges %#v", got)
 	}
 }

@@ -176,3 +176,40 @@ func sortedRanges(verdicts []*pb.Verdict) (ranges []wire.Range) {
 	slices.SortStableFunc(ranges, func(a, b wire.Range) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Token, b.Token)) })
 	return ranges
 }
+
+// fewStreams are looked up in the index one by one. For more, going through the bundles is likely to cost less.
+const fewStreams = 1024
+
+// Foreign reports, for each of some consecutive verdicts, whether it is known to have no event of the streams in some ranges, which are
+// pairs of a first and an end id. It returns nil if the ranges are nil, or hold too many streams.
+func (w *Window) Foreign(verdicts []*pb.Verdict, ranges []wire.ShardID) []bool {
+	streams := 0
+	for pair := range slices.Chunk(ranges, 2) {
+		if len(pair) < 2 || pair[1] < pair[0] {
+			return nil
+		}
+		streams += int(pair[1] - pair[0])
+	}
+	if ranges == nil || streams > fewStreams || len(verdicts) == 0 {
+		return nil
+	}
+	w.mu.RLock()
+	from, indexed := w.above(verdicts[0].GetIndex()-1), w.indexed
+	w.mu.RUnlock()
+	foreign := make([]bool, len(verdicts))
+	for i := range foreign {
+		foreign[i] = from+i < indexed
+	}
+	for pair := range slices.Chunk(ranges, 2) {
+		for id := pair[0]; id < pair[1]; id++ {
+			for r := range w.streams.backward(id) {
+				if i := int(r.verdict) - from; i < 0 {
+					break
+				} else if i < len(foreign) {
+					foreign[i] = false
+				}
+			}
+		}
+	}
+	return foreign
+}
