@@ -40,7 +40,8 @@ func startWithPausableSet(t *testing.T, pause *sync.RWMutex) *rig {
 		add.Nodes = append(add.Nodes, &pb.StorageNode{Id: id, PeerAddr: l.Addr().String()})
 	}
 	for _, change := range []*pb.ChangeSetsRequest{add, {Action: pb.ChangeSetsRequest_ACTION_DRAIN, Set: new(uint32)}} {
-		r.call(&pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: change}})
+		stamp := r.call(&pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: &pb.StampRequest{}}}).GetStamp().GetStamp()
+		r.call(&pb.Request{Stamp: stamp, Body: &pb.Request_ChangeSets{ChangeSets: change}})
 	}
 	far := r.acquire("far")
 	r.until("the set stores an event", func() bool { return r.append(far, 1, "scan") == wire.Stored })
