@@ -27,22 +27,24 @@ type View struct {
 	Leading bool
 	// Sure says that this server trusts its own disk, and so votes and counts toward commits.
 	Sure bool
-	// Stalled says that the cluster commits what this server's disk is too slow or too full to take.
-	// It applies nothing meanwhile, so readers had better go elsewhere.
-	Stalled bool
+	// Behind says that the server cannot answer with what the cluster has committed. Its disk is too slow or too
+	// full to take the entries, or it has not shown that it applies this leader's commits within about a second, or
+	// as the leader it has yet to apply those of earlier ones. Readers should go elsewhere, and stopping another
+	// server now could make appends wait for this one.
+	Behind bool
 	// Lagging says that the server has lately taken long to apply what was committed, or is Slow. It decides
 	// nothing but where doors prefer to send reads.
 	Lagging bool
 	// Slow says that most other voters find this server much slower than its peers.
 	Slow bool
-	// Behind says that the server has not shown that it applies this leader's commits within about a
-	// second, or as the leader has yet to apply those of earlier ones. Stopping another server now could make appends wait for this one.
-	Behind bool
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member
 	// MembersIndex is the committed entry that set Members, or 0 while they are only the seeds.
 	MembersIndex uint64
 }
+
+// Serving reports whether the server should be sent queries.
+func (v View) Serving() bool { return v.Sure && v.Leader != 0 && !v.Behind }
 
 // Status is a View with what an operator wants to know besides.
 type Status struct {

@@ -239,7 +239,7 @@ func TestHungFollowerPilesUpLittle(t *testing.T) {
 	if n := len(s.core.writer.next.responses); n > 10 {
 		t.Errorf("%d replies wait for the disk", n)
 	}
-	if s.mustRead().Err == nil || !s.core.View().Stalled {
+	if s.mustRead().Err == nil || !s.core.stalled() || s.core.View().Serving() {
 		t.Error("a reader was left to wait for a hung disk")
 	}
 }

@@ -13,18 +13,21 @@ import (
 func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
-		Stalled: c.writer.stuck(c) && c.state.Commit > c.writer.synced, Behind: c.behind(),
-		Slow: c.speed.rating.Slow, Lagging: c.time.age < c.lag.until || c.speed.rating.Slow,
+		Behind: c.behind() || c.stalled(),
+		Slow:   c.speed.rating.Slow, Lagging: c.time.age < c.lag.until || c.speed.rating.Slow,
 		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(),
 	}
 }
+
+// stalled reports whether the cluster commits what this server's disk does not take.
+func (c *Core) stalled() bool { return c.writer.stuck(c) && c.state.Commit > c.writer.synced }
 
 func (c *Core) publishView() {
 	c.lag.measure(c.appliedAndSynced(), c.state.Commit, c.time.age)
 	c.catchUp.measure(c.applier.applied)
 	v, old := c.View(), c.view
 	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure ||
-		v.Stalled != old.Stalled || v.Lagging != old.Lagging || v.Slow != old.Slow || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
+		v.Lagging != old.Lagging || v.Slow != old.Slow || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
 		c.view = v
 		c.proposer.Changed(v)
 	}

@@ -33,9 +33,6 @@ type RaftView struct {
 	End context.CancelFunc
 }
 
-// Serving reports whether the server should be sent queries.
-func (v *RaftView) Serving() bool { return v.Sure && v.Leader != 0 && !v.Stalled && !v.Behind }
-
 // Server is what a controller needs of the replica that it belongs to.
 type Server interface {
 	Raft() *RaftView

@@ -115,6 +115,7 @@ func newBenchLeader(tb testing.TB, setCount, shards int) *benchLeader {
 	r := &Replica{cfg: Config{Net: network, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)}, started: make(chan struct{}), machine: state.New(nil)}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.readers = query.New(query.Config{}, readable{r})
+	r.passes = new(passSecrets)
 	close(r.started)
 	r.raft.Store(r.newRaftView(consensus.View{}))
 	r.controller = controller.New(r.ctx, controller.Config{Own: new(listener)}, controlled{r})

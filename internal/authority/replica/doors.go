@@ -22,7 +22,7 @@ const (
 	maxDoorSend   = 256 << 20
 )
 
-// doors are the front doors that are linked to this server.
+// doors are the doors that are linked to this server.
 type doors struct {
 	mu    sync.RWMutex
 	last  uint32
@@ -104,13 +104,13 @@ func (l *doorLink) sendNotices(notices []wire.Notice) {
 	})
 }
 
-func (r *Replica) notify(notices []wire.Notice) {
+func (d *doors) notify(notices []wire.Notice) {
 	if len(notices) == 0 {
 		return
 	}
-	r.doors.mu.RLock()
-	defer r.doors.mu.RUnlock()
-	for _, l := range r.doors.links {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, l := range d.links {
 		l.sendNotices(notices)
 	}
 }
@@ -134,10 +134,10 @@ func (r *Replica) announce() {
 	}
 }
 
-func (r *Replica) dropSilentDoors() {
-	r.doors.mu.RLock()
-	defer r.doors.mu.RUnlock()
-	for _, l := range r.doors.links {
+func (d *doors) dropSilent() {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, l := range d.links {
 		// A server's door whose clock stands still sends no probes, and clients are never sent to it as a gateway.
 		if l.silent.Add(1) == silentBeats && l.gateway != "" {
 			go l.conn.Close() // closing TLS may block, and the reader reports the end
@@ -179,7 +179,7 @@ func (r *Replica) serveRenewals(conn net.Conn, _ uint64) {
 }
 
 func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error {
-	for beats, stood, answeredIn := r.beats.Load(), 0, int64(0); ; {
+	for beats, probesInBeat, answeredIn := r.beats.Load(), 0, int64(0); ; {
 		t, body, err := frames.Next()
 		if err != nil {
 			return err
@@ -187,9 +187,9 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 		l.silent.Store(0)
 		switch t {
 		case wire.TypeProbe:
-			if stood++; r.beats.Load() != beats {
-				beats, stood = r.beats.Load(), 0
-			} else if stood%stoppedProbes == 0 {
+			if probesInBeat++; r.beats.Load() != beats {
+				beats, probesInBeat = r.beats.Load(), 0
+			} else if probesInBeat%stoppedProbes == 0 {
 				r.controller.Wake()
 			}
 			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {

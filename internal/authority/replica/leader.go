@@ -141,7 +141,7 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome, behind boo
 	e, err := wire.ParseEntry(applied.Data)
 	if err != nil {
 		// Raft's own entry, which begins each term. The last leader's final notices may never have left.
-		r.notify(r.unacked())
+		r.doors.notify(r.unacked())
 		return
 	}
 	l := &r.leader
@@ -160,7 +160,7 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome, behind boo
 	default:
 		door.sendStatuses(e.Number, out.Statuses, behind)
 	}
-	r.notify(out.Notices)
+	r.doors.notify(out.Notices)
 }
 
 func (r *Replica) unacked() (notices []wire.Notice) {

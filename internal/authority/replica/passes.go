@@ -2,9 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +25,8 @@ const passesFile, passesHead = "passes", "driftproof pass secrets 1"
 // with an unknown one, so its pass must outlast a restart of every node and the loss of the server that it
 // came from. Each server therefore keeps all the servers' latest secrets on its disk, and tells them to doors.
 type passSecrets struct {
+	fs      disk.FS
+	logger  *slog.Logger
 	own     []byte // new at each start
 	changed wake.Bell
 
@@ -37,8 +41,9 @@ func (p *passSecrets) all() [][]byte {
 }
 
 // KeepPassSecret implements door.Voter.
-func (r *Replica) KeepPassSecret(secret []byte) {
-	p := &r.passes
+func (r *Replica) KeepPassSecret(secret []byte) { r.passes.keep(secret) }
+
+func (p *passSecrets) keep(secret []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	others := slices.DeleteFunc(p.kept, func(known []byte) bool { return bytes.Equal(known, secret) })
@@ -50,39 +55,39 @@ func (r *Replica) KeepPassSecret(secret []byte) {
 
 // loadPassSecrets reads the secrets of earlier starts, and saves a new one before any pass can come from it.
 // No failure stops the server: passes then last only as long as some door does, until a save succeeds.
-func (r *Replica) loadPassSecrets() {
-	p := &r.passes
-	p.own, p.changed = datagram.NewSecret(), wake.NewBell()
-	text, err := disk.ReadFile(r.cfg.FS, passesFile)
+func loadPassSecrets(folder disk.FS, logger *slog.Logger) *passSecrets {
+	p := &passSecrets{fs: folder, logger: logger, own: datagram.NewSecret(), changed: wake.NewBell()}
+	text, err := disk.ReadFile(p.fs, passesFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		r.cfg.Logger.Warn("cannot read the secrets of clients' passes", "error", err)
+		p.logger.Warn("cannot read the secrets of clients' passes", "error", err)
 	}
 	if lines := bytes.Split(text, []byte("\n")); string(lines[0]) == passesHead {
 		p.kept = lines[1:]
 	}
-	r.KeepPassSecret(p.own)
+	p.keep(p.own)
 	<-p.changed
-	if err := r.savePassSecrets(); err != nil {
+	if err := p.save(); err != nil {
 		p.changed.Ring()
 	}
+	return p
 }
 
-func (r *Replica) savePassSecrets() error {
-	return disk.Replace(r.cfg.FS, passesFile, func(w io.Writer) error {
-		_, err := w.Write(bytes.Join(slices.Insert(r.passes.all(), 0, []byte(passesHead)), []byte("\n")))
+func (p *passSecrets) save() error {
+	return disk.Replace(p.fs, passesFile, func(w io.Writer) error {
+		_, err := w.Write(bytes.Join(slices.Insert(p.all(), 0, []byte(passesHead)), []byte("\n")))
 		return err
 	})
 }
 
-// keepSavingPassSecrets spares the door's links from waiting for the disk.
-func (r *Replica) keepSavingPassSecrets() {
-	for r.passes.changed.Wait(r.ctx) {
-		err := r.savePassSecrets()
+// keepSaving spares the door's links from waiting for the disk.
+func (p *passSecrets) keepSaving(ctx context.Context, clk clock.Clock) {
+	for p.changed.Wait(ctx) {
+		err := p.save()
 		if err != nil {
-			r.cfg.Logger.Warn("cannot save the secrets of clients' passes; trying again", "error", err)
+			p.logger.Warn("cannot save the secrets of clients' passes; trying again", "error", err)
 		}
-		for err != nil && clock.Sleep(r.ctx, r.cfg.Clock, time.Second) == nil {
-			err = r.savePassSecrets()
+		for err != nil && clock.Sleep(ctx, clk, time.Second) == nil {
+			err = p.save()
 		}
 	}
 }

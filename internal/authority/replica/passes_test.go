@@ -17,15 +17,14 @@ func TestASecretOfPassesIsSavedOnceTheDiskHasRoom(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	fs := disk.NewMem(rand.New(rand.NewPCG(1, 1)))
-	r := &Replica{ctx: ctx, cfg: Config{FS: fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)}}
 	fs.SetFull(true)
-	r.loadPassSecrets()
-	go r.keepSavingPassSecrets()
+	p := loadPassSecrets(fs, slog.New(slog.DiscardHandler))
+	go p.keepSaving(ctx, clock.System{})
 	waiter := rig{t: t, ctx: ctx}
-	waiter.until("the next try", func() bool { return len(r.passes.changed) == 0 })
+	waiter.until("the next try", func() bool { return len(p.changed) == 0 })
 	fs.SetFull(false)
 	waiter.until("it is saved", func() bool {
 		text, _ := disk.ReadFile(fs, passesFile)
-		return bytes.Contains(text, r.passes.own)
+		return bytes.Contains(text, p.own)
 	})
 }

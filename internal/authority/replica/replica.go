@@ -99,7 +99,7 @@ type Replica struct {
 	space             space
 	leader            leader
 	doors             doors
-	passes            passSecrets
+	passes            *passSecrets
 	raft              atomic.Pointer[controller.RaftView]
 	free              atomic.Uint64 // bytes on the disk, less what accepted appends will take
 	fill              monitor.FillMeter
@@ -117,7 +117,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.raft.Store(r.newRaftView(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes
-	r.loadPassSecrets()
+	r.passes = loadPassSecrets(cfg.FS, cfg.Logger)
 	r.space.recheck = wake.NewBell()
 
 	var err error
@@ -151,7 +151,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.beats.Add(1)
 			r.space.recheck.Ring()
 			r.controller.OnBeat()
-			r.dropSilentDoors()
+			r.doors.dropSilent()
 			r.judgeDoors()
 		})
 	})
@@ -159,7 +159,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.controller.Start()
 	r.tasks.Go(r.eraseLogs)
-	r.tasks.Go(r.keepSavingPassSecrets)
+	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()
 	r.tasks.Go(func() {
 		<-r.node.Done()

@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -86,16 +85,4 @@ func (a asked) askKeyCheck(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
 		return nil
 	}
 	return resp.GetVerdict()
-}
-
-// streamEnds lets the server's own node keep the start of a run of version 1 whose end the log has lost.
-func (r *Replica) streamEnds() (latest uint64, ends []storage.StreamEnd) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	ends = make([]storage.StreamEnd, r.machine.Shards())
-	for id := range wire.ShardID(len(ends)) {
-		_, next := r.machine.Bounds(id)
-		ends[id] = storage.StreamEnd{TokenFirst: r.machine.TokenFirst(id), Next: next}
-	}
-	return r.machine.Latest(0).Index, ends
 }
