@@ -2,6 +2,7 @@ package door
 
 import (
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -113,4 +114,25 @@ func TestABusyConnectionKeepsItsCreditBetweenBursts(t *testing.T) {
 	if credit < burst {
 		t.Fatalf("a connection that has just sent %d bytes has %d of credit", burst, credit)
 	}
+}
+
+func TestOnlyACrowdIsToldHowLongTheDoorHeldItsAppends(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	c.append(1, 100)
+	leader.Store(<-leader.Bundles)
+	c.expect(wire.TypeAcks)
+
+	r.door.bundler.SetConnections(1000)
+	began := time.Now()
+	c.append(2, 100)
+	bundle := <-leader.Bundles
+	reached := time.Now()
+	time.Sleep(time.Millisecond)
+	atLeader := time.Since(reached).Truncate(time.Microsecond)
+	leader.Store(bundle)
+	if held := must(wire.ParseHeld(c.expect(wire.TypeHeld))); held < atLeader || held > time.Since(began) {
+		t.Fatalf("the door says %v, and the leader alone took %v", held, atLeader)
+	}
+	c.expect(wire.TypeAcks)
 }

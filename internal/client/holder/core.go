@@ -105,6 +105,7 @@ func New(host Host, random *rand.Rand) *Core {
 	c.window.batches = make([]batch, 1) // batchID 0 stands for none
 	c.settling.timer.fire = c.settle
 	c.watch.timer.fire = c.checkDoor
+	c.window.nextPacket.fire = c.sendReady
 	return c
 }
 
@@ -172,6 +173,8 @@ func (c *Core) Connected() {
 	}
 	c.connected = true
 	c.watch.progressAt = c.now
+	c.window.pacing = pacing{}
+	c.stop(&c.window.nextPacket)
 	for _, f := range c.window.flows {
 		f.newDoor()
 	}
@@ -222,6 +225,12 @@ func (c *Core) Frame(t wire.Type, body []byte) (err error) {
 		}
 		f := c.flowTo(uint8(credit.Set)) // it rises only ahead of acks, which make use of it
 		f.credit, f.credited = credit.Bytes, true
+	case wire.TypeHeld:
+		p := &c.window.pacing
+		if p.held, err = wire.ParseHeld(body); err != nil {
+			return err
+		}
+		p.told = true
 	case wire.TypeProbed:
 		c.probed(wire.ParseProbed(body))
 	}

@@ -74,6 +74,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
 		f.answered(b.sentAt, c.now)
 		c.delay.answered(b.sentAt, c.now)
+		w.pacing.answered(b.sentAt, c.now)
 	}
 	switch ack.Status {
 	case wire.Stored:
@@ -121,7 +122,7 @@ func (c *Core) send(l *Lease) {
 		}
 		return
 	}
-	for l.unsent != none && f.maySend(c.now) {
+	for l.unsent != none && f.maySend(c.now) && !c.paced(f) {
 		if w.inFlight == 0 {
 			w.movedAt = c.now
 			c.watchBy(c.now.Add(overdueAfter))
@@ -129,6 +130,7 @@ func (c *Core) send(l *Lease) {
 		b := &w.batches[l.unsent]
 		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
 		f.sentAt = c.now
+		c.noteSent()
 		l.unsent = b.next
 		l.inFlight++
 		f.inFlight += len(b.item)
@@ -142,7 +144,7 @@ func (c *Core) send(l *Lease) {
 
 func (c *Core) sendReady() {
 	for _, f := range c.window.flows {
-		for len(f.ready) > 0 && f.maySend(c.now) {
+		for len(f.ready) > 0 && f.maySend(c.now) && !c.paced(f) {
 			l := f.ready[0]
 			f.ready[0], f.ready = nil, f.ready[1:]
 			l.queued = false

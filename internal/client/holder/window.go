@@ -53,6 +53,9 @@ type window struct {
 	slotSets [256]byte
 	waiting  []*Lease // those that wait for a connection, a resumption or the end of a pause
 
+	pacing     pacing
+	nextPacket timer
+
 	inFlight int           // in all flows
 	movedAt  clock.Instant // when an append was last answered, or the first was sent
 }

@@ -57,15 +57,23 @@ func (b *bundle) Answered(statuses []byte) error {
 	if len(statuses) != len(b.acks) {
 		return fmt.Errorf("%w: %d results for %d appends", wire.ErrGarbled, len(statuses), len(b.acks))
 	}
-	acks := b.acks
+	acks, crowded := b.acks, q.bundler.connections.Load() >= crowd
+	held := func(out []byte) []byte { return wire.AppendHeld(out, now.Sub(b.opened)) }
 	for _, s := range b.spans {
 		q.tellCredit(s)
+		if crowded && s.from.out != nil {
+			s.from.out.Stage(wire.TypeHeld, held)
+		}
 		s.from.acknowledge(acks[:s.count], statuses)
 		acks, statuses = acks[s.count:], statuses[s.count:]
 	}
 	b.flushAcks()
 	return nil
 }
+
+// A door with so many connections tells them how long it held their appends, which lets them pace their packets.
+// Fewer clients cannot overload it with one packet each, and pacing would only delay them.
+const crowd = 256
 
 // flushShare is how many connections one goroutine writes acks to. Each write takes some 10 µs.
 const flushShare = 12

@@ -43,6 +43,7 @@ const (
 	TypeProbe                   // empty
 	TypeProbed                  // see Probed
 	TypeCredit                  // see Credit
+	TypeHeld                    // see AppendHeld
 )
 
 // IsWithdrawal reports whether a Request frame, less its id, takes back the query with that id. It is

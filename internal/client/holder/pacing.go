@@ -1,0 +1,80 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Thousands of clients that each send a packet now and then can overload a network or a door, and TCP cannot slow them:
+// its window is never less than one packet. Packets are then lost, and the unlucky connections wait for seconds.
+//
+// So a client spaces its packets while its appends queue on the way to a busy door and back, and each packet carries
+// what has gathered. The wait moves from the shared queue into the clients, where it costs nothing, and renewals and
+// hot shards find the way clear. Time that the door spent waiting for the cluster does not count, since fewer packets
+// would not shorten it. See journal/pacing-clients.md.
+const (
+	// Pacing starts after two trips in a row took this much longer than the quickest. One pause of a process starts none.
+	pacingFrom = 15 * time.Millisecond
+	// After that, a trip that queued for longer than shortQueue widens the spacing in proportion, and any other narrows it.
+	shortQueue, longQueue = 5 * time.Millisecond, 100 * time.Millisecond
+	longestSpacing        = time.Second
+	// The quickest of so many trips is taken for the distance, so a lasting change of route ends up as no queue.
+	keptTrips = 32
+	// A flow with so many bytes pending is not paced, since its packets are large already.
+	largeBacklog = 16 << 10
+)
+
+// pacing is the state of one connection.
+type pacing struct {
+	spacing        time.Duration // or zero in the calm
+	sentAt, nextAt clock.Instant // of the last packet of appends, and the earliest for the next
+
+	// held is what the door has said about the acks that follow, if told is set.
+	held time.Duration
+	told bool
+
+	// A trip is the time of an append and its ack between the client and the door. One is sampled in each round trip.
+	trips     [keptTrips]time.Duration
+	samples   int
+	sampledAt clock.Instant
+	queued    time.Duration // in the last trip
+}
+
+// answered takes an ack that has been through the door's queue.
+func (p *pacing) answered(sentAt, now clock.Instant) {
+	told := p.told
+	if p.told = false; !told || sentAt < p.sampledAt {
+		return
+	}
+	trip := max(now.Sub(sentAt)-p.held, 0)
+	p.trips[p.samples%keptTrips], p.samples, p.sampledAt = trip, p.samples+1, now
+	queued := trip - slices.Min(p.trips[:min(p.samples, keptTrips)])
+	switch {
+	case queued < shortQueue:
+		p.spacing = max(p.spacing*15/16-shortQueue, 0)
+	case p.spacing > 0 || min(queued, p.queued) >= pacingFrom:
+		p.spacing = min(p.spacing+3*min(queued, longQueue), longestSpacing)
+	}
+	p.queued = queued
+}
+
+// paced reports whether the flow's appends must wait for the next packet, and if so sets the timer for that.
+func (c *Core) paced(f *flow) bool {
+	w, p := &c.window, &c.window.pacing
+	if c.now >= p.nextAt || c.now == p.sentAt || f.pending >= largeBacklog {
+		return false
+	}
+	if !w.nextPacket.isSet() {
+		c.set(&w.nextPacket, p.nextAt)
+	}
+	return true
+}
+
+// noteSent follows each append that is sent.
+func (c *Core) noteSent() {
+	if p := &c.window.pacing; p.spacing > 0 && p.sentAt != c.now {
+		p.sentAt, p.nextAt = c.now, c.now.Add(c.jitter(p.spacing))
+	}
+}

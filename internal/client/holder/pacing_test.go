@@ -1,0 +1,84 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// pacedTrip sends one append through a busy door, and returns how long it waited to be sent.
+func (h *harness) pacedTrip(l *Lease, trip, held time.Duration) (waited time.Duration) {
+	sent := h.send(l, 1)
+	for ; len(sent) == 0; sent = h.copies() {
+		h.pass(time.Millisecond)
+		waited += time.Millisecond
+	}
+	h.pass(trip + held)
+	h.want("the frame", h.core.Frame(wire.TypeHeld, wire.AppendHeld(nil, held)) == nil)
+	h.ack(wire.Stored, sent...)
+	for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
+		h.reply(renewal, testHold)
+	}
+	return waited
+}
+
+func pacedHarness(t *testing.T) (*harness, *Lease) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.pacedTrip(l, time.Millisecond, 0)
+	for range 4 {
+		h.pacedTrip(l, 60*time.Millisecond, 0)
+	}
+	return h, l
+}
+
+func TestOnlyALastingQueueOnTheWayToTheDoorSpacesPackets(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		trips []time.Duration
+		held  time.Duration
+		paced bool
+	}{
+		"a queue":        {[]time.Duration{ms, 60 * ms, 60 * ms, 60 * ms}, 0, true},
+		"distance":       {[]time.Duration{80 * ms, 82 * ms, 81 * ms, 83 * ms}, 0, false},
+		"single pauses":  {[]time.Duration{ms, 90 * ms, ms, 90 * ms, ms, 90 * ms}, 0, false},
+		"a slow cluster": {[]time.Duration{ms, ms, ms, ms}, 90 * ms, false},
+	} {
+		h := newHarness(t)
+		l := h.acquire("a")
+		h.pacedTrip(l, c.trips[0], 0)
+		for _, trip := range c.trips {
+			h.pacedTrip(l, trip, c.held)
+		}
+		h.pacedTrip(l, ms, 0)
+		h.want("the next append waits", h.pacedTrip(l, ms, 0) > 0 == c.paced, name)
+	}
+}
+
+func TestAPacedPacketCarriesAllThatHasGathered(t *testing.T) {
+	h, l := pacedHarness(t)
+	h.want("none goes at once", len(h.send(l, 5)) == 0)
+	h.pass(longestSpacing)
+	h.want("all go together", len(h.copies()) == 5)
+}
+
+func TestALargeBacklogIsNotPaced(t *testing.T) {
+	h, l := pacedHarness(t)
+	h.want("the append", l.Append(0, nil, [][]byte{make([]byte, largeBacklog)}) == nil)
+	h.want("it goes at once", len(h.copies()) == 1)
+}
+
+func TestPacingEnds(t *testing.T) {
+	for name, trip := range map[string]time.Duration{"the queue has gone": time.Millisecond, "the route is longer for good": 60 * time.Millisecond} {
+		h, l := pacedHarness(t)
+		for range keptTrips + 45 {
+			h.want("no wait is longer than the longest spacing", h.pacedTrip(l, trip, 0) <= longestSpacing, name)
+		}
+		h.want("no wait", h.pacedTrip(l, trip, 0) == 0, name)
+	}
+	h, l := pacedHarness(t)
+	h.core.Connected()
+	h.want("a new door has a way of its own", h.pacedTrip(l, time.Millisecond, 0) == 0)
+}
