@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -21,6 +22,16 @@ const deleteGrace = time.Minute
 // archiveLevel is the lowest of the runs that move to object storage.
 const archiveLevel = 1
 
+// archiver moves a set's old runs to object storage, reads them there, and deletes the objects that are no longer needed.
+type archiver struct {
+	set    *set
+	unread unreadObjects
+
+	// working keeps a former leader's call from overlapping the present one's. It guards the collector.
+	working   sync.Mutex
+	collector collector
+}
+
 // archiveOnce does one round of the work for object storage.
 //
 // A run moves in three steps. The node that leads uploads it and reads all of it back. Its name is committed.
@@ -28,40 +39,40 @@ const archiveLevel = 1
 // and only then drops its own copy. The last two steps each wait until a majority of the set finds
 // the object. An object is deleted only once a committed run supersedes it.
 // That stays true for good, so a former leader or a late commit cannot delete what is needed.
-func (s *set) archiveOnce(ctx context.Context, lead bool) (change *pb.ArchiveChange, err error) {
-	s.archiving.Lock()
-	defer s.archiving.Unlock()
-	s.retryUnread(ctx)
-	l := s.layout.Load()
+func (ar *archiver) archiveOnce(ctx context.Context, lead bool) (change *pb.ArchiveChange, err error) {
+	ar.working.Lock()
+	defer ar.working.Unlock()
+	ar.retryUnread(ctx)
+	l := ar.set.layout.Load()
 	names := l.state.GetArchived()
-	if s.node.archive == nil || !l.chain.Current {
-		if s.node.archive == nil && len(names) > 0 {
+	if ar.set.node.archive == nil || !l.chain.Current {
+		if ar.set.node.archive == nil && len(names) > 0 {
 			err = errNoArchive
 		}
-		return nil, s.problems.report(archiving, err)
+		return nil, ar.set.problems.report(archiving, err)
 	}
 	archived, superseded := sortLedger(names)
-	err = s.claimArchive(archived)
+	err = ar.claimArchive(archived)
 	for _, a := range archived {
-		err = cmp.Or(err, s.adopt(ctx, a.Info, lead))
+		err = cmp.Or(err, ar.adopt(ctx, a.Info, lead))
 	}
 	if lead {
-		uploaded, failed := s.uploadNext(ctx, archived)
+		uploaded, failed := ar.uploadNext(ctx, archived)
 		if uploaded == "" && failed == nil {
-			uploaded, failed = s.nextStray(ctx, names)
+			uploaded, failed = ar.nextStray(ctx, names)
 		}
 		if uploaded != "" {
 			change = &pb.ArchiveChange{Add: []*pb.ArchivedRun{{Name: uploaded}}}
 		}
 		if failed == nil {
-			failed = s.collect(ctx, names, archived)
+			failed = ar.collect(ctx, names, archived)
 		}
 		if failed == nil && len(superseded) > 0 {
 			change = &pb.ArchiveChange{Add: change.GetAdd(), Remove: superseded}
 		}
 		err = cmp.Or(err, failed)
 	}
-	if err = s.problems.report(archiving, err); change != nil {
+	if err = ar.set.problems.report(archiving, err); change != nil {
 		return change, nil
 	}
 	return nil, err
@@ -74,22 +85,22 @@ type noArchive struct{}
 func (noArchive) ReadAt([]byte, int64) (int, error) { return 0, errNoArchive }
 
 // objectPrefix keeps the sets' objects apart. Those of set 0 have none.
-func (s *set) objectPrefix() string {
-	if s.id == 0 {
+func (ar *archiver) objectPrefix() string {
+	if ar.set.id == 0 {
 		return ""
 	}
-	return fmt.Sprintf("set%d-", s.id)
+	return fmt.Sprintf("set%d-", ar.set.id)
 }
 
-func (s *set) objectName(info run.Info) string {
-	return s.objectPrefix() + catalog.Run{Info: info}.File()
+func (ar *archiver) objectName(info run.Info) string {
+	return ar.objectPrefix() + catalog.Run{Info: info}.File()
 }
 
-func (s *set) object(ctx context.Context, info run.Info, how access) io.ReaderAt {
-	if s.node.archive == nil {
+func (ar *archiver) object(ctx context.Context, info run.Info, how access) io.ReaderAt {
+	if ar.set.node.archive == nil {
 		return noArchive{}
 	}
-	return s.node.archive.Reader(ctx, s.objectName(info), info.Bytes, how == scan)
+	return ar.set.node.archive.Reader(ctx, ar.objectName(info), info.Bytes, how == scan)
 }
 
 // sortLedger splits the committed runs into those that count and those that others supersede.
@@ -117,10 +128,10 @@ func improves(local, archived run.Info) bool {
 }
 
 // adopt replaces the local runs that an archived one covers by its index.
-func (s *set) adopt(ctx context.Context, info run.Info, leading bool) error {
-	if r, ok := s.runs().Next(info.After); ok {
+func (ar *archiver) adopt(ctx context.Context, info run.Info, leading bool) error {
+	if r, ok := ar.set.runs().Next(info.After); ok {
 		if r.Info == info {
-			if err := s.putBack(ctx, r, leading); err != nil {
+			if err := ar.putBack(ctx, r, leading); err != nil {
 				return err
 			}
 		}
@@ -128,17 +139,17 @@ func (s *set) adopt(ctx context.Context, info run.Info, leading bool) error {
 			return nil
 		}
 	}
-	if len(s.runs().Overlap(info.After, info.Through)) < len(s.catalog.Runs().Overlap(info.After, info.Through)) {
+	if len(ar.set.runs().Overlap(info.After, info.Through)) < len(ar.set.catalog.Runs().Overlap(info.After, info.Through)) {
 		return nil // runs that may be of another history are in the way
 	}
-	if slices.ContainsFunc(s.runs().Overlap(info.After, info.Through), func(r catalog.Run) bool { return !r.Archived }) {
-		if err := s.checkShared(ctx, info); err != nil {
+	if slices.ContainsFunc(ar.set.runs().Overlap(info.After, info.Through), func(r catalog.Run) bool { return !r.Archived }) {
+		if err := ar.checkShared(ctx, info); err != nil {
 			return err
 		}
 	}
-	s.learn(run.Cut{Index: info.Through, Digest: info.Digest})
-	object := s.object(ctx, info, scan)
-	draft, err := s.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+	ar.set.learn(run.Cut{Index: info.Through, Digest: info.Digest})
+	object := ar.object(ctx, info, scan)
+	draft, err := ar.set.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
 		r, err := run.Open(info, object)
 		if err == nil {
 			_, err = io.Copy(dst, io.NewSectionReader(object, r.IndexOffset(), info.Bytes-r.IndexOffset()))
@@ -147,31 +158,31 @@ func (s *set) adopt(ctx context.Context, info run.Info, leading bool) error {
 	})
 	if err == nil {
 		if err = draft.Verify(ctx); err == nil {
-			return s.install(draft)
+			return ar.set.install(draft)
 		}
 		draft.Discard()
 	}
-	s.node.archive.Forget()
+	ar.set.node.archive.Forget()
 	return err
 }
 
 // uploadNext uploads the oldest run that is due, and returns its name.
-func (s *set) uploadNext(ctx context.Context, archived catalog.Runs) (uploaded string, _ error) {
-	err := s.attempt(ctx, func(*layout) error {
-		for _, r := range s.settled() {
+func (ar *archiver) uploadNext(ctx context.Context, archived catalog.Runs) (uploaded string, _ error) {
+	err := ar.set.attempt(ctx, func(*layout) error {
+		for _, r := range ar.set.settled() {
 			if a, ok := archived.Next(r.After); r.Archived || r.Level < archiveLevel || ok && !improves(r.Info, a.Info) {
 				continue
-			} else if !s.erasure.mayShare(s.layout.Load().state.GetErasure().GetDisks(), r) {
+			} else if !ar.set.erasure.mayShare(ar.set.layout.Load().state.GetErasure().GetDisks(), r) {
 				return nil // the node has come back with an old disk
 			}
-			h, err := s.header(r)
-			if err != nil || h.EndMilli > s.serviceTime()-s.cfg.KeepLocal.Milliseconds() {
+			h, err := ar.set.header(r)
+			if err != nil || h.EndMilli > ar.set.serviceTime()-ar.set.cfg.KeepLocal.Milliseconds() {
 				return err
 			}
-			if err := s.checkDestination(ctx, r, archived); err != nil {
+			if err := ar.checkDestination(ctx, r, archived); err != nil {
 				return err
 			}
-			if err := s.upload(ctx, r); err != nil {
+			if err := ar.upload(ctx, r); err != nil {
 				return err
 			}
 			uploaded = r.Name()
@@ -182,14 +193,14 @@ func (s *set) uploadNext(ctx context.Context, archived catalog.Runs) (uploaded s
 	return uploaded, err
 }
 
-func (s *set) upload(ctx context.Context, r catalog.Run) error {
+func (ar *archiver) upload(ctx context.Context, r catalog.Run) error {
 	// If only the peers were missing last time, sending it all again would not help.
-	if s.find(ctx, r.Info) == nil {
-		if err := s.checkShared(ctx, r.Info); err != nil {
+	if ar.find(ctx, r.Info) == nil {
+		if err := ar.checkShared(ctx, r.Info); err != nil {
 			return err
 		}
 	}
-	h, err := s.catalog.Hold(r)
+	h, err := ar.set.catalog.Hold(r)
 	if err != nil {
 		return err
 	}
@@ -198,15 +209,15 @@ func (s *set) upload(ctx context.Context, r catalog.Run) error {
 	if err := h.Verify(ctx, h.File); err != nil {
 		return err
 	}
-	if err := s.node.archive.Put(ctx, s.objectName(r.Info), io.NewSectionReader(h.File, 0, r.Bytes)); err != nil {
+	if err := ar.set.node.archive.Put(ctx, ar.objectName(r.Info), io.NewSectionReader(h.File, 0, r.Bytes)); err != nil {
 		return err
 	}
-	return s.checkObject(ctx, r.Info)
+	return ar.checkObject(ctx, r.Info)
 }
 
 // checkObject reads an upload back, and checks that the peers find it.
-func (s *set) checkObject(ctx context.Context, info run.Info) error {
-	object := s.object(ctx, info, scan)
+func (ar *archiver) checkObject(ctx context.Context, info run.Info) error {
+	object := ar.object(ctx, info, scan)
 	stored, err := run.Open(info, object)
 	if err == nil {
 		err = stored.Verify(ctx, object)
@@ -214,7 +225,7 @@ func (s *set) checkObject(ctx context.Context, info run.Info) error {
 	if err != nil {
 		return fmt.Errorf("reading back the upload: %v", err) //nolint:errorlint // the local run is not to blame
 	}
-	return s.checkShared(ctx, info)
+	return ar.checkShared(ctx, info)
 }
 
 // collector is what the node that leads knows of the objects that are no longer needed.
@@ -224,28 +235,28 @@ type collector struct {
 }
 
 // collect deletes the objects that committed runs have made needless, whoever uploaded them.
-func (s *set) collect(ctx context.Context, committed []string, archived catalog.Runs) error {
-	c, now := &s.collector, s.serviceTime()
+func (ar *archiver) collect(ctx context.Context, committed []string, archived catalog.Runs) error {
+	c, now := &ar.collector, ar.set.serviceTime()
 	// The runs' indexes show what they replace, so the listing waits for those.
-	fetched := !slices.ContainsFunc(archived, func(a catalog.Run) bool { r, _ := s.runs().Next(a.After); return !r.Covers(a.Extent) })
+	fetched := !slices.ContainsFunc(archived, func(a catalog.Run) bool { r, _ := ar.set.runs().Next(a.After); return !r.Covers(a.Extent) })
 	if fetched && !slices.Equal(committed, c.listedAt) {
-		names, err := s.node.archive.List(ctx)
+		names, err := ar.set.node.archive.List(ctx)
 		if err != nil {
 			return err
 		}
 		needless := map[string]int64{}
 		for _, name := range names {
-			info, ours := s.parseObject(name)
+			info, ours := ar.parseObject(name)
 			// Other names with a committed run's stem are left over from broken uploads.
-			if a, ok := archived.Next(info.After); ours && ok && name != s.objectName(a.Info) && (a.Info == info || s.replaces(a.Info, info)) {
+			if a, ok := archived.Next(info.After); ours && ok && name != ar.objectName(a.Info) && (a.Info == info || ar.replaces(a.Info, info)) {
 				needless[name] = cmp.Or(c.needless[name], now)
 			}
 		}
 		c.listedAt, c.needless = committed, needless
 	}
 	for name, since := range c.needless {
-		if now-since >= min(deleteGrace, s.cfg.KeepLocal).Milliseconds() {
-			if err := s.deleteObject(ctx, name); err != nil {
+		if now-since >= min(deleteGrace, ar.set.cfg.KeepLocal).Milliseconds() {
+			if err := ar.set.deleteObject(ctx, name); err != nil {
 				return err
 			}
 			delete(c.needless, name)
@@ -257,24 +268,17 @@ func (s *set) collect(ctx context.Context, committed []string, archived catalog.
 // replaces reports whether a committed run makes an object needless. Log indexes do not show that, since an object that
 // only lost entries named may have the same ones, and hold the last copy of their events. So it must end at a cut of
 // this history. A run of format version 1 has no digest.
-func (s *set) replaces(committed, object run.Info) bool {
+func (ar *archiver) replaces(committed, object run.Info) bool {
 	if !committed.Supersedes(object) {
 		return false
 	} else if object.Digest == 0 || object.Through == committed.Through {
 		return object.Digest == 0 || object.Digest == committed.Digest
 	}
-	r, _ := s.runs().Next(object.Through - 1)
-	h, err := s.catalog.Hold(r)
+	r, _ := ar.set.runs().Next(object.Through - 1)
+	h, err := ar.set.catalog.Hold(r)
 	if err != nil {
 		return false
 	}
 	defer h.Release()
 	return slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return c.Index == object.Through && c.Digest == object.Digest })
-}
-
-// learn notes a cut of this history, so that a run which ends there is trusted.
-func (s *set) learn(c run.Cut) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.chain.Cuts[c.Index] = c.Digest
 }

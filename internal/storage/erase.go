@@ -43,7 +43,7 @@ type erasure struct {
 	// left says that the set has dropped this node, and leaving that the node is erasing its files. They need the set's lock.
 	left, leaving bool
 	leftAt        uint64
-	// strays need s.archiving.
+	// strays need s.archiver.working.
 	strays []run.Info
 
 	mu      sync.Mutex
@@ -139,7 +139,7 @@ func (r round) erase() error {
 	case onDisk:
 		failure = r.endOnDisk(r.ctx, e)
 	case e.GetDisks() == index: // no node has anything else to upload any more
-		failure = r.endInArchive(r.ctx, index)
+		failure = r.archiver.endInArchive(r.ctx, index)
 	}
 	return r.problems.report(erasingRuns, failure)
 }
@@ -214,13 +214,13 @@ func (s *set) endOnDisk(ctx context.Context, e *pb.ErasureState) error {
 
 // purge ends an erasure on this disk, unless a run from before it is in the making, or is there and must not stay.
 func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog.Run) bool) error {
-	s.archiving.Lock() // an upload that has begun may be of a run that is not clean
-	defer s.archiving.Unlock()
+	s.archiver.working.Lock() // an upload that has begun may be of a run that is not clean
+	defer s.archiver.working.Unlock()
 	s.mu.Lock()
 	busy := slices.ContainsFunc(s.busy, func(r *running) bool { return r.Run.After < index }) ||
 		slices.ContainsFunc(s.claims, func(c *claim) bool { return c.After < index && c.ending < index })
 	s.mu.Unlock()
-	if busy || s.anyRepair() || slices.ContainsFunc(s.catalog.Runs().Overlap(0, index), func(r catalog.Run) bool { return !stays(r) }) {
+	if busy || s.repairer.anyRepair() || slices.ContainsFunc(s.catalog.Runs().Overlap(0, index), func(r catalog.Run) bool { return !stays(r) }) {
 		return nil
 	}
 	err := s.purgeFiles(ctx, index, below)
@@ -237,12 +237,6 @@ func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog
 		s.erasure.ended.Store(index)
 	}
 	return err
-}
-
-func (s *set) anyRepair() bool {
-	s.repairs.mu.Lock()
-	defer s.repairs.mu.Unlock()
-	return len(s.repairs.suspects) > 0
 }
 
 // eraseLeft takes the state of a set that does not list this node. The node cannot learn which events are trimmed,

@@ -36,7 +36,7 @@ func (s *set) export(ctx context.Context, after, through uint64, first firstKept
 		}
 	}
 	if failed, ok := errors.AsType[*run.Error](err); ok && ctx.Err() == nil {
-		s.suspect(failed)
+		s.repairer.suspect(failed)
 	}
 	return err
 }

@@ -112,10 +112,10 @@ func (s *set) removeRunsBefore(index uint64) error {
 // The caller has found that it is superseded, or that it is left over from a broken upload.
 func (s *set) deleteObject(ctx context.Context, name string) error {
 	if err := s.allow(func(l *layout) bool {
-		info, ours := s.parseObject(name)
+		info, ours := s.archiver.parseObject(name)
 		archived, _ := sortLedger(l.state.GetArchived())
 		a, covered := archived.Next(info.After)
-		return ours && (name != s.objectName(info) || covered && a.Supersedes(info))
+		return ours && (name != s.archiver.objectName(info) || covered && a.Supersedes(info))
 	}); err != nil {
 		return err
 	}

@@ -30,7 +30,9 @@ func (n *node) lookAtPeers() {
 	eventually(n.t, "it has its peers' lists", func() bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		return !slices.ContainsFunc(n.peers(), func(m *pb.Member) bool { return n.watched[m.GetId()] == nil || n.watched[m.GetId()].state != up })
+		return !slices.ContainsFunc(n.peers(), func(m *pb.Member) bool {
+			return n.watcher.watched[m.GetId()] == nil || n.watcher.watched[m.GetId()].state != up
+		})
 	})
 	n.planOnce(false)
 	eventually(n.t, "its work ends", func() bool {

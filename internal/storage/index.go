@@ -102,7 +102,7 @@ func (s *set) fetchBundle(ctx context.Context, v *pb.Verdict, stored func(error)
 }
 
 func (s *set) fetchNamed(ctx context.Context, name wire.BundleName, sum uint64, stored func(error)) ([]byte, error) {
-	body, err := blob.FromAny(ctx, s.peersUpFirst(), func(peer *pb.Member) ([]byte, error) {
+	body, err := blob.FromAny(ctx, s.watcher.peersUpFirst(), func(peer *pb.Member) ([]byte, error) {
 		var body bytes.Buffer
 		err := s.node.blobs.Fetch(ctx, peer, bundleBlob(s.id, name, sum), wire.MaxFrame, &body)
 		if err == nil && sum != bundlelog.AnySum && wire.BundleSum(body.Bytes()) != sum {

@@ -161,3 +161,10 @@ func (l *layout) verdict(index uint64) (*pb.Verdict, *held) {
 	}
 	return nil, nil
 }
+
+// learn notes a cut of this history, so that a run which ends there is trusted.
+func (s *set) learn(c run.Cut) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chain.Cuts[c.Index] = c.Digest
+}

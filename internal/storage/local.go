@@ -219,7 +219,7 @@ func (h local) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error 
 
 func (h local) Archive(ctx context.Context, lead bool) (change *pb.ArchiveChange, _ error) {
 	err := h.long(ctx, At{}, func(ctx context.Context, s *set) (err error) {
-		change, err = s.archiveOnce(ctx, lead)
+		change, err = s.archiver.archiveOnce(ctx, lead)
 		return err
 	})
 	return change, err

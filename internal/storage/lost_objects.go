@@ -42,8 +42,8 @@ func (u *unreadObjects) failure(r catalog.Run) *run.Error {
 	return u.failures[r]
 }
 
-func (s *set) noteUnread(r catalog.Run, failed *run.Error) {
-	u := &s.unread
+func (ar *archiver) noteUnread(r catalog.Run, failed *run.Error) {
+	u := &ar.unread
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.failures == nil {
@@ -52,20 +52,20 @@ func (s *set) noteUnread(r catalog.Run, failed *run.Error) {
 	if u.failures[r] == nil || failed.InBlock {
 		u.failures[r] = failed
 	}
-	_ = s.problems.report(fetching, failed)
+	_ = ar.set.problems.report(fetching, failed)
 }
 
 // retryUnread tries the objects that have failed, and stops at the first that fails again.
-func (s *set) retryUnread(ctx context.Context) {
-	u := &s.unread
+func (ar *archiver) retryUnread(ctx context.Context) {
+	u := &ar.unread
 	u.mu.Lock()
 	tried := maps.Clone(u.failures)
 	u.mu.Unlock()
 	for _, r := range slices.SortedFunc(maps.Keys(tried), func(a, b catalog.Run) int { return run.Compare(a.Info, b.Info) }) {
-		if err := s.reach(ctx, r); err != nil {
+		if err := ar.reach(ctx, r); err != nil {
 			// Another caller may have found it sound meanwhile, and only a noted failure is ever tried again.
 			failed, _ := errors.AsType[*run.Error](err)
-			s.noteUnread(r, cmp.Or(failed, tried[r]))
+			ar.noteUnread(r, cmp.Or(failed, tried[r]))
 			return
 		}
 		u.mu.Lock()
@@ -73,7 +73,7 @@ func (s *set) retryUnread(ctx context.Context) {
 			delete(u.failures, r)
 		}
 		if len(u.failures) == 0 {
-			_ = s.problems.report(fetching, nil)
+			_ = ar.set.problems.report(fetching, nil)
 		}
 		u.mu.Unlock()
 	}
@@ -81,17 +81,17 @@ func (s *set) retryUnread(ctx context.Context) {
 
 // reach checks that the object of a current, archived run is there, and reads the block that last failed, if any.
 // Object storage guards the other bytes itself.
-func (s *set) reach(ctx context.Context, r catalog.Run) error {
-	if current, _ := s.runs().Next(r.After); !r.Archived || current != r {
+func (ar *archiver) reach(ctx context.Context, r catalog.Run) error {
+	if current, _ := ar.set.runs().Next(r.After); !r.Archived || current != r {
 		return nil
 	}
-	object := s.object(ctx, r.Info, oneStream)
+	object := ar.object(ctx, r.Info, oneStream)
 	_, err := run.Open(r.Info, object)
-	failed := s.unread.failure(r)
+	failed := ar.unread.failure(r)
 	if err != nil || failed == nil || !failed.InBlock {
 		return err
 	}
-	h, err := s.catalog.Hold(r)
+	h, err := ar.set.catalog.Hold(r)
 	if err != nil {
 		return err
 	}
@@ -101,39 +101,39 @@ func (s *set) reach(ctx context.Context, r catalog.Run) error {
 
 // putBack uploads a committed run again if its object is missing, and this node still has all of its bytes. The object may be
 // lost, or an earlier leader may have put it where only it can find it. The index of a run with no events is all of it.
-func (s *set) putBack(ctx context.Context, r catalog.Run, leading bool) error {
-	if r.Archived && (r.Events > 0 || s.unread.failure(r) == nil) || !s.erasure.mayShare(s.layout.Load().state.GetErasure().GetDisks(), r) ||
-		!errors.Is(s.find(ctx, r.Info), fs.ErrNotExist) {
+func (ar *archiver) putBack(ctx context.Context, r catalog.Run, leading bool) error {
+	if r.Archived && (r.Events > 0 || ar.unread.failure(r) == nil) || !ar.set.erasure.mayShare(ar.set.layout.Load().state.GetErasure().GetDisks(), r) ||
+		!errors.Is(ar.find(ctx, r.Info), fs.ErrNotExist) {
 		return nil
 	}
 	// Only a leader with peers may make the cluster's folder, since they check its upload.
-	if !leading || len(s.peers()) == 0 {
-		if err := s.node.archive.CheckPresent(); err != nil {
+	if !leading || len(ar.set.peers()) == 0 {
+		if err := ar.set.node.archive.CheckPresent(); err != nil {
 			return err
 		}
 	}
-	return s.upload(ctx, r)
+	return ar.upload(ctx, r)
 }
 
 // stateOfObject returns what a survey says of a run. A whole copy that is older than the committed run cannot take its object's place.
-func (s *set) stateOfObject(ctx context.Context, r catalog.Run, archived catalog.Runs) (ObjectState, error) {
+func (ar *archiver) stateOfObject(ctx context.Context, r catalog.Run, archived catalog.Runs) (ObjectState, error) {
 	if r.Archived {
-		return s.objectState(s.reach(ctx, r))
+		return ar.objectState(ar.reach(ctx, r))
 	}
 	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && a.Supersedes(r.Info) {
-		return s.objectState(s.find(ctx, a.Info))
+		return ar.objectState(ar.find(ctx, a.Info))
 	}
 	return NotArchived, nil
 }
 
 // objectState turns the outcome of reading an object into its state. It fails unless the archive has given a clear answer.
-func (s *set) objectState(read error) (ObjectState, error) {
+func (ar *archiver) objectState(read error) (ObjectState, error) {
 	failed, _ := errors.AsType[*run.Error](read)
 	switch {
 	case read == nil:
 		return ObjectFound, nil
-	case errors.Is(read, fs.ErrNotExist) && failed != nil && s.node.archive != nil:
-		return ObjectMissing, s.node.archive.CheckPresent()
+	case errors.Is(read, fs.ErrNotExist) && failed != nil && ar.set.node.archive != nil:
+		return ObjectMissing, ar.set.node.archive.CheckPresent()
 	case errors.Is(read, run.ErrDamaged):
 		return ObjectDamaged, nil
 	}
@@ -141,13 +141,13 @@ func (s *set) objectState(read error) (ObjectState, error) {
 }
 
 // surveyUnfetched yields the runs that the ledger names, and of which both the object and this node's index are missing.
-func (s *set) surveyUnfetched(ctx context.Context, l *layout, yield func(Holding)) error {
+func (ar *archiver) surveyUnfetched(ctx context.Context, l *layout, yield func(Holding)) error {
 	archived, _ := sortLedger(l.state.GetArchived())
 	for _, a := range archived {
 		if l.runs.Reach(a.After) >= a.Through {
 			continue
 		}
-		if state, err := s.objectState(s.find(ctx, a.Info)); err != nil {
+		if state, err := ar.objectState(ar.find(ctx, a.Info)); err != nil {
 			return err
 		} else if state != ObjectFound {
 			yield(Holding{Extent: a.Extent, Object: ObjectAndIndexMissing})

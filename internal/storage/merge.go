@@ -132,7 +132,7 @@ func (m *merger) peerLists(after uint64) []peerList {
 		return m.lists
 	}
 	m.mu.Lock()
-	up := m.peerViews(m.cfg.Clock.Now())
+	up := m.watcher.peerViews(m.cfg.Clock.Now())
 	m.mu.Unlock()
 	m.lists = nil
 	for _, peer := range m.peers() {
@@ -268,9 +268,9 @@ func (m *merger) merge(t *mergeTask) (done bool, _ error) {
 }
 
 func (s *set) anySuspect(runs catalog.Runs) bool {
-	s.repairs.mu.Lock()
-	defer s.repairs.mu.Unlock()
-	return slices.ContainsFunc(runs, func(r catalog.Run) bool { return s.repairs.suspects[r] })
+	s.repairer.mu.Lock()
+	defer s.repairer.mu.Unlock()
+	return slices.ContainsFunc(runs, func(r catalog.Run) bool { return s.repairer.suspects[r] })
 }
 
 // rewrite replaces consecutive runs by one, without their trimmed events. It does nothing if one of

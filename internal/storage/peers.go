@@ -78,7 +78,7 @@ func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(
 	}
 	h, err := s.catalog.Hold(r)
 	if failed, ok := errors.AsType[*run.Error](err); ok {
-		s.suspect(failed)
+		s.repairer.suspect(failed)
 		return nil, nil, err
 	}
 	return h.File, h.Release, nil
@@ -142,6 +142,12 @@ func (s *set) ask(ctx context.Context, peer *pb.Member, req *pb.ListRuns) (view 
 	return view, list, nil
 }
 
+// peerWatcher keeps up with what the set's other nodes have and do.
+type peerWatcher struct {
+	set     *set
+	watched map[uint64]*watch // by node; needs the set's lock
+}
+
 // watch follows one peer's list. Its fields need the set's lock.
 type watch struct {
 	peer  *pb.Member
@@ -160,49 +166,49 @@ const (
 	down
 )
 
-// watchPeers watches the set's present nodes and no others. It needs s.mu.
-func (s *set) watchPeers() {
-	peers := s.peers()
-	for id, w := range s.watched {
+// watchPeers watches the set's present nodes and no others. It needs the set's lock.
+func (pw *peerWatcher) watchPeers() {
+	peers := pw.set.peers()
+	for id, w := range pw.watched {
 		if !slices.ContainsFunc(peers, func(p *pb.Member) bool { return p.GetId() == id && p.GetPeerAddr() == w.peer.GetPeerAddr() }) {
 			w.stop()
-			delete(s.watched, id)
+			delete(pw.watched, id)
 		}
 	}
 	for _, peer := range peers {
-		if s.watched[peer.GetId()] == nil {
-			ctx, stop := context.WithCancel(s.ctx)
-			w := &watch{peer: peer, stop: stop, heard: s.cfg.Clock.Now(), view: plan.Peer{ID: peer.GetId(), Able: true, After: math.MaxUint64}}
-			s.watched[peer.GetId()] = w
-			s.tasks.Go(func() { s.follow(ctx, w) })
+		if pw.watched[peer.GetId()] == nil {
+			ctx, stop := context.WithCancel(pw.set.ctx)
+			w := &watch{peer: peer, stop: stop, heard: pw.set.cfg.Clock.Now(), view: plan.Peer{ID: peer.GetId(), Able: true, After: math.MaxUint64}}
+			pw.watched[peer.GetId()] = w
+			pw.set.tasks.Go(func() { pw.follow(ctx, w) })
 		}
 	}
 }
 
-func (s *set) follow(ctx context.Context, w *watch) {
+func (pw *peerWatcher) follow(ctx context.Context, w *watch) {
 	var list *pb.RunList
 	for ctx.Err() == nil {
-		l := s.layout.Load()
+		l := pw.set.layout.Load()
 		after := min(l.runs.Reach(catalog.Origin), l.chain.Sealed)
-		view, next, err := s.ask(ctx, w.peer, &pb.ListRuns{After: after, Through: math.MaxUint64, KnownSum: list.GetSum()})
-		s.mu.Lock()
+		view, next, err := pw.set.ask(ctx, w.peer, &pb.ListRuns{After: after, Through: math.MaxUint64, KnownSum: list.GetSum()})
+		pw.set.mu.Lock()
 		changed := next.GetSum() != list.GetSum() || view.After != w.view.After
 		if w.state, list = down, next; err == nil {
-			w.state, w.view, w.heard = up, view, s.cfg.Clock.Now()
+			w.state, w.view, w.heard = up, view, pw.set.cfg.Clock.Now()
 		}
-		s.mu.Unlock()
+		pw.set.mu.Unlock()
 		if changed {
-			s.toPlan.Ring()
+			pw.set.toPlan.Ring()
 		}
 		if err != nil {
-			_ = clock.Sleep(ctx, s.cfg.Clock, watchRetry)
+			_ = clock.Sleep(ctx, pw.set.cfg.Clock, watchRetry)
 		}
 	}
 }
 
-// peerViews needs s.mu.
-func (s *set) peerViews(now clock.Instant) (views []plan.Peer) {
-	for _, w := range s.watched {
+// peerViews needs the set's lock.
+func (pw *peerWatcher) peerViews(now clock.Instant) (views []plan.Peer) {
+	for _, w := range pw.watched {
 		if w.state != down && now.Sub(w.heard) < upFor {
 			views = append(views, w.view)
 		}
@@ -212,12 +218,12 @@ func (s *set) peerViews(now clock.Instant) (views []plan.Peer) {
 }
 
 // peersUpFirst returns the set's other nodes, those first that have answered lately and keep up.
-func (s *set) peersUpFirst() []*pb.Member {
-	s.mu.Lock()
-	views := s.peerViews(s.cfg.Clock.Now())
-	s.mu.Unlock()
+func (pw *peerWatcher) peersUpFirst() []*pb.Member {
+	pw.set.mu.Lock()
+	views := pw.peerViews(pw.set.cfg.Clock.Now())
+	pw.set.mu.Unlock()
 	var first, rest []*pb.Member
-	for _, peer := range s.peers() {
+	for _, peer := range pw.set.peers() {
 		if slices.ContainsFunc(views, func(v plan.Peer) bool { return v.ID == peer.GetId() && v.Able }) {
 			first = append(first, peer)
 		} else {

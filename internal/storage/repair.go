@@ -27,89 +27,90 @@ const (
 	scrubPause = time.Second / 16
 )
 
-// repairs are the runs that failed to read.
-type repairs struct {
+// repairer finds a set's damaged runs, and replaces them.
+type repairer struct {
+	set  *set
 	wake wake.Bell
 
 	mu       sync.Mutex
-	suspects map[catalog.Run]bool
+	suspects map[catalog.Run]bool // the runs that failed to read
 }
 
 // suspect has a run checked, and replaced if it is damaged.
-func (s *set) suspect(failed *run.Error) {
-	r, _ := s.catalog.Runs().Next(failed.Run.After)
+func (rp *repairer) suspect(failed *run.Error) {
+	r, _ := rp.set.catalog.Runs().Next(failed.Run.After)
 	if r.Info != failed.Run {
 		return
 	}
 	if r.Archived && failed.InBlock {
 		// No peer has another copy. The bytes may have been spoiled only on their way here.
-		if s.node.archive != nil {
-			s.node.archive.Forget()
+		if rp.set.node.archive != nil {
+			rp.set.node.archive.Forget()
 		}
-		s.noteUnread(r, failed)
+		rp.set.archiver.noteUnread(r, failed)
 		return
 	}
-	s.repairs.mu.Lock()
-	defer s.repairs.mu.Unlock()
-	if s.repairs.suspects == nil {
-		s.repairs.suspects = map[catalog.Run]bool{}
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	if rp.suspects == nil {
+		rp.suspects = map[catalog.Run]bool{}
 	}
-	s.repairs.suspects[r] = true
-	s.repairs.wake.Ring()
+	rp.suspects[r] = true
+	rp.wake.Ring()
 }
 
 // repair replaces damaged runs by peers' copies, for as long as the set is open.
-func (s *set) repair() {
-	for s.repairs.wake.Wait(s.ctx) {
-		for pause := firstRepairRetry; s.problems.report(repairing, s.repairAll()) != nil; pause = min(2*pause, lastRepairRetry) {
-			if clock.Sleep(s.ctx, s.cfg.Clock, pause) != nil {
+func (rp *repairer) repair() {
+	for rp.wake.Wait(rp.set.ctx) {
+		for pause := firstRepairRetry; rp.set.problems.report(repairing, rp.repairAll()) != nil; pause = min(2*pause, lastRepairRetry) {
+			if clock.Sleep(rp.set.ctx, rp.set.cfg.Clock, pause) != nil {
 				return
 			}
 		}
 	}
 }
 
-func (s *set) repairAll() (failure error) {
-	s.repairs.mu.Lock()
-	suspects := slices.Collect(maps.Keys(s.repairs.suspects))
-	s.repairs.mu.Unlock()
+func (rp *repairer) repairAll() (failure error) {
+	rp.mu.Lock()
+	suspects := slices.Collect(maps.Keys(rp.suspects))
+	rp.mu.Unlock()
 	for _, r := range suspects {
-		if err := s.repairRun(r); err != nil {
+		if err := rp.repairRun(r); err != nil {
 			failure = cmp.Or(failure, err)
 			continue
 		}
-		s.repairs.mu.Lock()
-		delete(s.repairs.suspects, r)
-		s.repairs.mu.Unlock()
+		rp.mu.Lock()
+		delete(rp.suspects, r)
+		rp.mu.Unlock()
 	}
 	return failure
 }
 
 // repairRun keeps a damaged run until all of its replacement is here: it may be the only copy, and
 // its sound blocks can still be read.
-func (s *set) repairRun(r catalog.Run) error {
-	damage := s.catalog.Verify(s.ctx, r, nil)
-	if damage == nil || s.ctx.Err() != nil || !s.catalog.Has(r) {
-		return s.ctx.Err()
+func (rp *repairer) repairRun(r catalog.Run) error {
+	damage := rp.set.catalog.Verify(rp.set.ctx, r, nil)
+	if damage == nil || rp.set.ctx.Err() != nil || !rp.set.catalog.Has(r) {
+		return rp.set.ctx.Err()
 	}
-	if err := s.replace(r); err != nil {
+	if err := rp.replace(r); err != nil {
 		return fmt.Errorf("%w, and %w", damage, err)
 	}
-	s.problems.logger.Warn("replaced a damaged run", "damage", damage)
+	rp.set.problems.logger.Warn("replaced a damaged run", "damage", damage)
 	return nil
 }
 
 // replace installs a peer's copy of a run, or else sorts its window again.
-func (s *set) replace(r catalog.Run) error {
-	j := job{set: s, ctx: s.ctx, progressed: func() {}}
-	drafts, err := blob.FromAny(s.ctx, s.peersUpFirst(), func(peer *pb.Member) ([]*catalog.Draft, error) {
+func (rp *repairer) replace(r catalog.Run) error {
+	j := job{set: rp.set, ctx: rp.set.ctx, progressed: func() {}}
+	drafts, err := blob.FromAny(rp.set.ctx, rp.set.watcher.peersUpFirst(), func(peer *pb.Member) ([]*catalog.Draft, error) {
 		j.from = peer
 		return j.copyStretch(r)
 	})
 	if err == nil {
-		return s.install(drafts...)
+		return rp.set.install(drafts...)
 	}
-	if j.window, _ = s.layout.Load().window(r.After); j.window != nil && j.window.Header().Extent == r.Extent && j.sort() == nil {
+	if j.window, _ = rp.set.layout.Load().window(r.After); j.window != nil && j.window.Header().Extent == r.Extent && j.sort() == nil {
 		return nil
 	}
 	return err
@@ -145,28 +146,34 @@ func (j job) copyStretch(r catalog.Run) (drafts []*catalog.Draft, _ error) {
 
 // scrub slowly checks every run, over and over, so that damage is found while a peer still has a
 // sound copy. Each pass starts at a random run, so that restarts do not keep it from the rest.
-func (s *set) scrub() {
+func (rp *repairer) scrub() {
 	read := 0
 	pace := func(n int) {
 		if read += n; read >= scrubBytes {
 			read = 0
-			_ = clock.Sleep(s.ctx, s.cfg.Clock, scrubPause)
+			_ = clock.Sleep(rp.set.ctx, rp.set.cfg.Clock, scrubPause)
 		}
 	}
-	clock.Every(s.ctx, s.cfg.Clock, s.cfg.ScrubPause, func() {
-		runs := s.runs()
+	clock.Every(rp.set.ctx, rp.set.cfg.Clock, rp.set.cfg.ScrubPause, func() {
+		runs := rp.set.runs()
 		start := rand.IntN(len(runs) + 1)
 		for _, r := range slices.Concat(runs[start:], runs[:start]) {
-			if s.catalog.Verify(s.ctx, r, pace) != nil {
-				s.suspect(&run.Error{Run: r.Info})
+			if rp.set.catalog.Verify(rp.set.ctx, r, pace) != nil {
+				rp.suspect(&run.Error{Run: r.Info})
 			}
-			if s.ctx.Err() != nil {
+			if rp.set.ctx.Err() != nil {
 				return
 			}
-			if failed, ok := errors.AsType[*run.Error](s.reach(s.ctx, r)); ok {
-				s.noteUnread(r, failed)
+			if failed, ok := errors.AsType[*run.Error](rp.set.archiver.reach(rp.set.ctx, r)); ok {
+				rp.set.archiver.noteUnread(r, failed)
 			}
 		}
-		s.retryUnread(s.ctx)
+		rp.set.archiver.retryUnread(rp.set.ctx)
 	})
+}
+
+func (rp *repairer) anyRepair() bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	return len(rp.suspects) > 0
 }

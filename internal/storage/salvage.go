@@ -64,10 +64,10 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield 
 			}
 			err = s.surveyRuns(ctx, runs, yield, func(r catalog.Run) bool {
 				yield(Holding{Extent: r.Extent, Sum: r.Sum, Listed: true})
-				return r.Through > l.chain.Sealed || s.unread.failure(r) != nil
+				return r.Through > l.chain.Sealed || s.archiver.unread.failure(r) != nil
 			})
 			if err == nil {
-				err = s.surveyUnfetched(ctx, l, yield)
+				err = s.archiver.surveyUnfetched(ctx, l, yield)
 			}
 			if err != nil {
 				return err
@@ -155,7 +155,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 		}
 	}
 	h := Holding{Extent: r.Extent, Sum: r.Sum}
-	if h.Object, err = s.stateOfObject(ctx, r, archived); err != nil {
+	if h.Object, err = s.archiver.stateOfObject(ctx, r, archived); err != nil {
 		return err
 	}
 	for spans.Next() && ctx.Err() == nil {

@@ -53,13 +53,11 @@ type set struct {
 	// tails takes the question of a job that sets aside a run.
 	tails chan *tailsQuestion
 
-	problems  problems
-	repairs   repairs
-	unread    unreadObjects
-	erasure   erasure
-	collector collector // belongs to the caller of Archive
-	// archiving keeps a former leader's call from overlapping the present one's.
-	archiving sync.Mutex
+	problems problems
+	erasure  erasure
+	archiver archiver
+	repairer repairer
+	watcher  peerWatcher
 }
 
 // layout says where the events are. It never changes.
@@ -76,8 +74,9 @@ type layout struct {
 func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
 	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(), tails: make(chan *tailsQuestion),
-		problems: problems{logger: logger}, repairs: repairs{wake: wake.NewBell()}}
-	s.resting, s.watched = map[plan.Task]rest{}, map[uint64]*watch{}
+		problems: problems{logger: logger}}
+	s.archiver.set, s.repairer.set, s.repairer.wake = s, s, wake.NewBell()
+	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
 	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
 	if s.catalog, err = catalog.Open(s.fs, logger); err != nil {
@@ -95,7 +94,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	}
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
-	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repair, s.scrub} {
+	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub} {
 		s.tasks.Go(task)
 	}
 	return s, nil

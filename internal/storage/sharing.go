@@ -16,13 +16,13 @@ import (
 
 // checkShared fails unless enough peers to make a majority with this node find a run's object.
 // The mount point of a share that is not mounted takes uploads too, and reads them back whole.
-func (s *set) checkShared(ctx context.Context, info run.Info) error {
+func (ar *archiver) checkShared(ctx context.Context, info run.Info) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers := s.peers()
+	peers := ar.set.peers()
 	answers := make(chan error, len(peers))
 	for _, peer := range peers {
-		go func() { answers <- s.askToFind(ctx, peer, info) }()
+		go func() { answers <- ar.askToFind(ctx, peer, info) }()
 	}
 	var reasons []string
 	for needed := (len(peers) + 1) / 2; needed > 0; {
@@ -36,8 +36,8 @@ func (s *set) checkShared(ctx context.Context, info run.Info) error {
 	return nil
 }
 
-func (s *set) askToFind(ctx context.Context, peer *pb.Member, info run.Info) error {
-	err := s.node.peers.Do(ctx, peer, rpc.Call{Type: typeFind, Request: append(varint.Append(nil, uint64(s.id)), info.Name()...)})
+func (ar *archiver) askToFind(ctx context.Context, peer *pb.Member, info run.Info) error {
+	err := ar.set.node.peers.Do(ctx, peer, rpc.Call{Type: typeFind, Request: append(varint.Append(nil, uint64(ar.set.id)), info.Name()...)})
 	if err != nil {
 		return fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
 	}
@@ -45,37 +45,37 @@ func (s *set) askToFind(ctx context.Context, peer *pb.Member, info run.Info) err
 }
 
 // find checks that this node can open a run's object.
-func (s *set) find(ctx context.Context, info run.Info) error {
-	_, err := run.Open(info, s.object(ctx, info, oneStream))
+func (ar *archiver) find(ctx context.Context, info run.Info) error {
+	_, err := run.Open(info, ar.object(ctx, info, oneStream))
 	return err
 }
 
 // claimArchive has a node with no peers, which can ask nobody whether they see its uploads, make sure of the archive before the first.
-func (s *set) claimArchive(archived catalog.Runs) error {
-	if len(archived) > 0 || len(s.peers()) > 0 {
+func (ar *archiver) claimArchive(archived catalog.Runs) error {
+	if len(archived) > 0 || len(ar.set.peers()) > 0 {
 		return nil
 	}
-	return s.node.archive.Claim()
+	return ar.set.node.archive.Claim()
 }
 
 // checkDestination fails if a run might be uploaded to another place than the cluster's archive.
-func (s *set) checkDestination(ctx context.Context, r catalog.Run, archived catalog.Runs) error {
-	if len(s.peers()) == 0 || len(archived) > 0 {
+func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run, archived catalog.Runs) error {
+	if len(ar.set.peers()) == 0 || len(archived) > 0 {
 		// A run with no events has nothing to lose. It may be the one that replaces the only object, which was lost.
-		if err := s.node.archive.CheckPresent(); err != nil || r.Events == 0 {
+		if err := ar.set.node.archive.CheckPresent(); err != nil || r.Events == 0 {
 			return err
 		}
 	}
-	return s.checkSameArchive(ctx, archived)
+	return ar.checkSameArchive(ctx, archived)
 }
 
 // checkSameArchive fails if the archive holds none of the committed runs. That guards a node with no peers to ask.
-func (s *set) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
-	if len(archived) == 0 || s.find(ctx, archived[len(archived)-1].Info) == nil {
+func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
+	if len(archived) == 0 || ar.find(ctx, archived[len(archived)-1].Info) == nil {
 		return nil
 	}
-	names, err := s.node.archive.List(ctx)
-	if err == nil && !slices.ContainsFunc(archived, func(a catalog.Run) bool { return slices.Contains(names, s.objectName(a.Info)) }) {
+	names, err := ar.set.node.archive.List(ctx)
+	if err == nil && !slices.ContainsFunc(archived, func(a catalog.Run) bool { return slices.Contains(names, ar.objectName(a.Info)) }) {
 		err = errors.New("the archive holds none of the runs that were moved there: check that it is the right one, and is mounted")
 	}
 	return err

@@ -48,7 +48,7 @@ func (s *set) seek(ctx context.Context, r catalog.Run, shard wire.ShardID, seq w
 
 func (s *set) blocks(ctx context.Context, r catalog.Run, h *catalog.Handle, how access) io.ReaderAt {
 	if r.Archived {
-		return s.object(ctx, r.Info, how)
+		return s.archiver.object(ctx, r.Info, how)
 	}
 	return h.File
 }
@@ -179,7 +179,7 @@ func (s *set) attempt(ctx context.Context, job func(*layout) error) error {
 		failed, ofRun := errors.AsType[*run.Error](err)
 		if ofRun {
 			if r, _ := s.catalog.Runs().Next(failed.Run.After); try == tries || r.Info == failed.Run && slices.Contains(l.runs, r) {
-				s.suspect(failed)
+				s.repairer.suspect(failed)
 				return err
 			}
 			s.runsChanged() // the catalog is a moment ahead of the layout

@@ -34,7 +34,6 @@ type work struct {
 	busy           []*running
 	resting        map[plan.Task]rest
 	wrong, checked []run.Info
-	watched        map[uint64]*watch
 	lostSince      clock.Instant
 
 	// behindSince is when the indexer took up its present verdict, or zero.
@@ -87,7 +86,7 @@ func (s *set) planOnce(short bool) uint64 {
 	if s.state == nil || s.erasure.left || s.unlisted.Load() {
 		return 0
 	}
-	s.watchPeers()
+	s.watcher.watchPeers()
 	now := s.cfg.Clock.Now()
 	view := s.view(now, short || s.erasing())
 	p := plan.Decide(view)
@@ -158,7 +157,7 @@ func nodesOf(state *pb.SetState) (members, joining []uint64) {
 
 func (s *set) view(now clock.Instant, short bool) *plan.View {
 	v := &plan.View{Chain: s.chain, Self: s.cfg.ID, Spared: s.spared(s.state), SealedWindows: s.state.GetSealedWindows(),
-		Runs: s.catalog.Runs(), Peers: s.peerViews(now), Wrong: s.wrong, Checked: s.checked, Short: short, Cores: s.cfg.Cores}
+		Runs: s.catalog.Runs(), Peers: s.watcher.peerViews(now), Wrong: s.wrong, Checked: s.checked, Short: short, Cores: s.cfg.Cores}
 	v.Current = v.Current && s.node.current(s.chain.Known)
 	v.Members, v.Joining = nodesOf(s.state)
 	for _, w := range s.windows[:len(s.windows)-1] {
@@ -190,7 +189,7 @@ func (s *set) begin(t plan.Task, now clock.Instant) {
 	if i := slices.IndexFunc(s.windows, func(w *held) bool { return w.After == t.Run.After }); i >= 0 {
 		j.window = s.windows[i]
 	}
-	if w := s.watched[t.From]; w != nil {
+	if w := s.watcher.watched[t.From]; w != nil {
 		j.from = w.peer
 	}
 	s.tasks.Go(func() {
