@@ -102,9 +102,9 @@ func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, input io.
 		if err = context.Cause(ctx); a.ctx.Err() != nil {
 			err = errInterrupted
 		}
-		patience, cancel := clock.WithTimeout(context.Background(), a.clock, a.connection.Timeout)
+		waiting, cancel := clock.WithTimeout(context.Background(), a.clock, a.connection.Timeout)
 		defer cancel()
-		end, flushErr = lease.Flush(patience)
+		end, flushErr = lease.Flush(waiting)
 	}
 	if flushErr != nil { // it is about earlier lines than err
 		return end, flushErr

@@ -123,7 +123,7 @@ const (
 func (a *app) dial(config driftproof.Config) (client *driftproof.Client, err error) {
 	waits := !a.reportsOutage && !slices.ContainsFunc(config.Addrs, func(addr string) bool { return !dial.NamesLoopback(addr) })
 	limit := min(a.connection.Timeout, startTimeout)
-	patience, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
+	waiting, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
 	defer cancel()
 	for tries := 1; ; tries++ {
 		err = a.within(func(ctx context.Context) (err error) {
@@ -136,7 +136,7 @@ func (a *app) dial(config driftproof.Config) (client *driftproof.Client, err err
 		if tries == int(startNoteAfter/startEvery) {
 			notef("waiting up to %v for a cluster to start at %s", limit, strings.Join(config.Addrs, ","))
 		}
-		if clock.Sleep(patience, a.clock, startEvery) != nil {
+		if clock.Sleep(waiting, a.clock, startEvery) != nil {
 			return nil, a.explain(a.ctx, err)
 		}
 	}

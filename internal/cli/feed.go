@@ -56,7 +56,7 @@ func (c feedCmd) Run(a *app) error {
 		}
 	}
 	// After an interrupt, the reader has one more timeout in which to take the page that it was given.
-	patience, giveUp := context.WithCancel(context.WithoutCancel(a.ctx))
+	waiting, giveUp := context.WithCancel(context.WithoutCancel(a.ctx))
 	defer giveUp()
 	defer context.AfterFunc(a.ctx, func() { a.clock.AfterFunc(a.connection.Timeout, giveUp) })()
 
@@ -77,7 +77,7 @@ func (c feedCmd) Run(a *app) error {
 				// A reader takes far more at once than it has handled, so an empty pipe alone proves little.
 				// The last event goes by itself: a reader that comes back for it is done with the others.
 				if i >= len(page.Events)-2 {
-					if err := out.handOver(patience, a.clock); err != nil {
+					if err := out.handOver(waiting, a.clock); err != nil {
 						return err
 					}
 				}

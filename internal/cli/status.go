@@ -58,7 +58,7 @@ func (a *app) status(wait bool) (status driftproof.Status, err error) {
 	if !wait {
 		limit = min(limit, electionTimeout)
 	}
-	patience, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
+	waiting, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
 	defer cancel()
 	for {
 		err = a.call(func(ctx context.Context, client *driftproof.Client) (err error) {
@@ -67,7 +67,7 @@ func (a *app) status(wait bool) (status driftproof.Status, err error) {
 		})
 		hopeful := err == nil && status.Health == driftproof.Down ||
 			wait && (unreachable(err) || err == nil && status.Health != driftproof.Healthy)
-		if !hopeful || clock.Sleep(patience, a.clock, statusEvery) != nil {
+		if !hopeful || clock.Sleep(waiting, a.clock, statusEvery) != nil {
 			return status, err
 		}
 	}

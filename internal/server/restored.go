@@ -30,7 +30,7 @@ const copyAgain = "Move it aside, and copy the restored folder to the empty plac
 
 type inventory struct {
 	Version int `json:"version"`
-	// Sizes has every file in the subfolders. Their own checksums vouch for their bytes.
+	// Sizes has every file in the subfolders. Their own checksums cover their bytes.
 	Sizes map[string]int64 `json:"sizes"`
 }
 

@@ -2,7 +2,8 @@
 //
 // Doors send it bundles, which it syncs to a bundle log unopened. A server sends it each set's ledger, whose
 // verdicts say which appends counted. At each cut one node of the set sorts the window into an immutable run,
-// others check that run, and the rest copy it. A node holds no truth: the ledger says what it must have.
+// others check that run, and the rest copy it. A node decides nothing about which events exist: the ledger says what it
+// must have.
 package storage
 
 import (
@@ -17,9 +18,9 @@ import (
 
 // Host is a storage node as a server sees it, in the same process or over the network.
 type Host interface {
-	// Feed takes over an update, and never blocks. After false, start again with the state, from its sealed index.
+	// UpdateLedger takes over an update, and never blocks. After false, start again with the state, from its sealed index.
 	// A node hosts a set from the first state that lists it. It keeps the files of a set that drops it, since that state may be old.
-	Feed(*pb.LedgerUpdate) bool
+	UpdateLedger(*pb.LedgerUpdate) bool
 	Report(context.Context) (*pb.NodeReport, error)
 	Set(wire.SetID) History
 	Salvager

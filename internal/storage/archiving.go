@@ -51,7 +51,7 @@ func (ar *archiver) archiveOnce(ctx context.Context, lead bool) (change *pb.Arch
 		}
 		return nil, ar.set.problems.report(archiving, err)
 	}
-	archived, superseded := sortLedger(names)
+	archived, superseded := splitArchived(names)
 	err = ar.claimArchive(archived)
 	for _, a := range archived {
 		err = cmp.Or(err, ar.adopt(ctx, a.Info, lead))
@@ -103,8 +103,8 @@ func (ar *archiver) object(ctx context.Context, info run.Info, how access) io.Re
 	return ar.set.node.archive.Reader(ctx, ar.objectName(info), info.Bytes, how == scan)
 }
 
-// sortLedger splits the committed runs into those that count and those that others supersede.
-func sortLedger(names []string) (archived catalog.Runs, superseded []string) {
+// splitArchived splits the committed runs into those that count and those that others supersede.
+func splitArchived(names []string) (archived catalog.Runs, superseded []string) {
 	var all []run.Info
 	for _, name := range names {
 		if info, ok := run.ParseName(name); ok {

@@ -15,7 +15,7 @@ import (
 
 // digestOf reads all the set's history on this node's disk.
 func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
-	archived, _ := sortLedger(at.Archived)
+	archived, _ := splitArchived(at.Archived)
 	d := digester{ctx: ctx, at: at, Digest: Digest{Archived: archived.Reach(catalog.Origin)}}
 	// This may take hours, during which runs are merged. So each step takes whatever then holds the next index.
 	for d.after = catalog.Origin; d.after < at.Index; {

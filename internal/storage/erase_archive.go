@@ -15,7 +15,7 @@ import (
 func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 	ar.working.Lock()
 	defer ar.working.Unlock()
-	archived, _ := sortLedger(ar.set.layout.Load().state.GetArchived())
+	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
 	clean := !slices.ContainsFunc(archived, func(a catalog.Run) bool { return !ar.set.erasure.isClean(index, a.Info) })
 	dirty := func(name string) bool {
 		info, ours := ar.parseObject(name)

@@ -138,7 +138,7 @@ func TestANodeErasesASetThatItHasLeftOnlyOnAStateThatIsNewEnough(t *testing.T) {
 	leave := func(asOf uint64) (leaving bool) {
 		state := n.setState()
 		state.Members, state.AsOf = []*pb.SetMember{{Id: 99}}, asOf
-		n.node.Feed(&pb.LedgerUpdate{Set: uint32(n.voter.id), State: state, After: n.sealed, Through: n.sealed})
+		n.node.UpdateLedger(&pb.LedgerUpdate{Set: uint32(n.voter.id), State: state, After: n.sealed, Through: n.sealed})
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		return n.set.erasure.left

@@ -113,7 +113,7 @@ func (s *set) removeRunsBefore(index uint64) error {
 func (s *set) deleteObject(ctx context.Context, name string) error {
 	if err := s.allow(func(l *layout) bool {
 		info, ours := s.archiver.parseObject(name)
-		archived, _ := sortLedger(l.state.GetArchived())
+		archived, _ := splitArchived(l.state.GetArchived())
 		a, covered := archived.Next(info.After)
 		return ours && (name != s.archiver.objectName(info) || covered && a.Supersedes(info))
 	}); err != nil {

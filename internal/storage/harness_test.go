@@ -139,7 +139,7 @@ func (n *node) feedTo(host Host) {
 			u.Verdicts = append(u.Verdicts, e.verdict)
 		}
 	}
-	if n.sent = u.GetThrough(); !host.Feed(u) {
+	if n.sent = u.GetThrough(); !host.UpdateLedger(u) {
 		n.t.Fatalf("node %d refused the update from %d through %d", n.member.GetId(), u.GetAfter(), u.GetThrough())
 	}
 }
@@ -191,7 +191,7 @@ func (n *node) feedThrough(index uint64) {
 	if v := n.history.entries(index-1, index)[0].verdict; v != nil {
 		u.Verdicts = append(u.Verdicts, v)
 	}
-	if n.sent = index; !n.node.Feed(u) {
+	if n.sent = index; !n.node.UpdateLedger(u) {
 		n.t.Fatalf("node %d refused entry %d", n.member.GetId(), index)
 	}
 }
@@ -430,11 +430,11 @@ func must(t testing.TB, err error) {
 
 func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timed out waiting until %s", what)
 		}
 	}
 }
 
-const patience = time.Minute
+const timeout = time.Minute

@@ -182,7 +182,7 @@ func (x *indexer) step() bool {
 }
 
 // index goes on until the layout changes.
-func (x *indexer) index(l *layout, w *held, verdicts []*pb.Verdict) error {
+func (x *indexer) index(l *layout, w *heldWindow, verdicts []*pb.Verdict) error {
 	for i, v := range verdicts {
 		x.behindSince.Store(int64(x.cfg.Clock.Now()))
 		if !window.HasBundle(v) {
@@ -203,7 +203,7 @@ func (x *indexer) index(l *layout, w *held, verdicts []*pb.Verdict) error {
 }
 
 // raise shows reads more, unless the ledger has been taken afresh meanwhile.
-func (x *indexer) raise(w *held, index uint64) {
+func (x *indexer) raise(w *heldWindow, index uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if index > x.visible.index.Load() && slices.Contains(x.windows, w) {

@@ -26,7 +26,7 @@ type ledger struct {
 	// digest and serviceMilli are as of chain.Known.
 	digest       uint64
 	serviceMilli int64
-	windows      []*held
+	windows      []*heldWindow
 	term         uint64
 	fedAt        clock.Instant
 	// Every bundle that counted through this index has been synced here, or is in a run.
@@ -37,8 +37,8 @@ type ledger struct {
 	passed []At
 }
 
-// held is a window that the node holds.
-type held struct {
+// heldWindow is a window that the node holds.
+type heldWindow struct {
 	window.Window
 	slack uint64        // see sets.Window
 	cutAt clock.Instant // needs the set's lock
@@ -110,7 +110,7 @@ func (s *set) contradicts(u *pb.LedgerUpdate) bool {
 			digest = v.GetDigest()
 		}
 	}
-	isCut := slices.ContainsFunc(s.windows, func(w *held) bool { return w.After == u.GetAfter() })
+	isCut := slices.ContainsFunc(s.windows, func(w *heldWindow) bool { return w.After == u.GetAfter() })
 	return u.GetThrough() < s.chain.Known || u.GetAfter() < s.chain.Sealed || digest != s.digest || !isCut
 }
 
@@ -118,7 +118,7 @@ func (s *set) contradicts(u *pb.LedgerUpdate) bool {
 func (s *set) restart(state *pb.SetState) {
 	sealed, digest := state.GetSealed(), state.GetSealedDigest()
 	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
-		windows: []*held{{Window: window.Window{After: sealed, AfterDigest: digest}, slack: state.GetSealedSlack()}}}
+		windows: []*heldWindow{{Window: window.Window{After: sealed, AfterDigest: digest}, slack: state.GetSealedSlack()}}}
 	if digest == 0 {
 		s.chain.Undigested = sealed
 	}
@@ -137,7 +137,7 @@ func (s *set) add(v *pb.Verdict, now clock.Instant) {
 	}
 	if s.digest = v.GetDigest(); v.GetCut() {
 		open.cutAt, s.chain.Cuts[v.GetIndex()] = now, s.digest
-		next := &held{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}, slack: v.GetSlack()}
+		next := &heldWindow{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}, slack: v.GetSlack()}
 		next.SizeLike(&open.Window)
 		s.windows = append(s.windows, next)
 	}
@@ -150,7 +150,7 @@ func (s *set) serviceTime() (milli int64) {
 }
 
 // verdict returns the verdict of a log index, if a window that is held has one.
-func (l *layout) verdict(index uint64) (*pb.Verdict, *held) {
+func (l *layout) verdict(index uint64) (*pb.Verdict, *heldWindow) {
 	for _, w := range slices.Backward(l.windows) {
 		if w.After < index {
 			if found := w.Verdicts(index-1, index); len(found) > 0 {

@@ -32,13 +32,13 @@ type local struct {
 }
 
 // await waits until reached says so. It is asked again whenever reads see more.
-func (s *set) await(ctx context.Context, patience time.Duration, reached func() bool) error {
+func (s *set) await(ctx context.Context, timeout time.Duration, reached func() bool) error {
 	if reached() {
 		return nil
 	}
-	waiting, cancel := clock.WithTimeout(ctx, s.cfg.Clock, patience)
+	waiting, cancel := clock.WithTimeout(ctx, s.cfg.Clock, timeout)
 	defer cancel()
-	stalled := s.cfg.Clock.AfterFunc(patience/4, cancel)
+	stalled := s.cfg.Clock.AfterFunc(timeout/4, cancel)
 	defer stalled.Stop()
 	err := turns.Aside(ctx, func() error {
 		for {
@@ -48,7 +48,7 @@ func (s *set) await(ctx context.Context, patience time.Duration, reached func() 
 			}
 			select {
 			case <-moved:
-				stalled.Reset(patience / 4)
+				stalled.Reset(timeout / 4)
 			case <-news:
 			case <-s.ctx.Done():
 				return errors.New("it is shutting down")
@@ -109,7 +109,7 @@ func (h local) reach(ctx context.Context, at At) (*set, error) {
 	return h.reachWithin(ctx, at, readTimeout)
 }
 
-func (h local) reachWithin(ctx context.Context, at At, patience time.Duration) (*set, error) {
+func (h local) reachWithin(ctx context.Context, at At, timeout time.Duration) (*set, error) {
 	s, err := h.node.set(h.id)
 	if err != nil {
 		return nil, err
@@ -117,7 +117,7 @@ func (h local) reachWithin(ctx context.Context, at At, patience time.Duration) (
 	if s.sees(at) {
 		return s, nil
 	}
-	return s, s.await(ctx, patience, func() bool { return s.sees(at) })
+	return s, s.await(ctx, timeout, func() bool { return s.sees(at) })
 }
 
 // long runs a call that may take a while, and ends it if the set closes.

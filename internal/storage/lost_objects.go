@@ -142,7 +142,7 @@ func (ar *archiver) objectState(read error) (ObjectState, error) {
 
 // surveyUnfetched yields the runs that the ledger names, and of which both the object and this node's index are missing.
 func (ar *archiver) surveyUnfetched(ctx context.Context, l *layout, yield func(Holding)) error {
-	archived, _ := sortLedger(l.state.GetArchived())
+	archived, _ := splitArchived(l.state.GetArchived())
 	for _, a := range archived {
 		if l.runs.Reach(a.After) >= a.Through {
 			continue

@@ -151,7 +151,7 @@ type gapFinder struct {
 }
 
 // follow returns the index of the first verdict whose bundle is nowhere. Feeds stop there, until the loss is accepted.
-func (f *gapFinder) follow(windows []*held, bundles rebuiltBundles, load window.Loader) (missing uint64) {
+func (f *gapFinder) follow(windows []*heldWindow, bundles rebuiltBundles, load window.Loader) (missing uint64) {
 	var u window.Unpacked
 	for _, w := range windows {
 		for _, v := range w.Verdicts(f.shared, math.MaxUint64) {

@@ -127,12 +127,12 @@ func (p *pager) advance(l *layout) (err error) {
 // runIsCheaper reports whether a reader is better off in a window's run. In the window, a share that is on its own unpacks
 // every other share's events too. In the run it passes only over its own, but also over those that it has had.
 // Until the run is sealed, the node that is asked next may lack it.
-func (p *pager) runIsCheaper(l *layout, w *held, r catalog.Run) bool {
+func (p *pager) runIsCheaper(l *layout, w *heldWindow, r catalog.Run) bool {
 	end := w.Header().Through
 	return r.Through <= l.chain.Sealed && r.Extent == w.Header().Extent && 2*(end-p.at.After)*uint64(max(p.Share.Of, 1)) > end-w.After
 }
 
-func (p *pager) inLogOrder(w *held, through uint64) error {
+func (p *pager) inLogOrder(w *heldWindow, through uint64) error {
 	// Unpacking is the work of the reader that does it. The others find the bundle in the cache.
 	var unpacked bool
 	local, slow := func(v *pb.Verdict, buf *[]byte) ([]byte, error) {

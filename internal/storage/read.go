@@ -200,7 +200,7 @@ func (r *streamRead) look(in catalog.Run) (side, error) {
 	return none, nil
 }
 
-// lastEnded looks back from a log index. That there is no range needs every run.
+// lastEnded looks back from a log index. It can say that there is no range only if it has every run.
 func (s *set) lastEnded(l *layout, through uint64, id wire.ShardID, token wire.Token) (wire.Range, error) {
 	for through > catalog.Origin {
 		var last wire.Range

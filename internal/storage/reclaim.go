@@ -60,7 +60,7 @@ func (r round) reclaim() error {
 	due := slices.DeleteFunc(runs, func(in catalog.Run) bool {
 		return dead(in) == 0 || dead(in)*keptPerDead < len(r.estimates.byRun[in.Info].sample)-dead(in)
 	})
-	// Those that keep the least free space the soonest, and need the least for it.
+	// The runs that keep the least go first: they free space soonest, and their rewrites need the least.
 	slices.SortStableFunc(due, func(a, b catalog.Run) int { return cmp.Compare(dead(b), dead(a)) })
 	for ; len(due) > 0 && r.ctx.Err() == nil && r.cfg.Clock.Now().Sub(began) < roundLasts; due = due[1:] {
 		if c := r.claim(due[:1]); c != nil {

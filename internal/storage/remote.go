@@ -23,8 +23,8 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// feedBacklog bytes of updates may wait for one node. It is far more than a whole ledger.
-const feedBacklog = 256 << 20
+// updateBacklog bytes of updates may wait for one node. It is far more than a whole ledger.
+const updateBacklog = 256 << 20
 
 // Remote is a storage node in another process.
 type Remote struct {
@@ -59,8 +59,8 @@ func (r *Remote) Close() {
 	r.claims.Close()
 }
 
-// Feed implements Host. Updates are dropped while the node cannot be reached, and the first one after that is refused.
-func (r *Remote) Feed(u *pb.LedgerUpdate) bool {
+// UpdateLedger implements Host. Updates are dropped while the node cannot be reached, and the first one after that is refused.
+func (r *Remote) UpdateLedger(u *pb.LedgerUpdate) bool {
 	r.feeding.Do(func() {
 		r.done.Go(func() { remote.Redial(r.ctx, r.client.Net, r.client.Clock, r.to, transport.Ledger, r.feedOver) })
 	})
@@ -81,7 +81,7 @@ func (r *Remote) Feed(u *pb.LedgerUpdate) bool {
 func (r *Remote) feedOver(conn net.Conn) {
 	defer r.progress.CloseIfSilent(conn, r.client.Clock)()
 	r.mu.Lock()
-	r.out, r.started = wire.NewOutbox(conn, feedBacklog), map[uint32]bool{}
+	r.out, r.started = wire.NewOutbox(conn, updateBacklog), map[uint32]bool{}
 	r.mu.Unlock()
 	for frames := wire.NewReader(conn); ; {
 		t, body, err := frames.Next()

@@ -78,7 +78,7 @@ type expiry struct {
 	// pending has the streams that older sources may still matter to, and done those that are about to leave it. Both ascend.
 	pending, done []wire.ShardID
 	newer         []uint64 // by stream: its bytes in the sources walked so far
-	// held has the stretches of each Moved stream, newest first.
+	// heldWindow has the stretches of each Moved stream, newest first.
 	held map[wire.ShardID][]run.Span
 	// stretches are those of the stream being judged. Between them its events went to other sets.
 	stretches []run.Span

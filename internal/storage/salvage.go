@@ -107,7 +107,7 @@ func (s *set) surveyable(through uint64) (catalog.Runs, error) {
 
 // surveyRuns reads the wanted ones of some runs. For one that is replaced meanwhile, it reads what has taken its place.
 func (s *set) surveyRuns(ctx context.Context, runs catalog.Runs, yield func(Holding), wanted func(catalog.Run) bool) error {
-	archived, _ := sortLedger(s.layout.Load().state.GetArchived())
+	archived, _ := splitArchived(s.layout.Load().state.GetArchived())
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(tinyRunsAtOnce)
 	var large sync.Mutex

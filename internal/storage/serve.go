@@ -29,7 +29,7 @@ func (n *Node) serveFeeder(conn net.Conn, _ uint64) {
 	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
 	out := wire.NewOutbox(conn, remote.LinkBacklog)
 	frames := n.framesOf(conn, out)
-	frames.Limit = feedBacklog
+	frames.Limit = updateBacklog
 	var taken atomic.Uint64
 	ctx, stop := context.WithCancel(n.ctx)
 	defer stop()
@@ -41,7 +41,7 @@ func (n *Node) serveFeeder(conn net.Conn, _ uint64) {
 		if err != nil || garbled != nil || t != typeUpdate || wire.ParseMessage(body, u) != nil {
 			return
 		}
-		if taken.Store(count); !n.Feed(u) {
+		if taken.Store(count); !n.UpdateLedger(u) {
 			out.SendBytes(typeUpdateRefused, uint64(u.GetSet()), nil)
 		}
 	}

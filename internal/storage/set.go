@@ -65,7 +65,7 @@ type layout struct {
 	// runs are those of this history.
 	runs catalog.Runs
 	// windows follow each other with no gap, and the last is open. There are none until the first update of the ledger.
-	windows []*held
+	windows []*heldWindow
 	state   *pb.SetState
 	// chain must be used under the set's lock, but its numbers may be read.
 	chain plan.Chain
@@ -181,7 +181,7 @@ func (s *set) report() *pb.SetReport {
 }
 
 // inRuns reports whether runs hold all of a window, so far.
-func (l *layout) inRuns(w *held) bool {
+func (l *layout) inRuns(w *heldWindow) bool {
 	reach := l.runs.Reach(w.After)
 	return reach > w.After && reach >= w.Header().Through
 }

@@ -442,7 +442,7 @@ func TestADoorAndALeaderReachANodeOverTheNetwork(t *testing.T) {
 	// The node takes on a second set, in a folder of its own.
 	state := &pb.SetState{Members: []*pb.SetMember{n.member}, Sealed: catalog.Origin}
 	eventually(t, "the node hosts the set", func() bool {
-		n.remote.Feed(&pb.LedgerUpdate{Set: 7, State: state, After: catalog.Origin, Through: catalog.Origin})
+		n.remote.UpdateLedger(&pb.LedgerUpdate{Set: 7, State: state, After: catalog.Origin, Through: catalog.Origin})
 		_, err := n.node.set(7)
 		return err == nil
 	})
@@ -457,7 +457,7 @@ func TestADoorAndALeaderReachANodeOverTheNetwork(t *testing.T) {
 			u.Verdicts = append(u.Verdicts, e.verdict)
 		}
 	}
-	n.remote.Feed(u)
+	n.remote.UpdateLedger(u)
 	n.voter.id = 7
 	n.applied.Store(h.last())
 	eventually(t, "it reports the set complete", func() bool {
@@ -467,7 +467,7 @@ func TestADoorAndALeaderReachANodeOverTheNetwork(t *testing.T) {
 	n.check()
 
 	// A state that does not list the node may be a former leader's.
-	n.node.Feed(&pb.LedgerUpdate{Set: 7, State: &pb.SetState{Sealed: catalog.Origin}, After: catalog.Origin, Through: catalog.Origin})
+	n.node.UpdateLedger(&pb.LedgerUpdate{Set: 7, State: &pb.SetState{Sealed: catalog.Origin}, After: catalog.Origin, Through: catalog.Origin})
 	if n.check(); n.node.incarnation.Load() != n.member.GetIncarnation() {
 		t.Error("the node drew a new incarnation")
 	}

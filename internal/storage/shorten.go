@@ -64,7 +64,7 @@ func (j job) awaitVisible(index uint64) error {
 }
 
 // rewind takes the streams back to where they stood before the windows.
-func rewind(ends []StreamEnd, windows []*held) {
+func rewind(ends []StreamEnd, windows []*heldWindow) {
 	for _, w := range windows {
 		for _, v := range w.Verdicts(0, math.MaxUint64) {
 			for ended := range window.Ranges(v) {

@@ -83,7 +83,7 @@ func largestEvent(t *testing.T) ([]byte, *pb.Verdict) {
 func TestALargeBundleCrossesASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newSlowLink(t)
-		l.node.Feed(l.firstUpdate())
+		l.node.UpdateLedger(l.firstUpdate())
 		_, v := largestEvent(t)
 		var receipts atomic.Int32
 		link := remote.NewLink(l.Network, clock.System{}, l.member, remote.LinkEvents{Receipt: func(wire.BundleName, wire.Receipt) { receipts.Add(1) }})
@@ -108,9 +108,9 @@ func TestALargeLedgerCrossesASlowLink(t *testing.T) {
 		_, v := largestEvent(t)
 		remote := Dial(l.Network, clock.System{}, l.member)
 		defer remote.Close()
-		remote.Feed(new(pb.LedgerUpdate)) // it connects
+		remote.UpdateLedger(new(pb.LedgerUpdate)) // it connects
 		synctest.Wait()
-		remote.Feed(l.firstUpdate(v))
+		remote.UpdateLedger(l.firstUpdate(v))
 		if time.Sleep(20 * time.Second); l.dials.Load() != 1 {
 			t.Errorf("it took %d connections", l.dials.Load())
 		}
@@ -122,7 +122,7 @@ func TestLargeCallsAndAnswersCrossASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newSlowLink(t)
 		event, v := largestEvent(t)
-		l.node.Feed(l.firstUpdate(v))
+		l.node.UpdateLedger(l.firstUpdate(v))
 		remote, at := Dial(l.Network, clock.System{}, l.member), At{v.GetIndex(), v.GetDigest()}
 		defer remote.Close()
 		var got []byte

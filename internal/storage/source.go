@@ -80,7 +80,7 @@ func (s *set) withIndex(ctx context.Context, r catalog.Run, read func(*catalog.H
 // source is a stretch of history: a run, or else a window.
 type source struct {
 	run    catalog.Run
-	window *held
+	window *heldWindow
 	sorted *window.Sorted // once the window has been opened
 }
 
@@ -107,7 +107,7 @@ func (l *layout) sources(after, through uint64) (*sources, error) {
 }
 
 // window returns the indexed window that holds the index after the given one, or nil, and where it ends.
-func (l *layout) window(after uint64) (_ *held, through uint64) {
+func (l *layout) window(after uint64) (_ *heldWindow, through uint64) {
 	through = math.MaxUint64
 	for _, w := range slices.Backward(l.windows) {
 		if w.After <= after {

@@ -104,7 +104,7 @@ func BenchmarkUpkeep(b *testing.B) {
 			measure("restart", 1, func(int) {
 				n, err = Open(Config{ID: 1, FS: fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: network})
 				must(b, err)
-				n.Feed(&pb.LedgerUpdate{After: sealed.Index, Through: sealed.Index, State: &pb.SetState{Sealed: sealed.Index, SealedDigest: sealed.Digest,
+				n.UpdateLedger(&pb.LedgerUpdate{After: sealed.Index, Through: sealed.Index, State: &pb.SetState{Sealed: sealed.Index, SealedDigest: sealed.Digest,
 					SealedWindows: windows, Members: []*pb.SetMember{{Id: 1, Incarnation: n.incarnation.Load()}}}})
 			})
 			defer n.Close()

@@ -186,7 +186,7 @@ func (s *set) begin(t plan.Task, now clock.Instant) {
 	r.progress.Store(int64(now))
 	s.busy = append(s.busy, r)
 	j := job{set: s, ctx: s.ctx, progressed: func() { r.progress.Store(int64(s.cfg.Clock.Now())) }}
-	if i := slices.IndexFunc(s.windows, func(w *held) bool { return w.After == t.Run.After }); i >= 0 {
+	if i := slices.IndexFunc(s.windows, func(w *heldWindow) bool { return w.After == t.Run.After }); i >= 0 {
 		j.window = s.windows[i]
 	}
 	if w := s.watcher.watched[t.From]; w != nil {

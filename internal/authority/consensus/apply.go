@@ -13,7 +13,7 @@ type Apply struct {
 	settled uint64
 	restore bool // the snapshot
 	entries []*raftpb.Entry
-	// The Disk fills in how far the state has come, or else what it found in the way.
+	// The Disk fills in the last index applied, or else the damage that stopped it.
 	through uint64
 	damage  []wal.Damage
 }
@@ -49,8 +49,8 @@ func (a *applier) start(c *Core) {
 	a.busy, a.settled, c.out.Apply = true, job.settled, new(job)
 }
 
-// applicable returns how far the log may be applied. A leader's clients need not wait for its own disk. With
-// that full they do, since only a snapshot of synced entries can free it.
+// applicable returns how far the log may be applied. A leader's clients need not wait for its own disk. They do wait if
+// that disk is full, since only a snapshot of synced entries can free it.
 func (c *Core) applicable() uint64 {
 	if !c.established() || c.writer.full != nil || c.log.end(c.state.Commit)-c.log.end(c.settled) > maxAhead {
 		return c.settled

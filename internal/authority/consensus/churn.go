@@ -25,7 +25,8 @@ type churn struct {
 	needless  int
 	changedAt time.Duration // of needless
 
-	// silences are those that a leader broke in time, and writes those that ended before they counted as hung.
+	// silences has the leader's silences that ended before an election, and writes the slow writes that ended before
+	// they counted as hung.
 	silences, writes stalls
 }
 

@@ -14,7 +14,7 @@ const (
 	slowHandoverLimit = time.Second
 	// A handover that an operator asks for is tried this often.
 	handoverTries = 15
-	// A server waits between handovers for illness, twice as long each time, in case all are ill alike.
+	// An unfit leader waits between handovers, twice as long each time, in case every server has the same fault.
 	firstBackoff = 500 * time.Millisecond
 	maxBackoff   = 30 * time.Second
 	// With more than this to apply, a server would keep clients waiting if it led.

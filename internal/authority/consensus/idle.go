@@ -7,7 +7,7 @@ import (
 )
 
 // Waking for every tick is most of what an idle server does. So it sleeps through those at which nothing
-// can be due, and gives them to the Core before its next input, which thus finds the same age.
+// can be due, and gives them to the Core before its next input. The Core thus sees the same time as without the sleep.
 
 // maxSkipped keeps a pause that falls in such a sleep from counting for half of doubtAfter.
 const maxSkipped = 5

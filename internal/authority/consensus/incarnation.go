@@ -39,7 +39,7 @@ type Roster struct {
 
 const (
 	maxRoster = 1024
-	// A server enters itself only after the term's leader, if there was one, so it starts above a leader's serials.
+	// Within a term, a server's entry for itself is later than any that the leader made, so its serials start higher.
 	leaderSerial, ownSerial = 0, 1 << 32
 )
 
@@ -80,7 +80,7 @@ func (r *Roster) merge(other Roster) (learned bool) {
 	return learned
 }
 
-// incarnations is the part of all this that is kept in the witness's folder.
+// incarnations is what a server knows of its own incarnation and the others'. It is kept in the witness's folder.
 type incarnations struct {
 	Roster
 	// superseded says that another incarnation has been entered since this one last became sure.

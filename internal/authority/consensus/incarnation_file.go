@@ -11,14 +11,14 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// The lineage is a second small file in the witness's folder:
+// The table of incarnations is a second small file in the witness's folder:
 //
 //	version u8, length of the body u32, CRC-32C of the body u32
 //	body: flags u8, and a roster as messages hold it
 const (
-	lineageName    = "incarnations"
-	lineageVersion = 1
-	lineageHeader  = 9
+	incarnationsFile    = "incarnations"
+	incarnationsVersion = 1
+	incarnationsHeader  = 9
 )
 
 const (
@@ -27,25 +27,25 @@ const (
 )
 
 func (l incarnations) encode() []byte {
-	b := make([]byte, lineageHeader+1)
+	b := make([]byte, incarnationsHeader+1)
 	if l.superseded {
-		b[lineageHeader] |= flagSuperseded
+		b[incarnationsHeader] |= flagSuperseded
 	}
 	if l.vouched {
-		b[lineageHeader] |= flagVouched
+		b[incarnationsHeader] |= flagVouched
 	}
 	b = l.appendTo(b)
-	b[0] = lineageVersion
-	le.PutUint32(b[1:], uint32(len(b)-lineageHeader))
-	le.PutUint32(b[5:], crc32.Checksum(b[lineageHeader:], castagnoli))
+	b[0] = incarnationsVersion
+	le.PutUint32(b[1:], uint32(len(b)-incarnationsHeader))
+	le.PutUint32(b[5:], crc32.Checksum(b[incarnationsHeader:], castagnoli))
 	return b
 }
 
-func parseLineage(b []byte) (l incarnations, ok bool) {
-	if len(b) <= lineageHeader || b[0] != lineageVersion || uint64(le.Uint32(b[1:])) > uint64(len(b)-lineageHeader) {
+func parseIncarnations(b []byte) (l incarnations, ok bool) {
+	if len(b) <= incarnationsHeader || b[0] != incarnationsVersion || uint64(le.Uint32(b[1:])) > uint64(len(b)-incarnationsHeader) {
 		return l, false
 	}
-	body := b[lineageHeader:][:le.Uint32(b[1:])]
+	body := b[incarnationsHeader:][:le.Uint32(b[1:])]
 	if len(body) == 0 || crc32.Checksum(body, castagnoli) != le.Uint32(b[5:]) {
 		return l, false
 	}
@@ -54,13 +54,13 @@ func parseLineage(b []byte) (l incarnations, ok bool) {
 	return l, !r.Bad && l.Self != 0
 }
 
-// openLineage goes on with the incarnation of the witness's earlier runs, or begins one with a new name.
-func (w *witness) openLineage(id, name uint64, mark wal.Mark, onDisk Roster) (incarnations, error) {
-	b, err := disk.ReadFile(w.fs, lineageName)
+// openIncarnations goes on with the incarnation of the witness's earlier runs, or begins one with a new name.
+func (w *witness) openIncarnations(id, name uint64, mark wal.Mark, onDisk Roster) (incarnations, error) {
+	b, err := disk.ReadFile(w.fs, incarnationsFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return incarnations{}, fmt.Errorf("reading the witness: %w", err)
 	}
-	l, ok := parseLineage(b)
+	l, ok := parseIncarnations(b)
 	switch {
 	case !ok:
 		l = incarnations{Roster: Roster{Self: name}, superseded: len(b) > 0}
@@ -76,7 +76,7 @@ func (w *witness) openLineage(id, name uint64, mark wal.Mark, onDisk Roster) (in
 }
 
 func (w *witness) keepIncarnations(l incarnations) error {
-	file, err := openOrCreate(w.fs, lineageName)
+	file, err := openOrCreate(w.fs, incarnationsFile)
 	if err == nil {
 		_, err = file.WriteAt(l.encode(), 0)
 		err = errors.Join(err, file.Close())
@@ -89,7 +89,7 @@ func (w *witness) keepIncarnations(l incarnations) error {
 
 // DiscardWitness removes what a witness's folder says, so that the next run is unsure and a new incarnation.
 func DiscardWitness(folder disk.FS) error {
-	for _, name := range []string{witnessName, lineageName} {
+	for _, name := range []string{witnessName, incarnationsFile} {
 		if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

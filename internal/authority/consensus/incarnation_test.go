@@ -208,11 +208,11 @@ func TestAVouchOutbidsTheIncarnationBefore(t *testing.T) {
 	}
 }
 
-func FuzzLineage(f *testing.F) {
+func FuzzIncarnations(f *testing.F) {
 	f.Add(incarnations{Roster{7, []Incarnation{{1, 2, 3, 4}}}, true, false}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		l, ok := parseLineage(data)
-		if again, _ := parseLineage(l.encode()); ok && (!again.equal(l.Roster) || again.superseded != l.superseded || again.vouched != l.vouched) {
+		l, ok := parseIncarnations(data)
+		if again, _ := parseIncarnations(l.encode()); ok && (!again.equal(l.Roster) || again.superseded != l.superseded || again.vouched != l.vouched) {
 			t.Fatalf("%+v came back as %+v", l, again)
 		}
 	})

@@ -6,7 +6,7 @@ import "time"
 // sync costs appends nothing, and holds up every read at that server.
 const (
 	lagAfter = 30 * time.Millisecond
-	// Slow syncs come in bursts, and each return of the readers costs them another lagAfter.
+	// Slow syncs come in bursts, and readers who came back after each one would wait lagAfter again.
 	lagLasts = 2 * time.Second
 )
 

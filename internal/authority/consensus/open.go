@@ -83,7 +83,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	}
 	if err == nil {
 		c.keepIncarnations = w.keepIncarnations
-		c.incarnations, err = w.openLineage(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
+		c.incarnations, err = w.openIncarnations(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
 	}
 	if c.incarnations.superseded {
 		c.trust.doubt = cmp.Or(c.trust.doubt, doubtReplaced)

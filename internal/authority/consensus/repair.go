@@ -27,7 +27,7 @@ type repair struct {
 	abstains bool
 	asked    uint64
 	askAt    time.Duration
-	// lacking holds the servers that have record, since there was last a leader, that they do not have
+	// lacking holds the servers that have said, since there was last a leader, that they do not have
 	// the first damaged entry. The value is true for one that has lost writes, and so may have had it.
 	lacking map[uint64]bool
 	// kept is the entry before those to be dropped, or nil. It is read first, since it may be damaged too.

@@ -12,10 +12,10 @@ const (
 	provenAfter = 3 * time.Second
 )
 
-// tenure keeps handovers for slowness from feeding on themselves.
+// tenure keeps one handover for slowness from causing the next.
 //
 // A leader has more work than a follower, so in an overloaded cluster each leader in turn may be the slowest server.
-// One that took over from a slow leader, and has never been quick itself, concludes that and stays.
+// One that took over from a slow leader, and has never been quick itself, takes that to be the case, and keeps leading.
 type tenure struct {
 	began, lateAt time.Duration
 	rest          time.Duration

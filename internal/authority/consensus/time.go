@@ -19,12 +19,11 @@ const (
 
 // timekeeper measures the Core's age, on which all its timers run.
 //
-// Age is the sum of the ticks, each capped. So a server that was paused or starved does not blame
-// its peers for a silence that it could not have heard them break, and a step of the clock counts for
+// Age is the sum of the ticks, each capped. So a server that was paused or starved does not count that time as silence
+// of its peers, and a step of the clock counts for
 // little. A clock that stands still gives no ticks at all. Such a server would refuse every vote
 // for the sake of a leader long dead, so it borrows time from the messages that its peers send
-// on their own timers. Only a running clock lends: among frozen servers, each message would call
-// forth several more.
+// on their own timers. Only a running clock lends: among frozen servers, each message would cause several more.
 type timekeeper struct {
 	age   time.Duration
 	beats uint64 // rounds of heartbeats that the server's own clock has called for

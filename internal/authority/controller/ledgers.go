@@ -82,7 +82,7 @@ func (c *Controller) sendLedgersTo(n *Node, beat bool) {
 // send needs the sender's lock.
 func (n *Node) send(updates []*pb.LedgerUpdate) {
 	for _, u := range updates {
-		if !n.Feed(u) {
+		if !n.UpdateLedger(u) {
 			n.ledgers.sets[u.Set] = sentLedger{refused: true}
 		}
 	}

@@ -1,5 +1,5 @@
 // Package lanes decides what a leader puts in its log next: ticks and renewals first, then
-// appends, then grants, with no lane starved. It is pure, so the simulation runs it too.
+// appends, then grants, with no lane starved. It has no clock, disk or goroutine.
 package lanes
 
 import (
@@ -15,8 +15,8 @@ const (
 	TickEvery = 50 * time.Millisecond
 	// With no session to run out, ticks are rare. One that comes 70 ms late still counts in full.
 	idleTickEvery = wire.TickCap - 70*time.Millisecond
-	// appendWindow bounds the bytes of appends between proposal and apply. A renewal waits behind no more.
-	appendWindow = 16 << 20
+	// maxAppendsInFlight bounds the bytes of appends between proposal and apply. A renewal waits behind no more.
+	maxAppendsInFlight = 16 << 20
 	// One step of dealing follows another at once when that is applied. If commits are slow, a few go
 	// side by side, this far apart, or a million grants would wait for 500 round trips.
 	dealSpacing, maxDeals = 3 * time.Millisecond, 3
@@ -25,8 +25,8 @@ const (
 	maxQueued, reserved = 1 << 30, 256 << 20
 )
 
-// Lanes holds the entries that wait for the log in one term. Each lane has its own window, so a
-// backlog in one delays the others by at most that window. The zero value leads in no term.
+// Lanes holds the entries that wait for the log in one term. Each lane has its own bound on what is proposed and not
+// yet applied, so a backlog in one delays the others by at most that much. The zero value leads in no term.
 type Lanes struct {
 	term              uint64
 	renewals          renewalLane
@@ -103,7 +103,7 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 		l.tick, l.ticked = true, now
 	}
 	out = l.renewals.take(out)
-	for len(l.appends) > 0 && l.appendBytes < appendWindow {
+	for len(l.appends) > 0 && l.appendBytes < maxAppendsInFlight {
 		entry := l.pop(&l.appends)
 		l.appendBytes += len(entry)
 		out = append(out, entry)
@@ -140,7 +140,7 @@ func (l *Lanes) Answer(kind wire.Kind, entry []byte, responses []*pb.Response) (
 	return l.renewals.applied(entry, responses)
 }
 
-// Applied opens the window that an entry of the given term, kind and size took up. Answer opens that of renewals.
+// Applied frees the room that an entry of the given term, kind and size took up. Answer does that for renewals.
 func (l *Lanes) Applied(term uint64, kind wire.Kind, size int) {
 	if term != l.term {
 		return

@@ -26,7 +26,7 @@ func TestABacklogOfAppendsStarvesNoLane(t *testing.T) {
 	l.Lead(1)
 	l.Next(0, false)
 	for range 3 {
-		add(&l, wire.KindAppends, appendWindow)
+		add(&l, wire.KindAppends, maxAppendsInFlight)
 		add(&l, wire.KindCommands, 100)
 	}
 	add(&l, wire.KindRenewals, 100)
@@ -40,7 +40,7 @@ func TestABacklogOfAppendsStarvesNoLane(t *testing.T) {
 	}
 	add(&l, wire.KindRenewals, 100)
 	l.Applied(1, wire.KindCommands, 100)
-	l.Applied(7, wire.KindAppends, appendWindow) // another term's entry opens nothing
+	l.Applied(7, wire.KindAppends, maxAppendsInFlight) // another term's entry opens nothing
 	want = []wire.Kind{wire.KindRenewals, wire.KindCommands}
 	if got := kinds(l.Next(clock.Instant(time.Second), true)); !slices.Equal(got, want) {
 		t.Fatalf("with full windows: got %v, want %v", got, want)

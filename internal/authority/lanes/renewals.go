@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// renewalWindow is some 6,000 renewals. While that many bytes of them are in the log and not yet applied, more wait.
-const renewalWindow = 256 << 10
+// maxRenewalsInFlight is some 6,000 renewals. While that many bytes of them are in the log and not yet applied, more wait.
+const maxRenewalsInFlight = 256 << 10
 
 // renewalLane keeps late renewals from multiplying the leader's work. A client whose renewal is late sends
 // more, over its connection and to every door. Of those that have to wait, only a session's latest enters the
@@ -41,7 +41,7 @@ type place struct {
 
 func (l *renewalLane) add(data []byte) {
 	e := renewalEntry{data: data}
-	if l.waitingBytes+l.proposedBytes >= renewalWindow {
+	if l.waitingBytes+l.proposedBytes >= maxRenewalsInFlight {
 		for _, r := range wire.ScanRenewals(data[wire.EntryHeader:]) {
 			p, isNew := l.placeFor(r)
 			if e.asked = append(e.asked, p); isNew {
@@ -71,11 +71,13 @@ func (l *renewalLane) placeFor(r wire.CodedRenewal) (_ *place, isNew bool) {
 	return p, true
 }
 
-// heldUp reports whether renewals wait for the window.
-func (l *renewalLane) heldUp() bool { return len(l.waiting) > 0 && l.proposedBytes >= renewalWindow }
+// heldUp reports whether renewals wait for room.
+func (l *renewalLane) heldUp() bool {
+	return len(l.waiting) > 0 && l.proposedBytes >= maxRenewalsInFlight
+}
 
-// take adds all that waits to out, unless it is held up. With a slow leader, less than that in each
-// round trip would keep too few sessions alive.
+// take adds all that waits to out, unless it is held up. With a slow leader, any fixed number in each round trip would
+// keep too few sessions alive.
 func (l *renewalLane) take(out [][]byte) [][]byte {
 	if l.heldUp() {
 		return out

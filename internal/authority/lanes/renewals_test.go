@@ -19,7 +19,7 @@ func renewal(key, secret, number uint64) *pb.Request {
 func heldUpLanes() (*Lanes, []byte) {
 	l := new(Lanes)
 	l.Lead(1)
-	add(l, wire.KindRenewals, renewalWindow)
+	add(l, wire.KindRenewals, maxRenewalsInFlight)
 	return l, l.Next(0, false)[0]
 }
 
@@ -67,7 +67,7 @@ func TestOnlyASessionsLatestWaitingRenewalIsLoggedAndAllAreAnswered(t *testing.T
 	l.Answer(wire.KindRenewals, first, nil)
 	next := l.Next(clock.Instant(TickEvery), false)[1:]
 	// One that comes after its session's has entered the log must not get that one's answer.
-	add(l, wire.KindRenewals, renewalWindow)
+	add(l, wire.KindRenewals, maxRenewalsInFlight)
 	l.Add(wire.KindRenewals, wire.CommandsEntry(wire.KindRenewals, 9, renewal(1, 1, 2)))
 	for i, e := range entries {
 		header, _ := wire.ParseEntry(next[i])

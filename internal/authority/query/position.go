@@ -43,7 +43,7 @@ func (p *position) oldestMilli() int64 {
 type positionHead struct {
 	Version uint8
 	Cluster uint32 // the CRC-32 of its id
-	// Began is the log index at which the feed began. What was trimmed by then, it never missed.
+	// Began is the log index at which the feed began. Events that were trimmed before then are not reported as missed.
 	Began  uint64
 	Prefix [8]byte // see prefixSum
 	// Share is InBlocks if the position is of version 1, or its feed asked for that version's split.

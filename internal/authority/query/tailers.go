@@ -12,7 +12,7 @@ import (
 // Tailers are the readers who wait for a stream's next event.
 type Tailers struct {
 	mu      sync.Mutex
-	streams map[wire.ShardID]*Following
+	streams map[wire.ShardID]*Tail
 	// tailed counts those streams by a hash of their ids, so that an append to any other seldom needs the lock.
 	tailed [1 << filterBits]atomic.Int32
 	total  atomic.Int32
@@ -20,18 +20,18 @@ type Tailers struct {
 
 const filterBits = 14
 
-func (fs *Tailers) countOf(id wire.ShardID) *atomic.Int32 {
-	return &fs.tailed[uint32(id)*2654435761>>(32-filterBits)]
+func (ts *Tailers) countOf(id wire.ShardID) *atomic.Int32 {
+	return &ts.tailed[uint32(id)*2654435761>>(32-filterBits)]
 }
 
-func (fs *Tailers) remove(id wire.ShardID) {
-	delete(fs.streams, id)
-	fs.countOf(id).Add(-1)
-	fs.total.Add(-1)
+func (ts *Tailers) remove(id wire.ShardID) {
+	delete(ts.streams, id)
+	ts.countOf(id).Add(-1)
+	ts.total.Add(-1)
 }
 
-// Following is shared by all who wait on one stream, until its next append.
-type Following struct {
+// Tail is shared by all who wait on one stream, until its next append.
+type Tail struct {
 	waiters int
 	grew    chan struct{}
 	Next    wire.Seq // set before grew is closed: the stream has every event below it
@@ -64,62 +64,62 @@ func (r *Readers) AwaitEvent(ctx context.Context, id wire.ShardID, seq wire.Seq)
 }
 
 // Join adds a reader to those who wait on a stream.
-func (fs *Tailers) Join(id wire.ShardID) *Following {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	f := fs.streams[id]
+func (ts *Tailers) Join(id wire.ShardID) *Tail {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	f := ts.streams[id]
 	if f == nil {
-		if fs.streams == nil {
-			fs.streams = map[wire.ShardID]*Following{}
+		if ts.streams == nil {
+			ts.streams = map[wire.ShardID]*Tail{}
 		}
-		f = &Following{grew: make(chan struct{})}
-		fs.streams[id] = f
-		fs.countOf(id).Add(1)
-		fs.total.Add(1)
+		f = &Tail{grew: make(chan struct{})}
+		ts.streams[id] = f
+		ts.countOf(id).Add(1)
+		ts.total.Add(1)
 	}
 	f.waiters++
 	return f
 }
 
-func (fs *Tailers) leave(id wire.ShardID, f *Following) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if f.waiters--; f.waiters == 0 && fs.streams[id] == f {
-		fs.remove(id)
+func (ts *Tailers) leave(id wire.ShardID, f *Tail) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if f.waiters--; f.waiters == 0 && ts.streams[id] == f {
+		ts.remove(id)
 	}
 }
 
 // Wake tells those who tail the streams that a bundle stored to.
-func (fs *Tailers) Wake(out *state.Outcome) {
-	if fs.total.Load() == 0 {
+func (ts *Tailers) Wake(out *state.Outcome) {
+	if ts.total.Load() == 0 {
 		return
 	}
 	for a := range out.Counted {
-		if fs.countOf(a.Shard).Load() > 0 {
-			fs.wakeStream(a.Shard, a.Seq+wire.Seq(a.Count))
+		if ts.countOf(a.Shard).Load() > 0 {
+			ts.wakeStream(a.Shard, a.Seq+wire.Seq(a.Count))
 		}
 	}
 }
 
-func (fs *Tailers) wakeStream(id wire.ShardID, next wire.Seq) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if f := fs.streams[id]; f != nil {
+func (ts *Tailers) wakeStream(id wire.ShardID, next wire.Seq) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if f := ts.streams[id]; f != nil {
 		f.Next = next
 		close(f.grew)
-		fs.remove(id)
+		ts.remove(id)
 	}
 }
 
 // wakeAll makes every tailing reader look again.
-func (fs *Tailers) wakeAll() {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	for id, f := range fs.streams {
+func (ts *Tailers) wakeAll() {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for id, f := range ts.streams {
 		close(f.grew)
-		fs.remove(id)
+		ts.remove(id)
 	}
 }
 
 // Streams returns how many streams are tailed.
-func (fs *Tailers) Streams() int { return int(fs.total.Load()) }
+func (ts *Tailers) Streams() int { return int(ts.total.Load()) }

@@ -8,8 +8,9 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 )
 
-// Applying is the one step that all appends of a cluster go through. It writes answers itself, which is quicker than
-// waking a thread, only for the last few entries at hand. See journal/sets-on-separate-machines.md.
+// Applying is the one step that all appends of a cluster go through. So it leaves the writing of answers to other
+// goroutines. Only for the last few waiting entries does it write them itself, which is quicker than waking a thread.
+// See journal/sets-on-separate-machines.md.
 const writeAnswersOfLast = 2
 
 // app is the replica as consensus calls it.
@@ -25,7 +26,7 @@ func (a app) Apply(entries []consensus.Entry) {
 	a.applyLoad.begin(a.cfg.Clock.Now())
 	grew := false
 	for len(entries) > 0 && a.ctx.Err() == nil {
-		n := a.gather(entries)
+		n := a.fillBatch(entries)
 		grew = a.applyBatch(entries[:n], len(entries)) || grew
 		entries = entries[n:]
 	}
@@ -41,8 +42,8 @@ func (a app) Apply(entries []consensus.Entry) {
 	a.applyLoad.end(a.cfg.Clock.Now())
 }
 
-// gather fills the batch with the first of the entries, and returns how many it took.
-func (r *Replica) gather(entries []consensus.Entry) (n int) {
+// fillBatch fills the batch with the first of the entries, and returns how many it took.
+func (r *Replica) fillBatch(entries []consensus.Entry) (n int) {
 	r.batch.Reset(r.machine) // only this goroutine changes the machine
 	for n < len(entries) && r.batch.Add(entries[n].Index, entries[n].Data, !r.proposed(entries[n])) {
 		n++

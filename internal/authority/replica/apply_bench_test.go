@@ -74,7 +74,7 @@ func TestALeaderOfFourSetsStoresEveryAppendAndWakesItsFollowers(t *testing.T) {
 	l := newBenchLeader(t, 4, 20_000)
 	entries := l.doorsEntries()
 	var sent uint64
-	followed := map[wire.ShardID]*query.Following{}
+	followed := map[wire.ShardID]*query.Tail{}
 	for _, entry := range slices.Concat(entries[:]...) {
 		var heads wire.Heads
 		var bundle wire.Bundle

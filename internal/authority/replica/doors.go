@@ -17,7 +17,8 @@ import (
 const (
 	// A door probes on every beat. One that has been silent for this many is gone.
 	silentBeats = 30
-	// If this many probes come within one of the server's beats, its clock stands still, and they stand in for it.
+	// If this many probes come within one of the server's beats, its clock has stopped, and the probes drive the
+	// controller instead.
 	stoppedProbes = 3
 	maxDoorSend   = 256 << 20
 )

@@ -33,7 +33,8 @@ func (a asked) inMemberTurn(stamp uint64, act func(context.Context) error) error
 	}
 	err := act(ctx)
 	if code := pb.CodeOf(err); err == nil || code != pb.Code_CODE_UNAVAILABLE && code != pb.Code_CODE_UNSPECIFIED {
-		// This fails if the request has made another server the leader, and then it was not refused.
+		// This fails if the request has made another server the leader. That is harmless, since only a refusal must be
+		// recorded.
 		_ = a.memberTurn(ctx, stamp, true)
 	}
 	return err

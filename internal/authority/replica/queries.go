@@ -157,8 +157,8 @@ func (a asked) barred() error {
 var noSecret = sha256.Sum256(nil)
 
 // authenticate answers from the present state if it can. With no leader it accepts the keys that
-// it knows, so that status, vouching and stale reads work then, and refuses none. A state with no
-// keys may be older than the first, and must not bind the bearer of one to the id of nobody.
+// it knows, so that status, vouching and stale reads work then, and refuses none. A state with no keys may date from
+// before the first key was made, so it must not treat a caller who shows a key as anonymous.
 func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	if a.raft.Load().Leader == 0 {
 		resp, err := a.readers.LookUp(req)

@@ -7,8 +7,8 @@ import (
 )
 
 // view runs f on the state machine, and returns the index that it was at. Whatever answers from the state
-// or acts on it comes this way, so that nothing sees a state that the cluster has left behind: halfway through
-// the log, rules that were removed are in force, and keys that were revoked are good.
+// or acts on it comes this way, so that nothing sees a state that the cluster has left behind: halfway through a replay
+// of the log, removed rules would still apply and revoked keys would still work.
 //
 // A leader acts for the cluster, so it must also have applied all that earlier leaders committed.
 func (r *Replica) view(f func(*state.Machine) error) (uint64, error) {

@@ -22,7 +22,7 @@ const (
 	maxWarmUpQuiet = 2 * time.Second
 	maxWarmUp      = 7 * time.Second
 
-	// maxDelays is for how many rebalance delays a membership that never calms can put off rebalancing.
+	// maxDelays is for how many rebalance delays a membership that keeps changing can put off rebalancing.
 	maxDelays = 10
 
 	// manyNotices is about as many members as fetch their grants in a tenth of a second.
@@ -147,8 +147,9 @@ func (m *Machine) dealShare(p *pool) (shards int) {
 	return shards
 }
 
-// recallSurplus asks the most loaded member for its latest blocks, and returns their size. A wary pool
-// picks them all over, so that a worker that dies of its work does not hold up the same ones each time.
+// recallSurplus asks the most loaded member for its latest blocks, and returns their size. A pool that puts newcomers
+// on probation picks them at scattered places, so that a worker that dies of its work does not hold up the same ones
+// each time.
 func (m *Machine) recallSurplus(p *pool) (shards int) {
 	h := p.mostLoaded.top()
 	for n := min(p.surplus(), p.blocksPerTurn()); n > 0 && h.kept > 0; n-- {

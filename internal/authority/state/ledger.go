@@ -37,7 +37,7 @@ const (
 	// The release whose log has format version 1 cut at either size, or after so many entries.
 	releasedWindowBytes, releasedWindowEntries = 64 << 20, 500_000
 
-	// The rule on windows needs two to be open to bundles, while one more is sorted and one checked.
+	// A bundle may count in two windows, and meanwhile one more is being sorted and one checked.
 	_, _ = uint(unsealedWindows - 4), uint(unsealedMemory - 4)
 )
 
@@ -205,7 +205,7 @@ func (m *Machine) cutIdle() {
 func (m *Machine) closeVerdicts(s *step, e wire.Entry, size int) {
 	released := m.released != nil
 	if released {
-		m.cutAsReleased(e, size)
+		m.cutVersion1(e, size)
 	}
 	for _, l := range s.judged {
 		v := l.pending
@@ -219,9 +219,9 @@ func (m *Machine) closeVerdicts(s *step, e wire.Entry, size int) {
 	s.out.Verdicts, s.judged = len(s.judged) > 0, s.judged[:0]
 }
 
-// cutAsReleased cuts a log of version 1 where its runs end, and once more at the first entry of a later
+// cutVersion1 cuts a log of version 1 where its runs end, and once more at the first entry of a later
 // version. Servers start from different snapshots of it, so nothing else may depend on those verdicts.
-func (m *Machine) cutAsReleased(e wire.Entry, size int) {
+func (m *Machine) cutVersion1(e wire.Entry, size int) {
 	w := m.released
 	w.Weight, w.LogBytes, w.Entries = w.Weight+uint64(m.out.Weight+len(m.out.Ended)*endedWeight), w.LogBytes+uint64(size), w.Entries+1
 	switch {

@@ -17,7 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, ApplyBatch, Restored and
+// Machine is the state of a cluster. It is not safe for concurrent use, but only Apply, Batch.Apply, Restored and
 // the snapshot methods write, so the others may share a read lock.
 type Machine struct {
 	step        // the last entry, or the one being applied
@@ -255,7 +255,7 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")
 		m.out.Verify = m.out.Verify || err == nil
 		return &pb.Response{Body: &pb.Response_Digest{Digest: &pb.Digest{Index: m.index}}}, err
-	// Doors refuse the rest from clients (see wire.Lane), and only the first acts for one.
+	// Doors refuse the following from clients (see wire.Lane). Only the first of them is sent on behalf of a client.
 	case *pb.Request_MemberTurn:
 		return nil, m.memberTurn(key, r.GetStamp(), b.MemberTurn.GetOver())
 	case *pb.Request_SetSteps:

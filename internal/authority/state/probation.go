@@ -5,11 +5,11 @@ import "time"
 // A worker that crashes in a loop joins again and again, and each of its sessions looks fit for half a
 // lease after its death. As the least loaded members, they would be dealt each other's shards for ever.
 //
-// Nothing says that two sessions are the same worker. So a pool turns wary when a young member falls
-// silent, and whoever joins it then is on probation: it is dealt nothing, and counts toward no share,
+// Nothing says that two sessions are the same worker. So for a while after a young member falls silent, whoever joins
+// the pool is on probation: it is dealt nothing, and counts toward no share,
 // until it has outlived the session that it may have replaced. journal/sick-workers.md has the options.
 
-// In leases of the member concerned: how long it is young, and how long its silence then keeps the pool wary.
+// In leases of the member concerned: how long it is young, and how long its silence then puts newcomers on probation.
 const youngLeases, waryLeases = 3, 6
 
 // age is how long the member is known to have lived since it joined, or since its probation ended.

@@ -7,24 +7,24 @@ import (
 )
 
 const (
-	// rateWindow is the least service time over which a worker's clock is measured.
-	rateWindow = 10 * time.Second
-	// rateSettle is how long after a gap no window starts. The renewals that arrive then may have
-	// waited out the gap, and a window that starts with an old reading makes the clock look fast.
+	// ratePeriod is the least service time over which a worker's clock is measured.
+	ratePeriod = 10 * time.Second
+	// rateSettle is how long after a gap no period starts. The renewals that arrive then may have
+	// waited out the gap, and a period that starts with an old reading makes the clock look fast.
 	rateSettle = time.Second
 )
 
 // rateMeter compares a worker's clock with service time. It feeds a metric and decides nothing.
 //
-// A reading that was delayed makes the clock look slow at a window's end, and fast at its start. But
-// drift adds up and delay does not. So a window that looks odd stays open until the clock has gained
+// A reading that was delayed makes the clock look slow at a period's end, and fast at its start. But
+// drift adds up and delay does not. So a period that looks odd stays open until the clock has gained
 // or lost more than any delay could explain.
 type rateMeter struct {
-	// The start of the current window. millis is 0 if there is none.
+	// The start of the current period. millis is 0 if there is none.
 	millis uint64
 	at     time.Duration
-	// ppm is the rate over the last whole window, where a million is in step, which it is taken to be
-	// until then. Unless it is 0 or slow, the current window began with a reading of at most half a lease's age.
+	// ppm is the rate over the last whole period, where a million is in step, which it is taken to be
+	// until then. Unless it is 0 or slow, the current period began with a reading of at most half a lease's age.
 	ppm uint64
 }
 
@@ -37,17 +37,17 @@ type reading struct {
 
 func (r *rateMeter) observe(now reading, lease time.Duration, c *serviceClock, drift int64) {
 	if r.at <= c.gap && c.gap <= r.at+wire.TickCap {
-		r.ppm = 0 // the last window ended in a stall that only the next tick showed
+		r.ppm = 0 // the last period ended in a stall that only the next tick showed
 	}
 	if r.millis != 0 && now.millis != 0 && r.at >= c.gap+rateSettle {
 		elapsed := c.now - r.at
-		if elapsed < rateWindow {
+		if elapsed < ratePeriod {
 			return
 		}
 		const fastest = 100 // times service time; keeps the products below in range
-		window := uint64(elapsed.Milliseconds())
-		moved := min(now.millis-min(r.millis, now.millis), fastest*window)
-		ppm, gained := max(moved*million/window, 1), time.Duration(moved)*time.Millisecond-elapsed
+		period := uint64(elapsed.Milliseconds())
+		moved := min(now.millis-min(r.millis, now.millis), fastest*period)
+		ppm, gained := max(moved*million/period, 1), time.Duration(moved)*time.Millisecond-elapsed
 		switch {
 		case slow(ppm, drift) && -gained <= now.maxAge+wire.TickCap:
 			return

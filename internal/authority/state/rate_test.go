@@ -39,7 +39,7 @@ func TestAStallMakesNoTrueClockLookOdd(t *testing.T) {
 				}
 			}
 			// A meter that has stopped measuring says a million too.
-			if age := c.now - r.at; r.ppm != million || age > rateWindow+renewEvery {
+			if age := c.now - r.at; r.ppm != million || age > ratePeriod+renewEvery {
 				t.Fatalf("with a stall at %v (paused: %v), the last rate is %d ppm, and %v old", begins, paused, r.ppm, age)
 			}
 		}

@@ -48,7 +48,8 @@ type session struct {
 	// renewal's. Only renewals up to number are ever confirmed.
 	renewed time.Duration
 	number  uint64
-	// heard is the highest that the worker has reported, and deaf how long it has renewed without raising it.
+	// heard is the highest that the worker has reported, and unacknowledgedFor how long it has renewed without raising
+	// it.
 	heard             uint64
 	unacknowledgedFor time.Duration
 	// bypassed is how long only datagrams have renewed it.
@@ -238,8 +239,8 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 }
 
 // hears says whether a new renewal should count. A worker that can send but not receive is suspended
-// and does no work, so its renewals must not keep its shards from others for ever. Silence is not
-// deafness: a gap between two renewals counts for half a lease at most.
+// and does no work, so its renewals must not keep its shards from others for ever. A worker that was only paused is not
+// such a one, so a gap between two renewals counts for half a lease at most.
 func (s *session) hears(heard uint64, now time.Duration) bool {
 	if heard > s.heard {
 		s.heard, s.unacknowledgedFor = heard, 0

@@ -71,7 +71,7 @@ func (m *Machine) runSchedule(budget int) int {
 	return budget
 }
 
-// sweep takes an ended session out of its queues and its shards, and then gives up its slot.
+// sweep takes an ended session out of its queues and its shards, and then gives up its id.
 func (m *Machine) sweep(s *session, budget int) int {
 	m.editSession(s)
 	budget -= len(s.waiting) * recallCost

@@ -195,7 +195,8 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
 		s.needLeader, s.slow, s.longestGap, jitter = true, true, outageGap, 100*time.Millisecond
 	case Unlisted, Slow, Uneven:
-		// The client's door works, so each other gets time to answer, and the gate stays open for a flight.
+		// The client's door works, so each other gets time to answer, and the gate stays open in case the client has to
+		// leave in a hurry.
 		s.needLeader, s.needListed, s.slow, s.gap, s.longestGap = true, true, true, 2*outageGap, time.Minute
 	}
 	s.addrs = func() []string { return f.alternatives(from, why) }

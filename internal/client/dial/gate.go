@@ -11,7 +11,8 @@ import (
 
 const (
 	shortestShut, longestShut = 2 * firstGap, 16 * time.Second
-	// The gap halves for each time that the gate stands open for as long as the gap, and at least this long.
+	// While no handshake is made, the gap halves each time that its own length has passed, or this long if that is
+	// more.
 	shutFades = time.Second
 	// A client waits for this many times as long as connecting, or a whole handshake, has taken.
 	tripsToWait = 8
@@ -37,7 +38,7 @@ func (g *gate) pass(now clock.Instant, connecting time.Duration) bool {
 		return false
 	}
 	g.fade(now)
-	// From calm the first two gaps are alike, since whatever silenced one door may have silenced another.
+	// After a quiet time the first two gaps are equal, since whatever silenced one door may have silenced another.
 	g.gap = min(max(2*g.gap, shortestShut/2, min(tripsToWait*connecting, outageGap)), longestShut)
 	shut := max(g.gap, shortestShut)
 	g.until = now.Add(shut - rand.N(shut/4))
@@ -64,7 +65,8 @@ func (g *gate) shutFor(now clock.Instant) time.Duration {
 }
 
 // answered follows a handshake that a door has answered, and shortens the gap if that was prompt. It never lengthens
-// it, since the door may only have been paused. A welcome leaves enough to keep clients from trading doors.
+// it, since the door may only have been paused. After a welcome the gap stays long enough that clients do not swap
+// doors back and forth.
 func (g *gate) answered(now clock.Instant, took time.Duration, welcomed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -1,6 +1,6 @@
 // Package holder is the client's side of the protocol: sessions, leases, appends, and the calls
-// that carry them over one connection. It has no clock, goroutine or socket, so the Go client and
-// the simulation run the same code.
+// that carry them over one connection. It has no clock, goroutine or socket, so its tests replay exactly. Package
+// driver runs it in the Go client.
 //
 // The host calls Advance before each input or question, and again at the time that Wake gives.
 // Messages may be lost, late, repeated or reordered. Nothing here is safe for concurrent use.

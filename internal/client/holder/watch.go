@@ -15,7 +15,8 @@ const (
 	probeEvery   = 200 * time.Millisecond
 	// A door is silent if a probe goes unanswered for this long.
 	silentAfter = 200 * time.Millisecond
-	// The kernel of a swamped door still acknowledges packets. So if it does not, the client need not be patient.
+	// The kernel of an overloaded door still acknowledges packets. One that does not is unreachable, and the client
+	// leaves it sooner.
 	unreachableAfter = 450 * time.Millisecond
 	// A door is cut off if it still has no leader this long after a request became overdue.
 	cutOffAfter = 450 * time.Millisecond

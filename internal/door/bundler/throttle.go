@@ -11,8 +11,8 @@ import (
 // their repeats. So doors send it less as its backlog grows, until they send just what it seals. Answers then come at
 // that pace, and credit passes it on to the clients. See journal/braking-for-a-set.md.
 //
-// The rate falls exponentially with the backlog, so it finds its level with any number of doors and any speed of sealing.
-// It falls gently where that level usually is, and then steeply, for a set that hardly seals at all.
+// The rate falls exponentially with the backlog, so it settles with any number of doors and any speed of sealing.
+// It falls gently where it usually settles, and then steeply, for a set that hardly seals at all.
 const (
 	// A set that keeps up has less than this backlog, and its doors are not throttled.
 	throttleFrom = 8.0 / 24

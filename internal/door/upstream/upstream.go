@@ -129,8 +129,8 @@ func (u *Upstream) stage(entry []byte) {
 	u.leader.outboxFor(entry).Stage(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, u.term), entry...) })
 }
 
-// onResults ignores a deposed leader once its successor has been sent the same bundles. Its results
-// are true, but the second copy of a command could then undo what its client did next.
+// onResults ignores a deposed leader once its successor has been sent the same bundles. Its results are correct, but
+// the second copy of a command could then undo what its client did next.
 func (u *Upstream) onResults(from *link, body []byte) error {
 	number, results, err := wire.SplitID(body)
 	if err != nil {

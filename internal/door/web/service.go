@@ -20,7 +20,7 @@ import (
 const (
 	// callTimeout is how long a call waits for a leader, beyond any wait that it asked for.
 	callTimeout = 10 * time.Second
-	// followPause lets events gather between the pages of a follower who is keeping up.
+	// followPause lets events gather between the pages of a reader who is keeping up.
 	followPause = 2 * time.Millisecond
 	// followTries is how many reads in a row may find no server. The door gives each about a second.
 	followTries = 5

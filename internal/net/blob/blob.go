@@ -28,7 +28,7 @@ const (
 	typePiece
 
 	rangeBytes = 1 << 20
-	// A piece is small enough to cross a slow link before the caller loses patience.
+	// A piece is small enough to cross a slow link before the caller times out.
 	pieceBytes = 128 << 10
 	// lanes is how many ranges of one blob are on their way at once.
 	lanes = 4

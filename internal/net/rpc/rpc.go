@@ -27,13 +27,13 @@ const (
 	// TypeUser and the types above it belong to the services.
 	TypeUser
 
-	// A callee shows this often that it is alive, and a caller gives up after patience with no sign of that.
+	// A callee shows this often that it is alive, and a caller gives up after timeout with no sign of that.
 	pulse   = 250 * time.Millisecond
 	timeout = 8 * pulse
 	// A caller that has another node to ask gives up sooner.
 	shortTimeout = 2 * pulse
 	// A callee that has asked its caller for something waits this long for a sign of life. A caller that takes
-	// frames gives one after each patience, since it may be slow to get to the question.
+	// frames gives one once in each timeout, since it may be slow to get to the question.
 	callerTimeout = 5 * timeout
 	// maxIdle connections to one node are kept. One that has been idle for idleFor is not used again: its
 	// other end may have lost power and come back, and finding that out would fail a call.

@@ -10,13 +10,13 @@ import (
 // each packet. It would only slow down callers who send again as soon as they are answered, so those do not count.
 const (
 	quietFor    = 10 * time.Millisecond
-	crowdWindow = 8 * time.Millisecond
-	// crowdFrom packets of connections that were quiet, in one window, make a crowd.
+	crowdPeriod = 8 * time.Millisecond
+	// crowdFrom packets of connections that were quiet, in one period, make a crowd.
 	crowdFrom = 16
 )
 
 type crowd struct {
-	windowEnd, until clock.Instant
+	periodEnd, until clock.Instant
 	packets          int
 }
 
@@ -26,11 +26,11 @@ func (c *crowd) note(heardAt *clock.Instant, now clock.Instant) {
 	if *heardAt = now; !quiet {
 		return
 	}
-	if now >= c.windowEnd {
-		c.windowEnd, c.packets = now.Add(crowdWindow), 0
+	if now >= c.periodEnd {
+		c.periodEnd, c.packets = now.Add(crowdPeriod), 0
 	}
 	if c.packets++; c.packets >= crowdFrom {
-		c.until = c.windowEnd.Add(crowdWindow)
+		c.until = c.periodEnd.Add(crowdPeriod)
 	}
 }
 

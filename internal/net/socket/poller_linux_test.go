@@ -171,7 +171,7 @@ func TestOnlyManyQuietConnectionsAreACrowd(t *testing.T) {
 			now = now.Add(c.gap)
 			crowd.note(&heard[i%len(heard)], now)
 		}
-		if crowd.present(now) != c.want || crowd.present(now.Add(2*crowdWindow)) {
+		if crowd.present(now) != c.want || crowd.present(now.Add(2*crowdPeriod)) {
 			t.Errorf("%+v: the crowd lasts until %v from the last packet", c, crowd.until.Sub(now))
 		}
 	}

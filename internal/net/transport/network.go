@@ -37,7 +37,8 @@ const (
 	// identify ends after the handshake, which says which process is at an address.
 	identify
 	Renewal
-	// Bundles carries a door's bundles to a storage node, and receipts back. Ledger feeds a storage node,
+	// Bundles carries a door's bundles to a storage node, and receipts back. Ledger carries the sets' ledgers to a
+	// storage node,
 	// Storage carries all other calls to one, and Blob copies bytes.
 	Bundles
 	Ledger

@@ -105,7 +105,7 @@ type Plan struct {
 	Start []Task
 	// Learned are cuts of this history, which the node adds to its Chain before it decides again.
 	Learned []run.Cut
-	// Sealable is the end of the runs that follow Sealed and that the node stands for, or zero.
+	// Sealable is the end of the runs that follow Sealed and that the node has checked, or zero.
 	Sealable run.Cut
 	// Forget is how many of the oldest windows the node lets go of.
 	Forget int
@@ -224,7 +224,7 @@ func (p *planner) seal() {
 	}
 }
 
-// disputed reports whether the node must not stand for its run yet. Sorting gives the same bytes on every node.
+// disputed reports whether the node must not report its run as checked yet. Sorting gives the same bytes on every node.
 // So if a peer has others, each checks its own, and one that has found the peer's wrong waits until that is gone.
 func (p *planner) disputed(w Window, own catalog.Run) (disputed bool) {
 	for _, o := range p.offersOf[w.Extent] {

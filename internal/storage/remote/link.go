@@ -1,4 +1,5 @@
-// Package remote is what a door needs of storage nodes in other processes, and the upkeep of connections that servers share with it.
+// Package remote is a door's side of storage nodes in other processes: a Link has bundles stored, and Claims fetches
+// the payloads of feed pages. Servers also use its check for a connection that has fallen silent.
 package remote
 
 import (

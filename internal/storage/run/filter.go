@@ -27,7 +27,7 @@ func newFilter(ids []wire.ShardID) filter {
 	return f
 }
 
-// place folds the ids into the filter, each lap at another offset. The first lap has none.
+// place maps an id to its bit. Ids past the size of the filter wrap around, each time with another offset.
 func (f filter) place(id wire.ShardID) (at int, bit byte) {
 	size := uint64(len(f)) * 8
 	n := (uint64(id) + (uint64(id)/size*0x9e3779b97f4a7c15)>>32) % size

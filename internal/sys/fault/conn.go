@@ -120,7 +120,7 @@ func (c *conn) usable(f *flow) error {
 // may have changed, or one of the ends comes.
 func (c *conn) arrived(f *flow, deadline time.Time, closed <-chan struct{}) bool {
 	var healed <-chan struct{}
-	patience := until(deadline)
+	timeout := until(deadline)
 	if n, cut := c.path(f); cut {
 		healed = c.inj.change(n)
 	} else if len(f.queue) > 0 {
@@ -128,11 +128,11 @@ func (c *conn) arrived(f *flow, deadline time.Time, closed <-chan struct{}) bool
 		if early <= 0 {
 			return true
 		}
-		patience = min(patience, early)
+		timeout = min(timeout, early)
 	} else if !f.pumping {
 		return false // it healed just now, and nothing would end the wait
 	}
-	f.wait(f.added, patience, healed, closed)
+	f.wait(f.added, timeout, healed, closed)
 	return false
 }
 

@@ -84,12 +84,12 @@ func (f *flow) full() bool {
 	return f.queued >= maxInFlight || f.queued >= window && f.queue[0].due <= trueClock.Now()
 }
 
-// wait unlocks the flow until it is woken, its patience runs out, or a channel is closed.
-func (f *flow) wait(bell wake.Bell, patience time.Duration, healed, closed <-chan struct{}) {
+// wait unlocks the flow until it is woken, the timeout passes, or a channel is closed.
+func (f *flow) wait(bell wake.Bell, timeout time.Duration, healed, closed <-chan struct{}) {
 	f.mu.Unlock()
 	defer f.mu.Lock()
-	if patience != forever {
-		defer trueClock.AfterFunc(patience, bell.Ring).Stop()
+	if timeout != forever {
+		defer trueClock.AfterFunc(timeout, bell.Ring).Stop()
 	}
 	select {
 	case <-bell:
