@@ -60,7 +60,7 @@ a live follower's lag, or tiny events. A start does not depend on the amount sto
 
 The nodes take turns to sort windows, and if one fails to or is slow, the next does. Enough other nodes to make a majority then fetch the run, and check it against
 checksums of the events in their own bundles. The remaining nodes copy it. A window's bundles, and the entries of the Raft log that hold them, are deleted only once it is sealed.
-Until a node has copied their runs, it keeps up to 8 sealed windows, or 256 of at most 256 KiB each.
+Until a node has copied their runs, it keeps up to 256 MiB of sealed windows' bundles, where a window counts as at least 256 KiB and at most 32 MiB.
 With more than 8 windows unsealed, doors slow the set's appends to the pace at which it seals. At 24 it refuses them.
 
 A run has a name such as `000000000001-000000004522-L2-16456e-1671228b-08499384-….run`. This one covers the Raft log after index 1, through index 4522.
