@@ -38,6 +38,10 @@ and the state machine. A datagram is a copy of a renewal, with the same number a
 - **Servers and gateways in turn.** While the service works most servers are up, however many gateways are lost.
 - **A datagram's answer does not clear the connection.** Otherwise an idle client would stay at a hung door for ever.
 - **Copies must not feed an outage.** Each door could collect every session's renewal for the next leader. So a door takes none once its own have gone unanswered for 2 s.
+- **With no connection, copies come closer as the end nears.** Late answers stretch the pause to T/5, which left a session three or four tries. The whole-node simulation
+  loses a sixth of all datagrams and delays a third by up to 3 s, and one run in 26,000 lost a lease to that (seed 50501032; the story shows no other cause).
+  We played 20,000 sessions for two minutes each on such a network. 125 ran out. With the pause held to a third of the time left, 3 did, for 3% more datagrams.
+  With a sixth, which we chose, none did, for 19% more. A ninth cost 33%. The pause stays above T/20, and a client that has a connection sends no more than before.
 - **Two minutes at most.** A worker with no connection stores nothing. The cost shows in the first row below: without datagrams the shards
   moved to workers that had a door, and the longest wait was 11 s against 19 s. Promise 8 chooses the lease.
 

@@ -17,6 +17,9 @@ const (
 	// The first copy follows after a fortieth of the lease, and the next ones a twentieth apart.
 	// The longer they go unanswered the further apart they come, but never more than a fifth of the lease.
 	firstCopyShare, copyShare, lateCopyShare = 40, 20, 5
+	// With no connection, copies are the only way, and any may be lost. So they come closer again as the
+	// session's end nears, to leave time for so many more.
+	triesLeft = 6
 	// longestBypass is how long datagrams alone keep a session, or three leases if that is more. A worker
 	// without a connection stores nothing, so in the end its shards must go to one that can.
 	longestBypass = 2 * time.Minute
@@ -80,8 +83,12 @@ func (s *Session) sendCopy() {
 	}
 	c.calls.sendDatagram(b.request, b.tries)
 	b.tries++
-	pause := max(s.duration/copyShare, c.now.Sub(b.copied[0].sentAt)/3)
-	c.set(&b.timer, c.now.Add(c.jitter(s.beforeCopy(pause))))
+	pause := s.beforeCopy(max(s.duration/copyShare, c.now.Sub(b.copied[0].sentAt)/3))
+	// The service keeps the session a little longer than the holder counts on.
+	if left := s.validity.deadline.Add(s.duration / lateCopyShare).Sub(c.now); !c.connected && left > 0 {
+		pause = min(pause, max(left/triesLeft, s.duration/copyShare))
+	}
+	c.set(&b.timer, c.now.Add(c.jitter(pause)))
 }
 
 func (s *Session) beforeCopy(pause time.Duration) time.Duration {

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -93,4 +94,41 @@ func TestADatagramExtendsNothingUntilItsVersionIsApplied(t *testing.T) {
 	h.change(pb.Change_KIND_REVOKED, "a", 1)
 	h.answerFor(testHold)
 	h.want("the lease is not held", !l.Held())
+}
+
+// Late answers make the client patient. That must not leave it only a few tries, which chance can take.
+func TestDatagramsAloneKeepASessionOnANetworkThatLosesAndDelaysThem(t *testing.T) {
+	const trials, step = 2000, 50 * time.Millisecond
+	random := rand.New(rand.NewPCG(3, 4))
+	expired, sent := 0, 0
+	for range trials {
+		h := newBypassHarness(t)
+		h.core.Disconnected()
+		due := map[clock.Instant][]func(){}
+		carry := func(arrive func()) { // a sixth is lost, and a third takes up to 3 s
+			at := h.boot.Add(step + step*time.Duration(random.IntN(60)*(random.IntN(3)/2)))
+			if random.IntN(6) > 0 {
+				due[at] = append(due[at], arrive)
+			}
+		}
+		renewed := h.boot
+		for end := h.boot.Add(longestBypass); h.boot < end; h.pass(step) {
+			for _, arrive := range due[h.boot] {
+				arrive()
+			}
+			for _, r := range h.datagrams {
+				carry(func() {
+					renewed = h.boot
+					carry(func() { h.answer(r) })
+				})
+			}
+			if sent, h.datagrams = sent+len(h.datagrams), nil; h.boot.Sub(renewed) > testLease {
+				expired++
+				break
+			}
+		}
+	}
+	if perLease := sent / trials / int(longestBypass/testLease); expired > 0 || perLease > 8 {
+		t.Errorf("%d of %d sessions ran out, with %d datagrams in each lease's time", expired, trials, perLease)
+	}
 }
