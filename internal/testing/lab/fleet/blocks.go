@@ -59,21 +59,23 @@ type heldBlock struct {
 	sent     int           // batches
 	answered chan struct{} // is closed once they all have their answers in the record
 	failed   atomic.Bool
+	counted  bool // in the machine's busy
 
 	data  []byte
 	items []driftproof.Item
 }
 
 func (m *blockMachine) hold(ctx context.Context, b *driftproof.Block) error {
-	m.busy.Add(1)
-	defer m.busy.Add(-1)
+	h := &heldBlock{blockMachine: m, Block: b, answered: make(chan struct{})}
+	h.setBusy(true)
+	defer h.setBusy(false)
 	held, granted := b.Held(), record.Now()
 	partition, ok := m.source.Partition(uint32(b.First()), b.Len(), b.Cursor())
 	if !ok {
 		m.record.Violation("cursor: token %d of %s was granted with the cursor %x, which no batch carried", b.Token(), b.Name(), b.Cursor())
 		return errors.New("the block's cursor is wrong")
 	}
-	h := &heldBlock{blockMachine: m, Block: b, partition: partition, answered: make(chan struct{})}
+	h.partition = partition
 	close(h.answered)
 	for _, st := range partition.Streams {
 		h.leases = append(h.leases, m.record.Grant(granted,
@@ -82,6 +84,7 @@ func (m *blockMachine) hold(ctx context.Context, b *driftproof.Block) error {
 	m.held.Add(int64(b.Len()))
 	defer m.held.Add(-int64(b.Len()))
 	err := h.work()
+	h.setBusy(true)
 	<-h.answered
 	how, ended := record.Released, record.Now()
 	if err != nil || h.failed.Load() || !b.Held() {
@@ -117,14 +120,21 @@ func (h *heldBlock) work() error {
 
 // rest counts as work while an event is due before it ends.
 func (h *heldBlock) rest(until record.Time) {
-	if h.partition.Due() > h.elapsed(until) {
-		h.busy.Add(-1)
-		defer h.busy.Add(1)
-	}
+	h.setBusy(h.partition.Due() <= h.elapsed(until))
 	sleep(h.Draining(), until.Sub(record.Now()))
 }
 
+func (h *heldBlock) setBusy(busy bool) {
+	if busy && !h.counted {
+		h.busy.Add(1)
+	} else if !busy && h.counted {
+		h.busy.Add(-1)
+	}
+	h.counted = busy
+}
+
 func (h *heldBlock) send(now time.Duration) error {
+	h.setBusy(true)
 	var answers []record.Answer
 	h.data, h.items = h.data[:0], h.items[:0]
 	for h.partition.Due() <= now && len(h.data) < batchBytes && len(h.items) < batchEvents {
