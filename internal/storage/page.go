@@ -155,7 +155,7 @@ func (p *pager) inLogOrder(w *heldWindow, through uint64) error {
 			if unpacked {
 				p.work += b.EventBytes() / bytesPerWork
 			}
-			err = p.takeBundle(v, b.Share(split, p.Share.Number))
+			err = p.takeBundle(v, b.Share(split, p.Share.Number, p.Share.Of))
 			if b.Release(); err != nil || p.at.Through != 0 {
 				return err
 			}

@@ -235,14 +235,13 @@ func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, end wir
 	if rebuilt, _ := s.log.Has(rebuiltName(v), bundlelog.AnySum); rebuilt {
 		return nil, false, nil
 	}
-	b, err := s.node.cache.Hold(v, s.loadLocal, s.loader(ctx))
-	if err != nil {
+	var b window.Unpacked
+	if err := b.Unpack(v, s.loader(ctx)); err != nil {
 		if l.inRuns(w) && ctx.Err() == nil {
 			return nil, false, nil
 		}
 		return nil, false, unavailable(err)
 	}
-	defer b.Release()
 	for a := range b.Appends {
 		switch ends := a.Seq + wire.Seq(a.Count); {
 		case a.Shard != id || end <= a.Seq || end > ends:

@@ -13,47 +13,55 @@ type Split interface{ ShareOf(wire.ShardID) uint32 }
 // keptSplits bounds the splits that a cached bundle remembers.
 const keptSplits = 4
 
-// dealt is a bundle's appends in the order of their shares: each is its share's number, above its place in the bundle.
+// dealt is a bundle's appends in buckets, each of which has those of one share, or of a few if there are more shares than appends.
 type dealt struct {
-	by      Split
-	appends []uint64
+	by Split
+	// The places in the bundle of bucket i's appends are places[starts[i]:starts[i+1]], in order.
+	starts, places []uint32
 }
 
-// Share is the appends of a held bundle that belong to one share.
+// Share is the appends of a held bundle that belong to one share, and maybe some others.
 type Share struct {
 	bundle  *Cached
-	appends []uint64
+	appends []uint32
 }
 
 // Share goes through the bundle once for all shares of a split, so that each then costs only what it has.
-func (b *Cached) Share(by Split, number uint32) Share {
-	all := b.deal(by)
-	from, _ := slices.BinarySearch(all, uint64(number)<<32)
-	count, _ := slices.BinarySearch(all[from:], uint64(number)<<32|(1<<32-1))
-	return Share{b, all[from:][:count]}
+func (b *Cached) Share(by Split, number, of uint32) Share {
+	buckets := max(min(of, uint32(len(b.shards))), 1)
+	d, i := b.deal(by, buckets), number%buckets
+	return Share{b, d.places[d.starts[i]:d.starts[i+1]]}
 }
 
-func (b *Cached) deal(by Split) []uint64 {
+// deal is a counting sort.
+func (b *Cached) deal(by Split, buckets uint32) dealt {
 	b.dealing.Lock()
 	defer b.dealing.Unlock()
 	if i := slices.IndexFunc(b.splits, func(d dealt) bool { return d.by == by }); i >= 0 {
-		return b.splits[i].appends
+		return b.splits[i]
 	}
-	all := make([]uint64, len(b.shards))
-	for i, shard := range b.shards {
-		all[i] = uint64(by.ShareOf(shard))<<32 | uint64(i)
+	d := dealt{by, make([]uint32, buckets+2), make([]uint32, len(b.shards))}
+	for _, shard := range b.shards {
+		d.starts[by.ShareOf(shard)%buckets+2]++
 	}
-	slices.Sort(all)
+	for i := range buckets {
+		d.starts[i+2] += d.starts[i+1]
+	}
+	for place, shard := range b.shards {
+		next := &d.starts[by.ShareOf(shard)%buckets+1]
+		d.places[*next] = uint32(place)
+		*next++
+	}
 	if len(b.splits) < keptSplits {
-		b.splits = append(b.splits, dealt{by, all})
+		b.splits = append(b.splits, d)
 	}
-	return all
+	return d
 }
 
 // Size returns the size of the coded events, and how many appends and events there are.
 func (s Share) Size() (bytes, appends, events int) {
 	for _, place := range s.appends {
-		a := &s.bundle.appends[uint32(place)]
+		a := &s.bundle.appends[place]
 		bytes, events = bytes+int(a.size), events+int(a.count)
 	}
 	return bytes, len(s.appends), events
@@ -62,8 +70,8 @@ func (s Share) Size() (bytes, appends, events int) {
 // Events is as for Unpacked.
 func (s Share) Events(want func(wire.ShardID) bool, yield func(wire.ShardID, run.Event) bool) error {
 	for _, place := range s.appends {
-		if shard := s.bundle.shards[uint32(place)]; want(shard) {
-			if more, err := s.bundle.eventsOf(shard, s.bundle.appends[uint32(place)], yield); !more {
+		if shard := s.bundle.shards[place]; want(shard) {
+			if more, err := eventsOf(s.bundle.verdict, s.bundle.events, shard, s.bundle.appends[place], yield); !more {
 				return err
 			}
 		}
