@@ -72,7 +72,7 @@ These ran side by side for ten minutes each, with one worker at low priority, on
 | `wal` | `FuzzSegment` | A damaged log segment | 2,191,013 |
 | `wal` | `FuzzSnapshot` | Snapshot files | 8,643,261 |
 | `consensus` | `FuzzMessage` | Peers' messages | 2,948,995 |
-| `consensus` | `FuzzLineage` | The record of incarnations | 3,371,010 |
+| `consensus` | `FuzzIncarnations` | The record of incarnations | 3,371,010 |
 | `consensus` | `FuzzWitness` | The witness | 3,012,300 |
 | `transport` | `FuzzHello` | The handshake between nodes | 3,228,262 |
 | `transport` | `FuzzStripes` | Striped connections | 3,253,692 |

@@ -26,3 +26,46 @@ uses then showed what stood twice and what was left over. None of the changes be
 One planted bug applied but no longer compiled, so it could show nothing. CI now compiles them all.
 
 The two simulations and the lab moved under `internal/testing/`, so that the folders tell the product from what checks it.
+
+## The second pass: packages by job
+
+Three packages had each come to do several jobs, and every part of them reached the others through one large type. No change
+below alters behaviour, a format or the public API. The counts are of methods, and of files.
+
+| Was | Is |
+| --- | --- |
+| `door`, whose parts all held the `Door` | `door` imports `bundler`, which imports `upstream`. That reports back through four events |
+| `Replica`, 130 | 71. Readers are in `query`, and storage nodes in `controller`. Each names what it needs of the replica in an interface |
+| A storage node imported `replica`, for its disk reserve and metrics | `storage/monitor` |
+| A read went from `query` back through the replica to reach a storage node | `query` asks `controller.Nodes` itself |
+| `storage.set`, 131 | 95, beside an `archiver`, a `repairer` and a `peerWatcher`, each with its own state |
+| 28 source files and 21 test files above the README | 12 and 2. The client's lock, timers and connection are in `client/driver`, and its tests in `testing/client` |
+| A server was *stalled* or *behind* | *Behind*. Nothing outside consensus told the two apart |
+
+| Private word | Usual word |
+| --- | --- |
+| census | recovery, as in Viewstamped Replication |
+| steward, caretaker, standing | controller, monitor, Raft view |
+| brake, flying, patience, most and least | throttle, in flight, timeout, max and min |
+| handicap, lineage, agenda, shun, strained | the leader's overhead, incarnations, schedule, avoid, overloaded |
+
+*Vouch* is now only the operator's command, *verdict* a ledger's record, *follower* Raft's, *feed* the consumers', *slot* a group of
+shards and *lane* a queue of the leader's. Their other meanings became *covers*, *rating*, *tailing*, *updating the ledger*, an id or
+a bucket, and *queue*.
+
+### What the second pass left, and why
+
+- *Ballast* is what other databases call such a file, and it is the file's name on disk.
+- *Window* keeps a second meaning in the client, because `ErrWindowFull` is public, and a send window is the usual term.
+  `KeyVerdict` keeps its name in the protocol between nodes.
+- A server still has five conditions, since each decides something else. *Unsure* keeps it from voting, *behind* from answering,
+  and *unfit* from leading. *Lagging* only steers reads, and comes within 30 ms, while *slow* takes seconds and moves leadership.
+  They do not nest, so one scale would have to drop one of those decisions.
+- `consensus.Core` has 97 methods, and a smaller type for each job around it. What remains on it steps Raft, and needs the log and the peers together.
+- `query.Tailers` and `query.Watchers` both wake readers, and were not merged. The first is asked about every append, on several
+  goroutines, and mostly takes no lock. The second looks up names under the state machine's lock, which only commands can afford.
+- A storage node still asks the server for streams' trims in the middle of that server's call. Ending that changes the protocol between nodes.
+- The door's tests stay in `door`, since they go through a client's connection. So `bundler` and `upstream` export a few limits for them.
+
+One test patches the source by its text to build a later release, and `-short` leaves it out. It was the only one that the renames
+broke. After a rename, run `TestRollingUpgrade` and `scripts/plant-bugs.sh --build`.

@@ -174,17 +174,7 @@ func (d *Disk) OpenSnapshot(atLeast uint64) (*io.SectionReader, io.Closer, error
 	return d.log.OpenSnapshotFile()
 }
 
-// SendSnapshot copies what OpenSnapshot gives.
-func (d *Disk) SendSnapshot(to io.Writer, atLeast uint64) error {
-	bytes, file, err := d.OpenSnapshot(atLeast)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(to, bytes)
-	return errors.Join(err, file.Close())
-}
-
-// ReceiveSnapshot stores what a peer's SendSnapshot wrote.
+// ReceiveSnapshot stores what a peer's OpenSnapshot gave.
 func (d *Disk) ReceiveSnapshot(job *Fetch, from io.Reader) (err error) {
 	if job.received, err = d.log.ReceiveSnapshot(from); err != nil {
 		return err

@@ -95,7 +95,7 @@ func fetchLate(t *testing.T, damaged bool) {
 		s.core.Damaged(s.disk.Damage())
 	}
 	var file bytes.Buffer
-	w.must(w.leader().disk.SendSnapshot(&file, acknowledged+50))
+	w.must(w.leader().disk.sendSnapshot(&file, acknowledged+50))
 	w.must(s.disk.ReceiveSnapshot(job, &file))
 	s.core.Fetched(job, nil)
 	w.run(50 * ms)

@@ -34,7 +34,7 @@ type repair struct {
 	kept *raftpb.Entry
 }
 
-// Damaged tells the Core what Disk.Damage returns. Call it when Load or SendSnapshot has failed.
+// Damaged tells the Core what Disk.Damage returns. Call it when Load or OpenSnapshot has failed.
 func (c *Core) Damaged(damage []wal.Damage) {
 	r := &c.repair
 	if slices.Equal(damage, r.damage) {

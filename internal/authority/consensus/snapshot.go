@@ -14,7 +14,7 @@ import (
 
 const fetchPause = 200 * time.Millisecond
 
-// Fetch is a job to copy a peer's snapshot: pipe the peer's Disk.SendSnapshot into
+// Fetch is a job to copy a peer's snapshot: pipe the peer's Disk.OpenSnapshot into
 // Disk.ReceiveSnapshot, and call Core.Fetched.
 type Fetch struct {
 	From *pb.Member

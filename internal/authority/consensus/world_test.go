@@ -254,7 +254,7 @@ func (s *server) stepFetch(job *Fetch) {
 		err = nil
 	} else if from := s.w.servers[job.From.Id]; from.core != nil && !from.cut && !s.cut {
 		var file bytes.Buffer
-		if err = from.disk.SendSnapshot(&file, job.AtLeast); err != nil {
+		if err = from.disk.sendSnapshot(&file, job.AtLeast); err != nil {
 			from.core.Damaged(from.disk.Damage())
 		} else if err = s.disk.ReceiveSnapshot(job, &file); err == nil {
 			s.fetchAt = s.w.now + s.fetchTime
@@ -494,4 +494,14 @@ func (s *server) Restore(index uint64, state io.Reader) error {
 	s.applied, s.snapshot = index, index
 	s.checkHistory()
 	return nil
+}
+
+// sendSnapshot copies what OpenSnapshot gives.
+func (d *Disk) sendSnapshot(to io.Writer, atLeast uint64) error {
+	bytes, file, err := d.OpenSnapshot(atLeast)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, bytes)
+	return errors.Join(err, file.Close())
 }

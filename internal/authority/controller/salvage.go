@@ -63,24 +63,24 @@ type survey struct {
 }
 
 // AcceptLoss returns the streams that have lost events. With dryRun it changes nothing.
-func (r *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.StorageSet, error) {
+func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.StorageSet, error) {
 	ctx := s.Ctx // a survey reads every index, and may outlast its request
-	found, err := r.surveyTwice(ctx, s)
+	found, err := c.surveyTwice(ctx, s)
 	if err != nil {
 		return nil, err
 	}
 	answer, trims := new(pb.StorageSet), new(pb.TrimMany)
 	for id := range wire.ShardID(len(found.ends)) {
-		before := max(r.markGap(ctx, found, id), found.holes[id])
-		if before <= r.server.FirstKept(id) {
+		before := max(c.markGap(ctx, found, id), found.holes[id])
+		if before <= c.server.FirstKept(id) {
 			continue
 		}
-		name := r.nameOf(id)
+		name := c.nameOf(id)
 		if answer.LostStreams++; answer.LostStreams <= maxLostNamed {
 			answer.Lost = append(answer.Lost, &pb.MissedEvents{Shard: name, Before: uint64(before)})
 		}
 		if trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(before)); !dryRun {
-			r.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream is trimmed", "shard", name, "before", before)
+			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream is trimmed", "shard", name, "before", before)
 		}
 	}
 	if dryRun {
@@ -89,13 +89,13 @@ func (r *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	for i := 0; i < len(trims.ShardIds); i += trimBatch {
 		end := min(i+trimBatch, len(trims.ShardIds))
 		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end]}
-		if err := r.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
+		if err := c.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
 			return nil, err
 		}
 	}
 	for _, piece := range found.lost {
 		if err := onEachNode(ctx, found.sources[piece.set], func(ctx context.Context, m *pb.SetMember) error {
-			return r.salvager(m).StandIn(ctx, piece.set, piece.Holding)
+			return c.salvager(m).StandIn(ctx, piece.set, piece.Holding)
 		}); err != nil {
 			return nil, err
 		}
@@ -104,7 +104,7 @@ func (r *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 		// A server keeps and reports a damaged log entry until the window after the entry's own is sealed.
 		cut := &pb.Request{KeyId: key, Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
 		for range 2 {
-			if err := r.server.Submit(ctx, s, cut); err != nil {
+			if err := c.server.Submit(ctx, s, cut); err != nil {
 				return nil, err
 			}
 		}
@@ -112,28 +112,28 @@ func (r *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	return answer, nil
 }
 
-func (r *Controller) nameOf(id wire.ShardID) string {
-	m, _ := r.server.RLock()
-	defer r.server.RUnlock()
+func (c *Controller) nameOf(id wire.ShardID) string {
+	m, _ := c.server.RLock()
+	defer c.server.RUnlock()
 	return string(m.AppendName(nil, id))
 }
 
-func (r *Controller) holders(id wire.ShardID) []wire.SetID {
-	m, _ := r.server.RLock()
-	defer r.server.RUnlock()
+func (c *Controller) holders(id wire.ShardID) []wire.SetID {
+	m, _ := c.server.RLock()
+	defer c.server.RUnlock()
 	return m.Holders(id)
 }
 
-func (r *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, error) {
+func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, error) {
 	v := new(survey)
-	if err := r.survey(ctx, s, v); err != nil || len(v.lost)+len(v.holes) == 0 {
+	if err := c.survey(ctx, s, v); err != nil || len(v.lost)+len(v.holes) == 0 {
 		return new(survey), err
 	}
-	if clock.Sleep(ctx, r.cfg.Clock, surveyPause) != nil {
-		return nil, r.unavailable("is no longer the leader")
+	if clock.Sleep(ctx, c.cfg.Clock, surveyPause) != nil {
+		return nil, c.unavailable("is no longer the leader")
 	}
 	lost, holes := v.lost, v.holes
-	if err := r.survey(ctx, s, v); err != nil {
+	if err := c.survey(ctx, s, v); err != nil {
 		return nil, err
 	}
 	if !slices.EqualFunc(lost, v.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
@@ -144,10 +144,10 @@ func (r *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, err
 }
 
 // survey adds what the nodes hold now to v, and works out afresh what is lost. The streams are those of the first call.
-func (r *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
+func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	var verdicts [][]*pb.Verdict
 	var archived [][]string
-	if _, err := r.server.ViewAs(s, func(m *state.Machine) error {
+	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
 		if v.sources == nil {
 			v.ends, v.held, v.freed = make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards()), make([]wire.Seq, m.Shards())
 			for id := range v.ends {
@@ -166,7 +166,7 @@ func (r *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	tasks, asking := errgroup.WithContext(ctx)
 	for _, src := range v.sources {
 		tasks.Go(func() error {
-			return v.sets[src.Set].take(asking, src, r.salvager, func(h storage.Holding) {
+			return v.sets[src.Set].take(asking, src, c.salvager, func(h storage.Holding) {
 				adding.Lock()
 				defer adding.Unlock()
 				v.add(src.Set, h)
@@ -191,14 +191,14 @@ func (r *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 		}
 	}
 	for id := range wire.ShardID(len(v.ends)) {
-		if whole, _ := v.lastStretch(id); max(whole.first, freed[id]) > r.server.FirstKept(id) {
-			v.holes[id] = r.pastStandIn(ctx, v, id, max(whole.first, freed[id]))
+		if whole, _ := v.lastStretch(id); max(whole.first, freed[id]) > c.server.FirstKept(id) {
+			v.holes[id] = c.pastStandIn(ctx, v, id, max(whole.first, freed[id]))
 		}
 	}
 	return nil
 }
 
-func (r *Controller) salvager(m *pb.SetMember) storage.Salvager { return r.Nodes.Of(m) }
+func (c *Controller) salvager(m *pb.SetMember) storage.Salvager { return c.Nodes.Of(m) }
 
 func (v *survey) noteFreed(freed []wire.Seq, h storage.Holding) {
 	for _, span := range h.Spans {
@@ -209,13 +209,13 @@ func (v *survey) noteFreed(freed []wire.Seq, h storage.Holding) {
 }
 
 // pastStandIn returns the number after a hole, or the one after that if a node has stored a stand-in there, which looks like an event to a survey.
-func (r *Controller) pastStandIn(ctx context.Context, v *survey, id wire.ShardID, seq wire.Seq) wire.Seq {
+func (c *Controller) pastStandIn(ctx context.Context, v *survey, id wire.ShardID, seq wire.Seq) wire.Seq {
 	if seq == v.ends[id] || len(v.lost) > 0 { // while a piece is lost, a read may only wait
 		return seq
 	}
-	for _, set := range r.holders(id) {
+	for _, set := range c.holders(id) {
 		src := v.sources[set]
-		if pb.CodeOf(r.Nodes.Ask(ctx, src, false, func(h storage.History) error {
+		if pb.CodeOf(c.Nodes.Ask(ctx, src, false, func(h storage.History) error {
 			return h.Read(ctx, src.At, id, seq, seq+1, src.At.Index, func(storage.Event) bool { return false })
 		})) == pb.Code_CODE_TRIMMED {
 			return seq + 1
@@ -289,16 +289,16 @@ func (v *survey) findLost(src query.Source, runs []run.Extent, bundles map[uint6
 
 // markGap returns the number from which a stream is whole, or 0 if no lost piece can have held any of it. In each set that may
 // have held it, it marks the last lost piece before that event, so that a feed learns of the gap before it goes on.
-func (r *Controller) markGap(ctx context.Context, v *survey, id wire.ShardID) (before wire.Seq) {
+func (c *Controller) markGap(ctx context.Context, v *survey, id wire.ShardID) (before wire.Seq) {
 	whole, index := v.lastStretch(id)
 	if whole.first <= 1 {
 		return 0
 	}
-	holders := r.holders(id)
+	holders := c.holders(id)
 	// If the slot has moved, another set's lost pieces may lie beside the run that has the event.
 	if len(holders) > 1 && whole.in.Through > whole.in.After+1 {
 		src := v.sources[whole.set]
-		_ = r.Nodes.Ask(ctx, src, false, func(h storage.History) error { // or else a feed is told later in that run's time
+		_ = c.Nodes.Ask(ctx, src, false, func(h storage.History) error { // or else a feed is told later in that run's time
 			return h.Read(ctx, storage.At{Index: index, Digest: whole.in.Digest}, id, whole.first, whole.first+1, index, func(e storage.Event) bool {
 				index = e.Index
 				return false

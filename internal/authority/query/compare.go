@@ -31,7 +31,7 @@ func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 		return nil, err
 	}
 	var status wire.Status
-	a.server.AwaitOwn(a.ctx, s.sources[0])
+	a.nodes.AwaitOwn(a.ctx, s.sources[0])
 	err = a.admittedTo(s.sources).InTurn(responseRead, func(ctx context.Context) (err error) {
 		var lastIndex uint64
 		if status, lastIndex, err = a.compareEvents(ctx, s, req); err != nil || status == wire.Conflict {
@@ -80,7 +80,7 @@ func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareReques
 // earlierCursor looks in the bundle of a log index for the cursor of the append that ended just before a number.
 func (a Call) earlierCursor(ctx context.Context, s stream, index uint64, end wire.Seq) (cursor []byte, found bool, err error) {
 	for i := 0; i < len(s.sources) && !found && err == nil; i++ {
-		err = a.server.Ask(ctx, s.sources[i], false, func(h storage.History) (err error) {
+		err = a.nodes.Ask(ctx, s.sources[i], false, func(h storage.History) (err error) {
 			cursor, found, err = h.Cursor(ctx, s.sources[i].At, index, s.id, end)
 			return err
 		})

@@ -77,7 +77,7 @@ func (r *Readers) fetchAhead(key aheadKey, src Source, query storage.PageQuery, 
 
 func (r *Readers) fetchInto(p *pageAhead, src Source, query storage.PageQuery) {
 	defer close(p.done)
-	_ = r.server.Ask(p.ctx, src, false, func(h storage.History) (err error) {
+	_ = r.nodes.Ask(p.ctx, src, false, func(h storage.History) (err error) {
 		if fetcher, ok := h.(storage.Fetcher); ok {
 			var fetched *storage.Fetched
 			if fetched, err = fetcher.Fetch(p.ctx, src.At, query); err == nil {

@@ -26,7 +26,7 @@ func (f *feedPage) take(ctx context.Context, src Source, query storage.PageQuery
 	if err := ctx.Err(); err != nil || ahead != nil && f.takeFetched(ctx, src, query, ahead) == nil {
 		return err
 	}
-	return f.server.Ask(ctx, src, f.local, func(h storage.History) error {
+	return f.nodes.Ask(ctx, src, f.local, func(h storage.History) error {
 		fetcher, ok := h.(storage.Fetcher)
 		if !ok {
 			return f.takeFrom(func() (*pb.FeedPlace, error) { return h.Page(ctx, src.At, query, f) })
@@ -79,7 +79,7 @@ func (f *feedPage) askAhead(src Source, query storage.PageQuery, next *pb.FeedPl
 
 // awaitAhead returns the query's answer if it has been asked for already, and otherwise nil. An answer for an earlier goal will do.
 func (f *feedPage) awaitAhead(ctx context.Context, src Source, query storage.PageQuery) (fetched *storage.Fetched) {
-	if !f.packed || f.local && f.server.AnswersItself(src, true) {
+	if !f.packed || f.local && f.nodes.AnswersItself(src, true) {
 		return nil
 	}
 	p := f.ahead.take(f.aheadKey(src.Set, query))

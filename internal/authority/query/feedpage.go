@@ -108,7 +108,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 		return f.unavailable("has not reached the feed's position yet")
 	}
 	for _, src := range f.sources {
-		f.server.AwaitOwn(f.ctx, src)
+		f.nodes.AwaitOwn(f.ctx, src)
 	}
 	return nil
 }

@@ -64,9 +64,9 @@ func (a Call) placeAtTime(start state.Start, sources []Source) (place, error) {
 			continue
 		}
 		src := sources[s.set]
-		a.server.AwaitOwn(a.ctx, src)
+		a.nodes.AwaitOwn(a.ctx, src)
 		err := a.admittedTo(sources).InTurn(responseFeed, func(ctx context.Context) error {
-			return a.server.Ask(ctx, src, a.local, func(h storage.History) error { return s.probe(ctx, h, src.At) })
+			return a.nodes.Ask(ctx, src, a.local, func(h storage.History) error { return s.probe(ctx, h, src.At) })
 		})
 		if err != nil {
 			return place{}, err

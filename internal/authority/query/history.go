@@ -45,7 +45,7 @@ func (a Call) readEvents(ctx context.Context, s stream, from, end wire.Seq, yiel
 		var failure error // a set that cannot answer need not be the one that is needed
 		for i := 0; i < len(s.eventSources) && from == before; i++ {
 			src := s.eventSources[i]
-			err := a.server.Ask(ctx, src, a.local, func(h storage.History) error {
+			err := a.nodes.Ask(ctx, src, a.local, func(h storage.History) error {
 				if from >= end {
 					return nil
 				}
@@ -93,7 +93,7 @@ func (a Call) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, er
 func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (_ wire.Range, failure error) {
 	for _, src := range s.sources {
 		var found wire.Range
-		err := a.server.Ask(ctx, src, a.local, func(h storage.History) (err error) {
+		err := a.nodes.Ask(ctx, src, a.local, func(h storage.History) (err error) {
 			found, err = h.Ended(ctx, src.At, s.id, token)
 			return err
 		})

@@ -110,7 +110,7 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
 		})
 		if err == nil && older {
-			a.server.AwaitOwn(a.ctx, s.sources[0])
+			a.nodes.AwaitOwn(a.ctx, s.sources[0])
 			err = a.admittedTo(s.sources).InTurn(0, func(ctx context.Context) (err error) {
 				stored, err = a.endOf(ctx, s, token)
 				return err

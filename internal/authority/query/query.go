@@ -29,7 +29,10 @@ type Server interface {
 	Sure() bool
 	// UnderLeader ends when the server's leader changes.
 	UnderLeader() context.Context
+}
 
+// Nodes are the storage nodes that have the events.
+type Nodes interface {
 	// Ask puts a question to a set's nodes until one is able to answer. With local, the server's own node, if it holds the set, is the only one.
 	Ask(ctx context.Context, s Source, local bool, question func(storage.History) error) error
 	// AnswersItself reports whether Ask would begin with the server's own node.
@@ -54,6 +57,7 @@ type Readers struct {
 
 	cfg    Config
 	server Server
+	nodes  Nodes
 	grew   wake.Signal
 
 	reading *turns.Scheduler[flow] // gives a turn to each read that is working, not waiting
@@ -68,8 +72,8 @@ type Readers struct {
 }
 
 // New returns the readers of a server.
-func New(cfg Config, server Server) *Readers {
-	return &Readers{cfg: cfg, server: server, reading: turns.New[flow](cfg.Clock, TurnsAtOnce(cfg.Cores))}
+func New(cfg Config, server Server, nodes Nodes) *Readers {
+	return &Readers{cfg: cfg, server: server, nodes: nodes, reading: turns.New[flow](cfg.Clock, TurnsAtOnce(cfg.Cores))}
 }
 
 // Grew tells the feeds that a set has new verdicts.

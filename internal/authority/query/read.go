@@ -92,7 +92,7 @@ func (a Call) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 		return s.end - min(wire.Seq(req.GetLast()), s.end-s.first), nil
 	case req.GetSinceUnixMs() != 0 && s.first < s.end:
 		var from wire.Seq
-		a.server.AwaitOwn(a.ctx, s.eventSources[0])
+		a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
 		err := a.admittedTo(s.sources).InTurn(responseRead, func(ctx context.Context) (err error) {
 			from, err = a.seek(ctx, s, req.GetSinceUnixMs())
 			return err
@@ -129,7 +129,7 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error
 	if limit > 0 {
 		end = min(end, from+wire.Seq(limit))
 	}
-	a.server.AwaitOwn(a.ctx, s.eventSources[0])
+	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
 	_, err := a.admittedTo(s.sources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
 		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
 			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1

@@ -52,7 +52,7 @@ func (a Call) admittedTo(sources []Source) Call {
 	var queue wire.SetID
 	elsewhere := false
 	for _, s := range sources {
-		if a.server.AnswersItself(s, a.local) {
+		if a.nodes.AnswersItself(s, a.local) {
 			continue
 		}
 		if queue = s.Set; elsewhere {

@@ -114,7 +114,7 @@ func newBenchLeader(tb testing.TB, setCount, shards int) *benchLeader {
 	tb.Cleanup(network.Close)
 	r := &Replica{cfg: Config{Net: network, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)}, started: make(chan struct{}), machine: state.New(nil)}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
-	r.readers = query.New(query.Config{}, readable{r})
+	r.readers = query.New(query.Config{}, readable{r}, nil)
 	r.passes = new(passSecrets)
 	close(r.started)
 	r.raft.Store(r.newRaftView(consensus.View{}))

@@ -16,7 +16,7 @@ type listener struct {
 	updates int
 }
 
-func (l *listener) Feed(u *pb.LedgerUpdate) bool {
+func (l *listener) UpdateLedger(u *pb.LedgerUpdate) bool {
 	l.through, l.updates = u.GetThrough(), l.updates+1
 	return true
 }

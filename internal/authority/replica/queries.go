@@ -13,7 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
@@ -118,7 +117,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		}
 		return &pb.Response{}, a.changeMembers(req.GetStamp(), body.Member)
 	}
-	if err := a.barrier(); err != nil {
+	if err := a.barrier(a.ctx); err != nil {
 		return nil, err
 	}
 	switch body := req.GetBody().(type) {
@@ -141,7 +140,7 @@ func (a asked) knowKey(req *pb.Request) error {
 		a.authorize(pb.Role_ROLE_UNSPECIFIED, "") == nil {
 		return nil
 	}
-	return a.barrier()
+	return a.barrier(a.ctx)
 }
 
 // barred says why the key will never be good again, even while the state is not fit to answer from.
@@ -167,57 +166,10 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 			return resp, err
 		}
 	}
-	if err := a.barrier(); err != nil {
+	if err := a.barrier(a.ctx); err != nil {
 		return nil, err
 	}
 	return a.readers.LookUp(req)
-}
-
-// barrier returns once the state machine has everything that was confirmed before the call.
-func (a asked) barrier() error {
-	if err := a.ctx.Err(); err != nil {
-		return err
-	}
-	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, catchUpTimeout)
-	defer cancel()
-	began := a.beats.Load()
-	index, err := a.node.ReadIndex(ctx)
-	if err != nil {
-		return a.unavailable("cannot confirm with a majority that it is up to date: see `driftproof status`")
-	}
-	if err = a.waitApplied(ctx, index); err == nil {
-		a.freshUntil.Store(began + freshBeats)
-	}
-	return err
-}
-
-// keepingUp reports whether a barrier has passed lately.
-func (r *Replica) keepingUp() bool {
-	return r.raft.Load().Serving() && r.beats.Load() < r.freshUntil.Load()
-}
-
-func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
-	reached := func() bool {
-		r.mu.RLock()
-		defer r.mu.RUnlock()
-		return r.index >= index
-	}
-	if reached() {
-		return nil
-	}
-	ctx, cancel := clock.WithTimeout(ctx, r.cfg.Clock, catchUpTimeout)
-	defer cancel()
-	for {
-		rose := r.applied.Wait()
-		if reached() {
-			return nil
-		}
-		select {
-		case <-rose:
-		case <-ctx.Done():
-			return r.unavailable("is still catching up")
-		}
-	}
 }
 
 func (a asked) authorize(role pb.Role, name string) error {

@@ -112,7 +112,6 @@ type Replica struct {
 func Start(cfg Config) (*Replica, error) {
 	cfg.Limits.Cores = cmp.Or(cfg.Limits.Cores, runtime.GOMAXPROCS(0))
 	r := &Replica{cfg: cfg, started: make(chan struct{})}
-	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r})
 	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.raft.Store(r.newRaftView(consensus.View{Members: cfg.Seeds}))
@@ -133,6 +132,7 @@ func Start(cfg Config) (*Replica, error) {
 	}
 	r.controller = controller.New(r.ctx, controller.Config{ID: cfg.ID, Own: r.storage, Hung: r.storage.Hung, Net: cfg.Net, Clock: cfg.Clock,
 		Logger: cfg.Logger, WindowBytes: cfg.Limits.WindowBytes, Wrap: cfg.wrap}, controlled{r})
+	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r}, r.controller.Nodes)
 	r.checkDisk()
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
 		Net: cfg.Net, Blobs: r.blobs, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log})

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"context"
+
 	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // view runs f on the state machine, and returns the index that it was at. Whatever answers from the state
@@ -42,4 +45,51 @@ func (r *Replica) viewSets(s *controller.RaftView) (views []sets.View, err error
 		return nil
 	})
 	return views, err
+}
+
+// barrier returns once the state machine has everything that was confirmed before the call.
+func (r *Replica) barrier(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := clock.WithTimeout(ctx, r.cfg.Clock, catchUpTimeout)
+	defer cancel()
+	began := r.beats.Load()
+	index, err := r.node.ReadIndex(ctx)
+	if err != nil {
+		return r.unavailable("cannot confirm with a majority that it is up to date: see `driftproof status`")
+	}
+	if err = r.waitApplied(ctx, index); err == nil {
+		r.freshUntil.Store(began + freshBeats)
+	}
+	return err
+}
+
+// keepingUp reports whether a barrier has passed lately.
+func (r *Replica) keepingUp() bool {
+	return r.raft.Load().Serving() && r.beats.Load() < r.freshUntil.Load()
+}
+
+func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
+	reached := func() bool {
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		return r.index >= index
+	}
+	if reached() {
+		return nil
+	}
+	ctx, cancel := clock.WithTimeout(ctx, r.cfg.Clock, catchUpTimeout)
+	defer cancel()
+	for {
+		rose := r.applied.Wait()
+		if reached() {
+			return nil
+		}
+		select {
+		case <-rose:
+		case <-ctx.Done():
+			return r.unavailable("is still catching up")
+		}
+	}
 }

@@ -122,7 +122,7 @@ func (ap *appender) refuseBundle(l *ledger) {
 // changes is read: its phase, its holder and, if it is held, its token. The streams of blocks are never held.
 func (ap *appender) applyBundle(version uint8, set wire.SetID) {
 	m, appends := ap.m, ap.out.Bundle.Appends
-	vouched := version < 3 && !ap.out.Bundle.HasSecrets() // a leader of version 2 checked them, and left them out of the log
+	prechecked := version < 3 && !ap.out.Bundle.HasSecrets() // a leader of version 2 checked them, and left them out of the log
 	statuses := slices.Grow(ap.out.Statuses, len(appends))[:len(appends)]
 	route, touched := m.router(), uint64(0)
 	for i := range appends {
@@ -139,7 +139,7 @@ func (ap *appender) applyBundle(version uint8, set wire.SetID) {
 	for i := range appends {
 		a := &appends[i]
 		switch sh := m.shard(a.Shard); {
-		case !m.live(sh) || sh.token != a.Token || !vouched && m.writers[sh.holder].sends(version) != a.Secret:
+		case !m.live(sh) || sh.token != a.Token || !prechecked && m.writers[sh.holder].sends(version) != a.Secret:
 			statuses[i] = wire.Fenced
 			ap.totals.Fenced++
 		case statuses[i] == wire.Busy:
