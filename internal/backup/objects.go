@@ -35,8 +35,8 @@ type ID struct {
 // String returns the ID as an operator writes it.
 func (id ID) String() string { return fmt.Sprintf("%d-%d", id.Chain, id.Index) }
 
-// compare puts older backups first. It uses no clock.
-func (id ID) compare(o ID) int {
+// Compare puts older backups first. It uses no clock.
+func (id ID) Compare(o ID) int {
 	return cmp.Or(cmp.Compare(id.Chain, o.Chain), cmp.Compare(id.Cluster, o.Cluster), cmp.Compare(id.Index, o.Index))
 }
 
@@ -118,7 +118,7 @@ func newListing(names []string) (*listing, error) {
 			l.ending[end] = append(l.ending[end], o)
 		}
 	}
-	byID := func(a, b object) int { return a.compare(b.ID) }
+	byID := func(a, b object) int { return a.Compare(b.ID) }
 	slices.SortStableFunc(l.runs, byID)
 	slices.SortStableFunc(l.states, byID)
 	l.states = slices.CompactFunc(l.states, func(a, b object) bool { return a.ID == b.ID })
@@ -133,7 +133,7 @@ func newListing(names []string) (*listing, error) {
 // latest returns the highest ID of any object, or zero.
 func (l *listing) latest() (id ID) {
 	for _, objects := range [][]object{l.states, l.runs} {
-		if n := len(objects); n > 0 && objects[n-1].compare(id) > 0 {
+		if n := len(objects); n > 0 && objects[n-1].Compare(id) > 0 {
 			id = objects[n-1].ID
 		}
 	}

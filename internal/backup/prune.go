@@ -82,7 +82,7 @@ func (p *pruning) sweep(ctx context.Context, l *listing) error {
 			return brokenKept(o.ID, err)
 		}
 		for _, run := range runs {
-			if run.compare(p.Oldest) <= 0 {
+			if run.Compare(p.Oldest) <= 0 {
 				used[run.name()] = true
 			}
 		}
@@ -94,7 +94,7 @@ func (p *pruning) sweep(ctx context.Context, l *listing) error {
 		for _, name := range slices.Sorted(maps.Keys(l.names)) {
 			o, _ := parseObject(name)
 			// An upload with the oldest backup's own index may be another prune's.
-			old := o.compare(p.Oldest) < 0 || o.ID == p.Oldest && !states && name == o.name()
+			old := o.Compare(p.Oldest) < 0 || o.ID == p.Oldest && !states && name == o.name()
 			if o.isState() == states && old && !used[name] {
 				if err := p.delete(ctx, name); err != nil {
 					return err
@@ -119,7 +119,7 @@ func (p *pruning) sweepVersions(ctx context.Context) error {
 	}
 	return p.Objects.DeleteVersions(ctx, func(name string) bool { //nolint:forbidigo // as in delete
 		o, ours := parseObject(name)
-		return ours && o.compare(ID{p.Oldest.Chain, p.Oldest.Cluster, p.oldest.Erasure}) < 0
+		return ours && o.Compare(ID{p.Oldest.Chain, p.Oldest.Cluster, p.oldest.Erasure}) < 0
 	})
 }
 

@@ -82,7 +82,7 @@ func (r Repository) List(ctx context.Context) ([]Listed, error) {
 	all := make([]Listed, len(l.states))
 	var erasure ID // the latest
 	for i, o := range slices.Backward(l.states) {
-		b := Listed{ID: o.ID, Bytes: o.Bytes, Erased: o.compare(erasure) < 0}
+		b := Listed{ID: o.ID, Bytes: o.Bytes, Erased: o.Compare(erasure) < 0}
 		var runs []object
 		if b.Manifest, b.Problem = r.manifest(ctx, o); b.Problem == nil {
 			runs, b.Problem = l.paths(o.ID, b.Sets)

@@ -14,7 +14,6 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/replica"
-	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/server"
@@ -77,7 +76,7 @@ type node struct {
 }
 
 // found makes a cluster and starts it. It begins with a backup, unless that is nil.
-func (w *world) found(id string, servers, gateways int, b *backup.Backup) *cluster {
+func (w *world) found(id string, servers, gateways int, from *restoring) *cluster {
 	c, genesis := &cluster{w: w, id: id}, new(pb.Genesis)
 	if c.secure(); w.setup.Keys {
 		var hash []byte
@@ -90,12 +89,22 @@ func (w *world) found(id string, servers, gateways int, b *backup.Backup) *clust
 		c.newServer()
 	}
 	founder := thisRelease
-	if b != nil && w.setup.Upgrades {
+	if from != nil && w.setup.Upgrades {
 		founder = nextRelease
 		w.locked(func() { w.raising = true })
 	}
+	founding := server.Founding{Cluster: id, Members: c.members(), Genesis: genesis, Program: founder}
+	if from != nil {
+		founding.Backup = from.place(c)
+	}
 	for _, n := range c.nodes {
-		w.must(server.Found(n.name, server.Founding{Cluster: id, ID: n.id, Members: c.members(), Genesis: genesis, Backup: b, FS: n.data.Mem, Program: founder}), "founding")
+		found := server.Found
+		if founding.ID, founding.FS = n.id, n.data.Mem; n.isStorage() {
+			found = server.FoundStorage
+		}
+		if w.must(found(n.name, founding), "founding"); from != nil && from.deferred != nil {
+			from.fetch(n)
+		}
 	}
 	for i := range gateways {
 		c.nodes = append(c.nodes, &node{host: w.newHost(fmt.Sprintf("%s-gateway%d", id, i+1)), c: c})

@@ -24,7 +24,7 @@ func (o operator) erase() {
 
 // eraseAndSearch erases while a node loses its power, and then looks through every disk. The load has
 // ended by then, and all of it has arrived, since a worker may send an event again after it has been trimmed.
-func (w *world) eraseAndSearch(d dice, c *driftproof.Client) {
+func (w *world) eraseAndSearch(d dice, c *driftproof.Client) (erased map[string]bounds) {
 	w.awaitHeldPackets()
 	ctx, trimmed := context.Background(), w.ledger.bounds()
 	e, err := c.Admin().BeginErasure(ctx)
@@ -50,15 +50,20 @@ func (w *world) eraseAndSearch(d dice, c *driftproof.Client) {
 		}
 	})
 	for owner, mem := range disks {
-		mem.Crash() // a removal that is not synced does not count
-		for _, name := range mem.Files() {
-			file, _ := disk.ReadFile(mem, name) // what cannot be read is lost
-			compressed := 0
-			if _, isRun := run.Identify(file); isRun || path.Ext(name) == ".run" { // a spare is a run under another name
-				compressed = len(file)
-			}
-			w.ledger.checkErased(name+" of "+owner, remains.Unpack(name, file), compressed, trimmed)
+		w.searchDisk(owner, mem, trimmed)
+	}
+	return trimmed
+}
+
+func (w *world) searchDisk(owner string, mem *disk.Mem, trimmed map[string]bounds) {
+	mem.Crash() // a removal that is not synced does not count
+	for _, name := range mem.Files() {
+		file, _ := disk.ReadFile(mem, name) // what cannot be read is lost
+		compressed := 0
+		if _, isRun := run.Identify(file); isRun || path.Ext(name) == ".run" { // a spare is a run under another name
+			compressed = len(file)
 		}
+		w.ledger.checkErased(name+" of "+owner, remains.Unpack(name, file), compressed, trimmed)
 	}
 }
 

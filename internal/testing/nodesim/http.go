@@ -19,7 +19,7 @@ import (
 )
 
 // request makes an HTTP request of a node, on a connection of its own.
-func (o operator) request(ctx context.Context, n *node, method, path string, body []byte) (*http.Response, []byte, error) {
+func (o operator) send(ctx context.Context, n *node, method, path string, body []byte) (*http.Response, error) {
 	scheme := "http://"
 	if n.c.clientTLS != nil {
 		scheme = "https://"
@@ -30,7 +30,12 @@ func (o operator) request(ctx context.Context, n *node, method, path string, bod
 		req.Header.Set("Authorization", "Bearer "+n.c.key)
 	}
 	req.Header.Set("Content-Type", "application/json")
-	resp, err := (&http.Transport{DialContext: o.p.DialContext, TLSClientConfig: n.c.clientTLS.Clone(), DisableKeepAlives: true}).RoundTrip(req)
+	return (&http.Transport{DialContext: o.p.DialContext, TLSClientConfig: n.c.clientTLS.Clone(), DisableKeepAlives: true}).RoundTrip(req)
+}
+
+// request returns the whole answer.
+func (o operator) request(ctx context.Context, n *node, method, path string, body []byte) (*http.Response, []byte, error) {
+	resp, err := o.send(ctx, n, method, path, body)
 	if err != nil {
 		return nil, nil, err
 	}

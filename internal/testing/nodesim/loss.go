@@ -18,6 +18,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 	ctx := context.Background()
 	w.within("appends that no feed has taken", func() { w.appendToAll(d, c) })
 	w.locked(func() {
+		w.historyChanged = true
 		if objects := w.archive.Files(); len(objects) > 0 && d.chance(0.7) {
 			name := pick(d, objects...)
 			w.notef("the archive loses %s: %v", name, w.archive.Remove(name))
@@ -64,6 +65,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		}
 	})
 	w.within("a backup after the loss", func() { w.insistOnBackup(d, w.cluster.serversNow()) })
+	w.insistOnAdding(d)
 	w.within("the feed to pass the loss", func() { feed.finish(c) })
 	w.within("the nodes to agree after the loss", func() {
 		for err := w.cluster.verify(ctx, c); err != nil; err = w.cluster.verify(ctx, c) {

@@ -56,6 +56,7 @@ func (w *world) copyLogs(c *driftproof.Client) {
 func (w *world) loseLogs(d dice) {
 	w.notef("the servers' logs go back")
 	w.locked(func() {
+		w.historyChanged = true
 		for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.id != 0 }) {
 			n.data.sound = false
 		}
@@ -71,6 +72,7 @@ func (w *world) loseLogs(d dice) {
 	})
 	// The new history must pass the old one's end, where its runs could be mistaken for this one's.
 	w.checkGoesOn(d)
+	w.insistOnAdding(d)
 }
 
 func putBackLog(now, old *disk.Mem) (err error) {

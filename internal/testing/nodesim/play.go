@@ -79,8 +79,9 @@ func (w *world) play() {
 		w.restartAll(d)
 	}
 	w.locked(func() { w.readingBack = true })
+	var erased map[string]bounds
 	if s.Deletes {
-		w.within("an erasure", func() { w.eraseAndSearch(d, c) })
+		w.within("an erasure", func() { erased = w.eraseAndSearch(d, c) })
 		w.within("the cluster to be healthy after the erasure", w.awaitHealth)
 	}
 	w.within("a last append to each shard", func() { w.appendToAll(d, c) })
@@ -106,6 +107,8 @@ func (w *world) play() {
 	}
 	w.settle()
 	w.within("a backup with no fault", func() { w.insistOnBackup(d, w.cluster.serversNow()) })
+	w.insistOnAdding(newDice(w.seed, "last backup"))
+	w.pruneAndSearch(newDice(w.seed, "last prune"), erased)
 	w.within("the servers to agree", func() {
 		for err := w.cluster.verify(ctx, c); err != nil; err = w.cluster.verify(ctx, c) {
 			if w.notef("verify: %v", err); !w.cluster.everHarmed() {
@@ -169,6 +172,7 @@ func (w *world) startOperators() {
 	}
 	if s.Restoring || s.BacksUp {
 		w.operate("keeper of backups", operator.backUp)
+		w.startRepository()
 	}
 }
 

@@ -7,18 +7,25 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // saved is a backup, and the streams' bounds from before it was asked for.
 type saved struct {
-	data []byte
-	was  map[string]bounds
+	// It is a file's data, or has an id in a repository's folder.
+	data   []byte
+	folder *disk.Mem
+	id     string
+	was    map[string]bounds
 }
 
 // backUp often takes the bytes slowly, or from a server that is paused meanwhile, so that merges and trims overtake the backup.
@@ -52,7 +59,7 @@ func (o operator) backUpFrom(n *node, timeout time.Duration) bool {
 		b, err := backup.Open(context.Background(), bytes.NewReader(data))
 		o.w.must(err, "opening a backup")
 		o.w.must(b.Whole(), "checking a backup")
-		o.w.backups = append(o.w.backups, saved{data, was})
+		o.w.backups = append(o.w.backups, saved{data: data, was: was})
 	}
 	return err == nil
 }
@@ -60,6 +67,58 @@ func (o operator) backUpFrom(n *node, timeout time.Duration) bool {
 func (w *world) insistOnBackup(d dice, from []*node) {
 	for o := (operator{w: w, p: w.observer, dice: d}); !o.backUpFrom(pick(d, from...), patience/2); {
 		w.sleep(time.Second)
+	}
+}
+
+// restoring is a backup, and where it is to go.
+type restoring struct {
+	*backup.Backup
+	// sets has the sizes of the new sets of storage nodes.
+	sets []int
+	// deferred, unless nil, is where each node fetches its events.
+	deferred *backup.Repository
+}
+
+func (w *world) beginRestore(d dice, from saved) *restoring {
+	ctx, r := context.Background(), new(restoring)
+	for range pick(d, 0, 1, 1, 2) {
+		r.sets = append(r.sets, d.setSize())
+	}
+	var err error
+	switch repository := openRepository(from.folder, w.observer); {
+	case from.folder == nil:
+		r.Backup, err = backup.Open(ctx, bytes.NewReader(from.data))
+	case d.chance(0.5):
+		r.Backup, err = repository.Open(ctx, from.id)
+	default:
+		r.Backup, err = repository.OpenDeferred(ctx, from.id)
+		r.deferred = &repository
+	}
+	w.must(err, "opening a backup")
+	return r
+}
+
+// place gives the cluster its storage nodes, and the backup's sets to them.
+func (r *restoring) place(c *cluster) *backup.Backup {
+	members := make([][]*pb.SetMember, len(r.sets))
+	for i, size := range r.sets {
+		s := &set{size: size}
+		for range size {
+			n := c.storageMachine(s)
+			c.w.locked(func() { c.nodes = append(c.nodes, n) })
+			members[i] = append(members[i], &pb.SetMember{Id: n.id, PeerAddr: n.addr(peerPort)})
+		}
+	}
+	c.w.must(r.Place(members), "placing the sets")
+	return r.Backup
+}
+
+// fetch may lose the node's power once, and then begins again.
+func (r *restoring) fetch(n *node) {
+	n.data.StopAfter(n.dice.IntN(60))
+	_ = server.FetchEvents(context.Background(), n.name, n.data.Mem, *r.deferred)
+	if n.data.Crash(); slices.Contains(n.data.Files(), backup.OrderFile) {
+		n.c.w.must(server.FetchEvents(context.Background(), n.name, n.data.Mem, *r.deferred), "fetching a node's events")
 	}
 }
 
@@ -75,13 +134,14 @@ func (w *world) restore(d dice) {
 		for _, n := range w.cluster.nodes {
 			n.retire()
 		}
-		which := d.IntN(len(w.backups))
-		w.notef("restoring backup %d", which)
+		// The last two are the repository's, which would seldom be drawn from among many files.
+		which := pick(d, d.IntN(len(w.backups)), max(len(w.backups)-1-d.IntN(2), 0))
 		from := w.backups[which]
-		b, err := backup.Open(context.Background(), bytes.NewReader(from.data))
-		w.must(err, "opening a backup")
+		b := w.beginRestore(d, from)
+		w.notef("restoring backup %d %s, with sets of %v, deferred: %v", which, from.id, b.sets, b.deferred != nil)
 		// Each restore is made on a machine that knows of no other.
-		if _, err = b.Renew(context.Background(), w.observer, backup.Record{}, 0); errors.Is(err, backup.ErrNeedsAbove) {
+		_, err := b.Renew(context.Background(), w.observer, backup.Record{}, 0)
+		if errors.Is(err, backup.ErrNeedsAbove) {
 			_, err = b.Renew(context.Background(), w.observer, backup.Record{}, wire.Token(highest))
 		}
 		w.must(err, "renewing a backup")

@@ -26,13 +26,17 @@ type set struct {
 func (d dice) setSize() int { return pick(d, 3, 3, 3, 5) }
 
 func (c *cluster) newStorageNode(s *set) *node {
-	id := firstStorageID + c.storageNodes
-	c.storageNodes++
-	h := c.w.newHost(fmt.Sprintf("%s-storage%d", c.id, id))
-	n := &node{host: h, c: c, id: id, set: s, data: newDrive(h.dice), witness: newDrive(h.dice)}
+	n := c.storageMachine(s)
 	n.launch()
 	c.w.locked(func() { c.nodes = append(c.nodes, n) })
 	return n
+}
+
+func (c *cluster) storageMachine(s *set) *node {
+	id := firstStorageID + c.storageNodes
+	c.storageNodes++
+	h := c.w.newHost(fmt.Sprintf("%s-storage%d", c.id, id))
+	return &node{host: h, c: c, id: id, set: s, data: newDrive(h.dice), witness: newDrive(h.dice)}
 }
 
 func (n *node) asStorageNode() driftproof.StorageNode {

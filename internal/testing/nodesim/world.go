@@ -148,6 +148,9 @@ type world struct {
 	followed       sync.Map      // the next number that the follower of each stream waits for
 	deadLabels     sync.Map      // of the goroutines of processes that have ended
 	backups        []saved
+	repository     *repository // nil unless backups are taken during the faults
+	// historyChanged says that log entries or events have been lost on purpose.
+	historyChanged bool
 	// cancelled has the runs folders of sets whose removal was called off. An erasure may empty those of the servers.
 	cancelled []string
 	// readingBack has reads of the disks take no time, since a whole history in small runs could not be read back within patience.
