@@ -29,8 +29,12 @@ type Added struct {
 	Diverged bool
 }
 
-// maxRestarts bounds how often a backup begins again when no server has failed.
-const maxRestarts = 16
+const (
+	// maxRestarts bounds how often a backup begins again when no server has failed.
+	maxRestarts = 16
+	// A try that has stored this much is not held against the backup. A first one may take a day, and meet many failures.
+	goodProgress = 1 << 30
+)
 
 // Add takes a backup of a cluster, from the first source that gives it. It copies only the runs that the newest
 // chain lacks, or with full begins a new chain. The runs that it stores count for the next call even if it fails.
@@ -47,16 +51,21 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 		return Added{}, fmt.Errorf("its backups are of cluster %s, not %s: name another place. If this cluster has replaced that one, add --full, "+
 			"and a prune will count that one's backups as older", latest.Cluster, cluster)
 	}
-	for try, failures := 0, 0; ; try++ {
+	for try, failures, restarts := 0, 0, 0; ; try++ {
+		before := a.Bytes
 		switch err = a.try(ctx, l, sources[try%len(sources)]); {
 		case err == nil || ctx.Err() != nil:
 			return a.Added, err
 		case errors.Is(err, errDiverged) && !a.Diverged:
 			a.ID.Chain, a.Diverged = a.ID.Chain+1, true
-		case !errors.Is(err, errOvertaken):
+		case a.Bytes-before >= goodProgress:
+			failures, restarts = 0, 0
+		case errors.Is(err, errOvertaken):
+			restarts++
+		default:
 			failures++
 		}
-		if failures == len(sources) || try-failures == maxRestarts {
+		if failures == len(sources) || restarts == maxRestarts {
 			return a.Added, err
 		}
 		if l, err = r.list(ctx); err != nil {
