@@ -133,7 +133,7 @@ func (t *taking) close() {
 // receive stores the stream's runs, and keeps its state.
 func (t *taking) receive(ctx context.Context, stream io.Reader) error {
 	t.uploads, ctx = errgroup.WithContext(ctx)
-	t.uploads.SetLimit(runsAtOnce)
+	t.uploads.SetLimit(writesAtOnce)
 	s, err := newScanner(interruptible{ctx, stream})
 	if err != nil {
 		return err

@@ -14,20 +14,6 @@ import (
 // needs runs whose numbers only go up. So trimmed events are left to the latest run that names them, where a feed that has
 // not passed them will still meet them. See journal/holes-in-backups.md.
 
-// copyRun writes a run as a cluster needs it. It takes what fit takes.
-func (b *Backup) copyRun(dst io.Writer, i int, starts []wire.Seq) (run.Info, error) {
-	f, err := b.fit(i, starts)
-	if err != nil {
-		return run.Info{}, err
-	}
-	defer f.Close()
-	if stored := b.runs[i]; !f.holdsTrimmed && len(f.ends)+len(f.holes) == 0 {
-		_, err = io.CopyBuffer(dst, io.NewSectionReader(stored.file, 0, stored.Bytes), make([]byte, bufferSize))
-		return stored.Info, err
-	}
-	return run.Write(context.Background(), dst, run.Contents{Header: f.run.Header(), Spans: f, Ended: f.run.Ended(), Cuts: f.run.Cuts(), First: b.firstKept})
-}
-
 // fit opens a run as a cluster needs it. Call it for a set's runs from the last to the first. starts has the
 // number with which each stream goes on in the later ones, and fit lowers it.
 func (b *Backup) fit(i int, starts []wire.Seq) (_ *fitted, err error) {
@@ -72,6 +58,15 @@ type fitted struct {
 	span run.Span
 	// waiting says that the inner cursor is on a span that is yet to be given out, and done that it has no more.
 	waiting, done bool
+}
+
+// write writes the run, and only copies it if it fits as it is.
+func (f *fitted) write(dst io.Writer, stored storedRun) (run.Info, error) {
+	if !f.holdsTrimmed && len(f.ends)+len(f.holes) == 0 {
+		_, err := io.CopyBuffer(dst, io.NewSectionReader(stored.file, 0, stored.Bytes), make([]byte, bufferSize))
+		return stored.Info, err
+	}
+	return run.Write(context.Background(), dst, run.Contents{Header: f.run.Header(), Spans: f, Ended: f.run.Ended(), Cuts: f.run.Cuts(), First: f.backup.firstKept})
 }
 
 func (f *fitted) Span() run.Span { return f.span }

@@ -43,16 +43,11 @@ func (b *Backup) AcceptLoss() {
 
 // eachKept visits the events that the runs hold and the state has not trimmed.
 func (b *Backup) eachKept(visit func(wire.ShardID, stretch)) error {
-	for i, stored := range b.runs {
-		if _, err := stored.walk(func(span run.Span) {
-			if first := b.firstKept(span.Shard); !span.Trimmed && span.End > first {
-				visit(span.Shard, stretch{max(span.First, first), span.End, i})
-			}
-		}); err != nil {
-			return err
+	return b.eachSpan(func(i int, span run.Span) {
+		if first := b.firstKept(span.Shard); !span.Trimmed && span.End > first {
+			visit(span.Shard, stretch{max(span.First, first), span.End, i})
 		}
-	}
-	return nil
+	})
 }
 
 // findHoles holds the runs against the state. It counts each stream's events first, and lists only those of the

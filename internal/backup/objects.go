@@ -88,8 +88,8 @@ type listing struct {
 	states []object
 	// runs are sorted by their IDs.
 	runs []object
-	// names has the IDs of all names that are ours, whole objects or not.
-	names map[string]ID
+	// names has all that are ours, of whole objects or not.
+	names []string
 	// ending has the runs by where they end, the widest first, and of those the one with the fewest trimmed events.
 	ending map[ending][]object
 }
@@ -100,7 +100,7 @@ type ending struct {
 }
 
 func newListing(names []string) (*listing, error) {
-	l := &listing{names: map[string]ID{}, ending: map[ending][]object{}}
+	l := &listing{ending: map[ending][]object{}}
 	for _, name := range names {
 		o, ok := parseObject(name)
 		if laterFormat.MatchString(name) {
@@ -108,7 +108,7 @@ func newListing(names []string) (*listing, error) {
 		} else if !ok {
 			continue
 		}
-		switch l.names[name] = o.ID; {
+		switch l.names = append(l.names, name); {
 		case name != o.name():
 		case o.isState():
 			l.states = append(l.states, o)

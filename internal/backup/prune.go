@@ -3,8 +3,8 @@ package backup
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
+	"sync"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -39,22 +39,15 @@ func (r Repository) Prune(ctx context.Context, keep int) (Pruned, error) {
 	if err := p.sweep(ctx, l); err != nil {
 		return p.Pruned, err
 	}
-	// Each round may merge what the last one made.
-	for step := p.shrink; ; step = p.merge {
-		objects, err := r.findRuns(ctx, l, p.Oldest, p.oldest)
-		if err != nil {
-			return p.Pruned, err
-		}
-		p.rounds, p.changed = p.rounds+1, false
-		if err := step(ctx, objects); err != nil {
-			return p.Pruned, err
-		} else if !p.changed && p.rounds > 1 {
-			return p.Pruned, p.sweepVersions(ctx)
-		}
-		if l, err = r.list(ctx); err != nil {
+	if err := p.round(ctx, p.shrink); err != nil {
+		return p.Pruned, err
+	}
+	for range catalog.TopLevel {
+		if err := p.round(ctx, p.merge); err != nil {
 			return p.Pruned, err
 		}
 	}
+	return p.Pruned, p.sweepVersions(ctx)
 }
 
 func brokenKept(id ID, err error) error {
@@ -63,10 +56,22 @@ func brokenKept(id ID, err error) error {
 
 type pruning struct {
 	Repository
+	mu sync.Mutex // guards Bytes
 	Pruned
-	oldest  *Backup
-	rounds  int
-	changed bool
+	oldest *Backup
+}
+
+// round gives the runs that the oldest backup now uses to one step.
+func (p *pruning) round(ctx context.Context, step func(context.Context, []object) error) error {
+	l, err := p.list(ctx)
+	if err != nil {
+		return err
+	}
+	objects, err := p.findRuns(ctx, l, p.Oldest, p.oldest)
+	if err != nil {
+		return err
+	}
+	return step(ctx, objects)
 }
 
 // sweep deletes the older backups, and then the runs and unfinished uploads that no other can need.
@@ -90,26 +95,35 @@ func (p *pruning) sweep(ctx context.Context, l *listing) error {
 	if err := p.Objects.Sync(); err != nil {
 		return err
 	}
-	for _, states := range []bool{true, false} {
-		for _, name := range slices.Sorted(maps.Keys(l.names)) {
-			o, _ := parseObject(name)
-			// An upload with the oldest backup's own index may be another prune's.
-			old := o.Compare(p.Oldest) < 0 || o.ID == p.Oldest && !states && name == o.name()
-			if o.isState() == states && old && !used[name] {
-				if err := p.delete(ctx, name); err != nil {
-					return err
-				}
-			}
+	var states, runs []string
+	for _, name := range l.names {
+		o, _ := parseObject(name)
+		// An unfinished upload with the oldest backup's own index may be another prune's.
+		if age := o.Compare(p.Oldest); age < 0 && o.isState() {
+			states = append(states, name)
+		} else if !o.isState() && !used[name] && (age < 0 || age == 0 && name == o.name()) {
+			runs = append(runs, name)
 		}
 	}
-	return nil
+	if err := p.delete(ctx, states); err != nil {
+		return err
+	}
+	return p.delete(ctx, runs)
 }
 
-func (p *pruning) delete(ctx context.Context, name string) error {
-	if o, _ := parseObject(name); o.name() == name {
-		p.Bytes += o.Bytes
-	}
-	return p.Objects.Delete(ctx, name) //nolint:forbidigo // the repository is not a cluster's archive
+func (p *pruning) delete(ctx context.Context, names []string) error {
+	return each(names, runsAtOnce, func(_ int, name string) error {
+		if o, _ := parseObject(name); o.name() == name {
+			p.freed(o.Bytes)
+		}
+		return p.Objects.Delete(ctx, name) //nolint:forbidigo // the repository is not a cluster's archive
+	})
+}
+
+func (p *pruning) freed(bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Bytes += bytes
 }
 
 // sweepVersions deletes what a versioned bucket keeps of the deleted objects that may have had erased events.
@@ -123,27 +137,23 @@ func (p *pruning) sweepVersions(ctx context.Context) error {
 	})
 }
 
-// samples is how many of a run's events are looked at to tell whether half of it is trimmed.
-const samples = 32
-
-// shrink rewrites each run that is half trimmed, or that may hold an erased event.
+// shrink rewrites each run that is half trimmed, or that holds an erased event.
 func (p *pruning) shrink(ctx context.Context, objects []object) error {
-	for i, o := range objects {
-		due, err := p.isDue(ctx, o)
-		if err == nil && due {
-			err = p.replace(ctx, objects[i:i+1], func(d *draft) (run.Info, error) {
-				r, err := run.Open(o.Info, p.oldest.runs[i].file)
-				if err != nil {
-					return run.Info{}, err
-				}
-				return r.WriteKept(ctx, d, p.oldest.runs[i].file, p.oldest.firstKept)
-			})
-		}
-		if err != nil {
+	writing := make(chan struct{}, writesAtOnce)
+	return each(objects, runsAtOnce, func(i int, o object) error {
+		if due, err := p.isDue(ctx, o); err != nil || !due {
 			return err
 		}
-	}
-	return nil
+		writing <- struct{}{}
+		defer func() { <-writing }()
+		return p.replace(ctx, objects[i:i+1], func(d *draft) (run.Info, error) {
+			r, err := run.Open(o.Info, p.oldest.runs[i].file)
+			if err != nil {
+				return run.Info{}, err
+			}
+			return r.WriteKept(ctx, d, p.oldest.runs[i].file, p.oldest.firstKept)
+		})
+	})
 }
 
 func (p *pruning) isDue(ctx context.Context, o object) (bool, error) {
@@ -157,10 +167,19 @@ func (p *pruning) isDue(ctx context.Context, o object) (bool, error) {
 	} else if erased {
 		return r.HoldsTrimmed(p.oldest.firstKept)
 	}
+	// Each event of a sample may cost a request, and most runs have nothing trimmed, so a small one comes first.
+	if part, err := p.trimmedPart(r, 4); err != nil || part == 0 {
+		return false, err
+	}
+	part, err := p.trimmedPart(r, 32)
+	return part >= 0.5, err
+}
+
+func (p *pruning) trimmedPart(r *run.Reader, samples int) (part float64, _ error) {
 	sample, err := r.Sample(samples)
 	all := len(sample)
-	kept := slices.DeleteFunc(sample, func(e run.Sampled) bool { return e.Seq < p.oldest.firstKept(e.Shard) })
-	return all > 0 && 2*len(kept) <= all, err
+	trimmed := slices.DeleteFunc(sample, func(e run.Sampled) bool { return e.Seq >= p.oldest.firstKept(e.Shard) })
+	return float64(len(trimmed)) / float64(max(all, 1)), err
 }
 
 // merge joins the runs that are little but the marks of trimmed events, of which each has one for every stream. Without
@@ -189,20 +208,16 @@ func (p *pruning) merge(ctx context.Context, objects []object) error {
 	return nil
 }
 
-// isHollow reports whether runs that may be merged have more index than events.
+// isHollow reports whether runs may be merged, and each has more index than events.
 func (p *pruning) isHollow(ctx context.Context, parts []object) (bool, error) {
-	if parts[0].Level >= catalog.TopLevel {
-		return false, nil
-	}
-	var excess int64
 	for _, o := range parts {
-		r, err := run.Open(o.Info, p.reader(ctx, o, false))
-		if err != nil {
+		if o.Level >= catalog.TopLevel {
+			return false, nil
+		} else if r, err := run.Open(o.Info, p.reader(ctx, o, false)); err != nil || 2*r.IndexOffset() > o.Bytes {
 			return false, err
 		}
-		excess += 2*r.IndexOffset() - o.Bytes
 	}
-	return excess < 0, nil
+	return true, nil
 }
 
 // replace stores the run that write writes, and only then deletes those that it takes the place of.
@@ -222,11 +237,10 @@ func (p *pruning) replace(ctx context.Context, old []object, write func(*draft) 
 	if err := (storedRun{o.Info, o.set, p.reader(ctx, o, true)}).verify(ctx); err != nil {
 		return err
 	}
-	p.Bytes, p.changed = p.Bytes-o.Bytes, true
+	p.freed(-o.Bytes)
+	var names []string
 	for _, o := range old {
-		if err := p.delete(ctx, o.name()); err != nil {
-			return err
-		}
+		names = append(names, o.name())
 	}
-	return nil
+	return p.delete(ctx, names)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,8 +47,22 @@ type storedRun struct {
 	file io.ReaderAt
 }
 
-// runsAtOnce are checked or stored at the same time.
-const runsAtOnce = 4
+const (
+	// runsAtOnce are read at the same time, since one connection to a bucket is slow.
+	runsAtOnce = 8
+	// writesAtOnce go into a repository at the same time. Each has a scratch file.
+	writesAtOnce = 4
+)
+
+// each calls do for the items, so many at a time, until one fails.
+func each[T any](items []T, atOnce int, do func(int, T) error) error {
+	calls, failed := errgroup.WithContext(context.Background())
+	calls.SetLimit(atOnce)
+	for i := 0; i < len(items) && failed.Err() == nil; i++ {
+		calls.Go(func() error { return do(i, items[i]) })
+	}
+	return calls.Wait()
+}
 
 // check reads all of every run, and looks for holes.
 func (b *Backup) check(ctx context.Context) error {
@@ -71,12 +86,7 @@ func (b *Backup) check(ctx context.Context) error {
 }
 
 func (b *Backup) verifyRuns(ctx context.Context) error {
-	checks, checking := errgroup.WithContext(ctx)
-	checks.SetLimit(runsAtOnce)
-	for _, stored := range b.runs {
-		checks.Go(func() error { return stored.verify(checking) })
-	}
-	if err := checks.Wait(); err != nil {
+	if err := each(b.runs, runsAtOnce, func(_ int, r storedRun) error { return r.verify(ctx) }); err != nil {
 		return fmt.Errorf("reading the backup's history: %w", err)
 	}
 	return nil
@@ -93,16 +103,34 @@ func (b *Backup) checkEvents() error {
 // trimAsRuns trims the state as far as the runs are trimmed. A node may have rewritten a run while the backup was
 // being taken, without events that were trimmed meanwhile.
 func (b *Backup) trimAsRuns() error {
-	for _, stored := range b.runs {
-		if _, err := stored.walk(func(span run.Span) {
-			if next := b.next(span.Shard); span.Trimmed && span.First < next {
-				b.State.RestoreTrim(span.Shard, min(span.End, next))
-			}
-		}); err != nil {
-			return err
+	return b.eachSpan(func(_ int, span run.Span) {
+		if next := b.next(span.Shard); span.Trimmed && span.First < next {
+			b.State.RestoreTrim(span.Shard, min(span.End, next))
 		}
-	}
-	return nil
+	})
+}
+
+// eachSpan visits the spans of all runs, one at a time and in no fixed order.
+func (b *Backup) eachSpan(visit func(run int, _ run.Span)) error {
+	var visiting sync.Mutex
+	return each(b.runs, runsAtOnce, func(i int, stored storedRun) error {
+		batch := make([]run.Span, 0, 256)
+		flush := func() {
+			visiting.Lock()
+			defer visiting.Unlock()
+			for _, span := range batch {
+				visit(i, span)
+			}
+			batch = batch[:0]
+		}
+		defer flush()
+		_, err := stored.walk(func(span run.Span) {
+			if batch = append(batch, span); len(batch) == cap(batch) {
+				flush()
+			}
+		})
+		return err
+	})
 }
 
 // verify checks every checksum of a run.
@@ -158,30 +186,41 @@ func (b *Backup) Unpack(folder disk.FS, node uint64) error {
 
 func (b *Backup) unpack(folder disk.FS, sets []wire.SetID) error {
 	var starts []wire.Seq
+	copies, failed := errgroup.WithContext(context.Background())
+	copies.SetLimit(runsAtOnce)
 	for i, stored := range slices.Backward(b.runs) {
-		if !slices.Contains(sets, stored.set) {
+		if !slices.Contains(sets, stored.set) || failed.Err() != nil {
 			continue
 		} else if stored.Through == b.Index {
 			starts = b.nexts()
 		}
-		dir := storage.RunsDir(stored.set)
-		if err := folder.MkdirAll(dir); err != nil {
-			return err
-		}
-		draft := filepath.Join(dir, "unpacking")
-		var info run.Info
-		err := disk.Replace(folder, draft, func(w io.Writer) (err error) {
-			info, err = b.copyRun(w, i, starts)
-			return err
-		})
+		f, err := b.fit(i, starts)
 		if err != nil {
-			return err
+			return errors.Join(err, copies.Wait())
 		}
-		if err := errors.Join(folder.Rename(draft, filepath.Join(dir, catalog.Run{Info: info}.File())), syncUp(folder, dir)); err != nil {
-			return err
-		}
+		copies.Go(func() error {
+			defer f.Close()
+			return install(folder, stored, f)
+		})
 	}
-	return nil
+	return copies.Wait()
+}
+
+func install(folder disk.FS, stored storedRun, f *fitted) error {
+	dir := storage.RunsDir(stored.set)
+	if err := folder.MkdirAll(dir); err != nil {
+		return err
+	}
+	draft := filepath.Join(dir, fmt.Sprint("unpacking-", stored.Through))
+	var info run.Info
+	err := disk.Replace(folder, draft, func(w io.Writer) (err error) {
+		info, err = f.write(w, stored)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Rename(draft, filepath.Join(dir, catalog.Run{Info: info}.File())), syncUp(folder, dir))
 }
 
 // syncUp syncs a folder and all above it.
