@@ -11,14 +11,25 @@ set -euo pipefail
 driftproof=$1 millions=$2 port=${3:-7600} streams=16 rounds=12
 dir=$(mktemp -d)
 mkdir "$dir/archive"
-DRIFTPROOF_ARCHIVE=$dir/archive DRIFTPROOF_ARCHIVE_AFTER=1s "$driftproof" dev --dir "$dir/cluster" --port "$port" --storage-sets 1 >"$dir/log" 2>&1 &
-dev=$!
-trap 'kill $dev; wait $dev; rm -rf "$dir"' EXIT
-export DRIFTPROOF_ADDR=127.0.0.1:$port DRIFTPROOF_TIMEOUT=2m
-until grep -q "is ready" "$dir/log"; do
-  kill -0 $dev
-  sleep 0.2
+nodes=()
+trap 'kill "${nodes[@]}"; wait; rm -rf "$dir"' EXIT
+hosts() { seq -s , -f 127.0.0.1:%g "$1" $(($1 + 2)); }
+steps=$("$driftproof" init "$dir/setup" --server "$(hosts "$port")" --storage-set "$(hosts $((port + 3)))" --data-dir "$dir/data")
+for folder in "$dir"/setup/{server,storage}-*; do
+  name=${folder##*/} flags=(--config "$folder/driftproof.toml")
+  if [[ $name == server-* ]]; then
+    "$driftproof" found "${flags[@]}" >/dev/null
+    flags+=(--witness-dir "$dir/witness-$name")
+  fi
+  "$driftproof" "${name%-*}" "${flags[@]}" --archive "$dir/archive" --archive-after 1s >"$dir/$name.log" 2>&1 &
+  nodes+=($!)
 done
+# shellcheck source=/dev/null
+. "$dir/setup/admin.env"
+export DRIFTPROOF_TIMEOUT=2m
+"$driftproof" status --wait >/dev/null
+read -ra set < <(sed -n 's/.*set add \(.*\) #.*/\1/p' <<<"$steps")
+"$driftproof" set add "${set[@]}" >/dev/null
 
 append() {
   local stream writers=()
@@ -29,13 +40,18 @@ append() {
   wait "${writers[@]}"
 }
 
-# measure prints a command's time, and the first count of bytes that it names.
+# measure prints a command's time, and the bytes that it copied or freed.
 measure() {
-  local what=$1 began=$EPOCHREALTIME out
+  local began=$EPOCHREALTIME
   out=$("$driftproof" "${@:2}")
-  awk -v what="$what" -v began="$began" -v ended="$EPOCHREALTIME" -v bytes="$(grep -oE '[0-9]+ bytes|freed: [0-9]+' <<<"$out" | tr -dc 0-9)" \
-    -v archived="$(find "$dir/archive" -name '*.run' | wc -l)" \
-    'BEGIN { printf "%-28s %7.2f s %9.1f MB   %d runs in the archive\n", what, ended - began, bytes / 1e6, archived }'
+  awk -v what="$1" -v began="$began" -v ended="$EPOCHREALTIME" -v bytes="$(grep -oE '[0-9]+ bytes|freed: [0-9]+' <<<"$out" | tr -dc 0-9)" \
+    'BEGIN { printf "%-50s %7.2f s %9.1f MB\n", what, ended - began, bytes / 1e6 }'
+}
+
+# across counts the runs that have been merged across the end of the last backup.
+across() {
+  find "$dir"/data/{server-1,storage-4} -path '*/runs/*-L*' -printf '%f\n' |
+    awk -F - -v end="$(sed -E 's/Added backup 1-([0-9]+).*/\1/' <<<"$out")" '$1 + 0 < end + 0 && end + 0 < $2 + 0 { n++ } END { print n + 0 }'
 }
 
 append $((millions * 1000000))
@@ -49,7 +65,7 @@ for ((round = 1; round <= rounds; round++)); do
     "$driftproof" erase --no-wait >/dev/null
   fi
   sleep 4
-  measure "backup $round" backup --to "$dir/backups"
+  measure "backup $round; runs merged across the last: $(across)" backup --to "$dir/backups"
 done
 measure "prune, with the erasure" backups prune "$dir/backups" --keep 1
 measure "check" restore --check "$dir/backups"
