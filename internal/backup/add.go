@@ -43,7 +43,7 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 	if err != nil {
 		return Added{}, err
 	}
-	latest := l.latest()
+	latest := l.latest
 	a := &adding{Repository: r, Added: Added{ID: ID{Chain: latest.Chain, Cluster: cluster}}}
 	if full || latest.Chain == 0 {
 		a.ID.Chain++
@@ -88,7 +88,7 @@ type adding struct {
 }
 
 func (a *adding) try(ctx context.Context, l *listing, source Source) error {
-	t := &taking{adding: a, tips: l.tips(a.ID)}
+	t := &taking{adding: a, tips: l.tips(a.ID), latest: l.latest}
 	var has Reach
 	for _, tip := range t.tips {
 		has = append(has, tip.Index)
@@ -110,6 +110,7 @@ func (a *adding) try(ctx context.Context, l *listing, source Source) error {
 // taking is one try.
 type taking struct {
 	*adding
+	latest ID // in the repository, before the server was asked
 	// tips has where each set's next run must begin.
 	tips []run.Cut
 	// state becomes the backup's object, and backup is set once it is whole.
@@ -139,6 +140,8 @@ func (t *taking) receive(ctx context.Context, stream io.Reader) error {
 		return err
 	} else if s.Cluster != t.ID.Cluster {
 		return fmt.Errorf("the server is of cluster %q", s.Cluster)
+	} else if t.latest.sameChain(t.ID) && t.latest.Index >= s.Index {
+		return fmt.Errorf("%w: its log has not reached index %d", errDiverged, t.latest.Index)
 	}
 	t.Manifest, t.ID.Index = s.Manifest, s.Index
 	if t.state, err = t.newDraft(); err != nil {

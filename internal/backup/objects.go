@@ -90,6 +90,8 @@ type listing struct {
 	runs []object
 	// names has all that are ours, of whole objects or not.
 	names []string
+	// latest is the highest ID among them. The next backup goes on in its chain, so that no leftover stays ahead of every prune.
+	latest ID
 	// ending has the runs by where they end, the widest first, and of those the one with the fewest trimmed events.
 	ending map[ending][]object
 }
@@ -107,6 +109,9 @@ func newListing(names []string) (*listing, error) {
 			return nil, fmt.Errorf("%w: %q is from a later release", wire.ErrVersion, name)
 		} else if !ok {
 			continue
+		}
+		if o.Compare(l.latest) > 0 {
+			l.latest = o.ID
 		}
 		switch l.names = append(l.names, name); {
 		case name != o.name():
@@ -128,16 +133,6 @@ func newListing(names []string) (*listing, error) {
 		})
 	}
 	return l, nil
-}
-
-// latest returns the highest ID of any object, or zero.
-func (l *listing) latest() (id ID) {
-	for _, objects := range [][]object{l.states, l.runs} {
-		if n := len(objects); n > 0 && objects[n-1].Compare(id) > 0 {
-			id = objects[n-1].ID
-		}
-	}
-	return id
 }
 
 // path returns the runs of a set that a backup uses, oldest first. Their digests show that each follows the last.

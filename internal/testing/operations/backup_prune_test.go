@@ -184,3 +184,17 @@ func TestADamagedRepositoryIsRefusedAndNotPruned(t *testing.T) {
 	check(t, err)
 	restorable(t, whole)
 }
+
+func TestAPruneRemovesTheFirstUploadOfAChainThatGotNoFurther(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	folder, _ := c.chainOf(1)
+	leftover := strings.Replace(folder.Files()[0], "v1.000001", "v1.000002", 1) + ".ABC.tmp"
+	_, err := folder.Create(leftover)
+	check(t, err)
+	_, err = c.addTo(folder, nil)
+	check(t, err)
+	_, err = inMemory(folder).Prune(t.Context(), 1)
+	if check(t, err); slices.Contains(folder.Files(), leftover) {
+		t.Errorf("%s is left, and may hold erased events", leftover)
+	}
+}
