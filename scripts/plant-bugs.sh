@@ -5,6 +5,9 @@
 #   scripts/plant-bugs.sh [NAME...]   runs the checks of these bugs, or of all
 #   scripts/plant-bugs.sh --apply     only sees that every patch still applies
 #   scripts/plant-bugs.sh --build     only sees that every patch still applies and compiles
+#   scripts/plant-bugs.sh --binaries DIR [NAME...]
+#                                     builds DIR/NAME.test for each bug that the simulation's search must find, and prints
+#                                     the command that searches with it, for use on other machines
 #
 # A check is `unit PACKAGE`, `lab SCENARIO`, the simulation's `stories`, or `nodes [REGEXP]`: its seeds whose setup matches.
 # A check that fails without any bug would pass for a catch, so run `go test ./...` first.
@@ -50,6 +53,9 @@ only=
 if [ "${1:-}" = --apply ] || [ "${1:-}" = --build ]; then
   only=$1
   shift
+elif [ "${1:-}" = --binaries ]; then
+  only=$1 binaries=$2
+  shift 2
 fi
 names=("$@")
 ((${#names[@]})) || mapfile -t names < <(basename -s .patch scripts/bugs/*.patch)
@@ -59,6 +65,9 @@ for name in "${names[@]}"; do
   if [ "$only" = --build ]; then
     sed -n 's|^+++ b/|./|p' "scripts/bugs/$name.patch" | xargs dirname | xargs go build -overlay "$work/overlay.json" ||
       { echo "scripts/bugs/$name.patch no longer compiles: make it again" >&2; exit 2; }
+  elif [ "$only" = --binaries ] && with=$(grep '^Caught-by: nodes' "scripts/bugs/$name.patch"); then
+    go test -overlay "$work/overlay.json" -c -o "$binaries/$name.test" ./internal/testing/nodesim
+    echo "$binaries/$name.test -test.run TestSeeds -test.timeout 0 -seeds 2000 -failures 1 -with '$(cut -d ' ' -f 3- <<<"$with")'"
   fi
   [ -z "$only" ] || continue
   while read -r kind target; do

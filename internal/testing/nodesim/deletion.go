@@ -27,7 +27,7 @@ func (o operator) trimMost() {
 }
 
 func (o operator) trimBelow(shard string, before seq) {
-	o.w.ledger.with(shard, func(s *stream) { s.asked = max(s.asked, before) })
+	o.w.ledger.with(shard, func(s *stream) { s.asked, s.trimmed = max(s.asked, before), max(s.trimmed, before) })
 	if o.try(fmt.Sprintf("trim %s below %d", shard, before), func(ctx context.Context) error {
 		_, err := o.c.Admin().Trim(ctx, shard, before)
 		return err
@@ -76,16 +76,22 @@ func (o operator) retain(none driftproof.Retention, lasts time.Duration) {
 	for o.p.rest(o.w.stormy, min(end-o.w.now(), 250*time.Millisecond)) && o.w.now() < end {
 		o.w.list(o.w.stormy, o.p.host.name, o.c, none.Name)
 	}
+	var stallReplay func()
+	o.w.locked(func() { stallReplay = storm{o.w, o.dice}.markLogs() })
 	o.insist("remove the rule", func(ctx context.Context) error { return o.c.Admin().PutRetention(ctx, none) })
 	for _, shard := range shards {
 		first := o.describe(shard).First
 		l.with(shard, func(s *stream) {
-			s.ruled, s.maxBytes, s.asked, s.gone = false, 0, max(s.asked, first), max(s.gone, first)
+			s.ruled, s.maxBytes, s.asked, s.gone = false, 0, max(s.trimmed, first), max(s.gone, first)
 		})
 	}
 	rules, err := o.c.Admin().Retention(context.Background())
 	if o.w.must(err, "listing the rules"); slices.ContainsFunc(rules, func(r driftproof.Retention) bool { return r.Name == none.Name || !o.w.setup.Moves }) {
 		o.w.failf("the rules are %+v, after that for %s was removed", rules, none.Name)
+	}
+	if o.w.setup.Chains && o.chance(0.4) {
+		o.p.rest(o.w.stormy, o.upTo(time.Second))
+		o.w.locked(stallReplay)
 	}
 }
 

@@ -20,10 +20,19 @@ type drive struct {
 	// hung has every call wait. It is set by the call that springs the trap, if there is one.
 	hung bool
 	trap *trap
+	// logEnd is where the last write to a server's log began. Until stallUntil, a replay of the log waits when it reaches stallAt.
+	logEnd, stallAt logPlace
+	stallUntil      time.Duration
+	stallReads      int
 	// syncDelay is added to every sync.
 	syncDelay time.Duration
 	// sound says that it holds all that a node of a cluster with its true history wrote, and nothing else.
 	sound bool
+}
+
+type logPlace struct {
+	file   string
+	offset int64
 }
 
 // A trap lets a number of accesses of one kind to one folder pass, and hangs the disk at the next.
@@ -171,12 +180,28 @@ func (f file) ReadAt(b []byte, offset int64) (int, error) {
 	if err := f.mount.enter(reading, f.name); err != nil {
 		return 0, err
 	}
+	var stall time.Duration
+	f.mount.p.w.locked(func() {
+		if d := f.mount.drive; f.name == d.stallAt.file && offset <= d.stallAt.offset && d.stallAt.offset < offset+int64(len(b)) {
+			if d.stallReads++; d.stallReads > 1 { // the first only checks the log
+				stall = d.stallUntil - f.mount.p.w.now()
+			}
+		}
+	})
+	if stall > 0 {
+		f.mount.p.w.notef("%v stalls in its log", f.mount.p.host)
+		f.mount.p.w.sleep(stall)
+		f.mount.p.w.locked(f.mount.p.awake)
+	}
 	return f.File.ReadAt(b, offset)
 }
 
 func (f file) WriteAt(b []byte, offset int64) (int, error) {
 	if err := f.mount.enter(changing, f.name); err != nil {
 		return 0, err
+	}
+	if strings.HasPrefix(f.name, logFolder) {
+		f.mount.p.w.locked(func() { f.mount.drive.logEnd = logPlace{f.name, offset} })
 	}
 	return f.File.WriteAt(b, offset)
 }

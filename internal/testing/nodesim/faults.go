@@ -32,7 +32,7 @@ var faults = map[string]func(storm){
 	"slow replay": storm.slowReplay,
 	"failed sync": func(s storm) { s.allowExit().data.FailNextSync() },
 	"full disk":   storm.fillDisk,
-	"wipe":        func(s storm) { s.harm("wiped", func(n *node) { n.data = newDrive(n.dice) }) },
+	"wipe":        func(s storm) { s.harm("wiped", wipe) },
 	"rollback":    func(s storm) { s.harm("rolled back", rollBack) },
 	"damage":      func(s storm) { s.harm("damaged", s.damage) },
 	"rot":         storm.rot,
@@ -65,9 +65,7 @@ func (s storm) rage() {
 				return
 			}
 			if n := s.victim(); s.chance(0.3) && slices.Contains(s.setup.Faults, "rollback") {
-				old := n.data.Clone()
-				old.Crash()
-				n.oldCopies = append(n.oldCopies, &drive{Mem: old})
+				n.copyDisk()
 			}
 			for more := s.stormy.Err() == nil; more; more = s.chance(0.3) {
 				name := pick(s.dice, s.setup.Faults...)
@@ -125,7 +123,10 @@ func (s storm) hosts() []*host {
 
 // lasting calls undo after an outage.
 func (s storm) lasting(undo func(), format string, args ...any) (end time.Duration) {
-	d := s.outage()
+	return s.lastingFor(s.outage(), undo, format, args...)
+}
+
+func (s storm) lastingFor(d time.Duration, undo func(), format string, args ...any) (end time.Duration) {
 	s.notef("  "+format+" for %v", append(args, d.Round(time.Millisecond))...)
 	s.after(d, undo)
 	s.calmAt = max(s.calmAt, s.now()+d)
@@ -145,12 +146,8 @@ func (s storm) blackout() {
 
 // setOutage takes a set's majority away.
 func (s storm) setOutage() {
-	nodes := s.someSet()
-	s.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	var down []*host
-	for _, n := range nodes[:len(nodes)/2+1] {
-		down = append(down, n.host)
-	}
+	nodes := s.shuffled(s.someSet())
+	down := hostsOf(nodes[:len(nodes)/2+1])
 	if s.chance(0.5) {
 		s.isolate(down...)
 	} else {
@@ -198,11 +195,11 @@ func (s storm) pause(hosts ...*host) {
 	}, "%v is paused", hosts)
 }
 
-func (s storm) cut(links [][2]*host, format string, args ...any) {
+func (s storm) cutFor(d time.Duration, links [][2]*host, format string, args ...any) {
 	for _, link := range links {
 		s.net.cuts[link]++
 	}
-	s.lasting(func() {
+	s.lastingFor(d, func() {
 		for _, link := range links {
 			s.net.cuts[link]--
 		}
@@ -212,6 +209,10 @@ func (s storm) cut(links [][2]*host, format string, args ...any) {
 // isolate cuts some hosts off from the rest, in one direction or both.
 func (s storm) isolate(inside ...*host) {
 	way := pick(s.dice, "in", "out", "both", "both", "both")
+	s.isolateFor(s.outage(), way, inside...)
+}
+
+func (s storm) isolateFor(d time.Duration, way string, inside ...*host) {
 	var links [][2]*host
 	for _, a := range inside {
 		for _, b := range s.hosts() {
@@ -223,7 +224,7 @@ func (s storm) isolate(inside ...*host) {
 			}
 		}
 	}
-	s.cut(links, "%v is cut off (%s)", inside, way)
+	s.cutFor(d, links, "%v is cut off (%s)", inside, way)
 }
 
 func (s storm) partition() {
@@ -240,7 +241,7 @@ func (s storm) cutLinks() {
 			}
 		}
 	}
-	s.cut(links, "%v are cut", links)
+	s.cutFor(s.outage(), links, "%v are cut", links)
 }
 
 func (s storm) losePackets() {
@@ -331,6 +332,15 @@ func (s storm) harm(how string, change func(*node)) {
 			change(n)
 		}
 	})
+}
+
+func wipe(n *node) { n.data = newDrive(n.dice) }
+
+// copyDisk keeps what a power cut would leave now, for rollBack.
+func (n *node) copyDisk() {
+	old := n.data.Clone()
+	old.Crash()
+	n.oldCopies = append(n.oldCopies, &drive{Mem: old})
 }
 
 func rollBack(n *node) {

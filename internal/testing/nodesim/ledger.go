@@ -56,6 +56,8 @@ type stream struct {
 	steps  []*step // of a block
 	// revoking is the highest token that an operator has asked to revoke.
 	revoking token
+	// trimmed is the highest number that an operator has asked to trim below. Once a rule is gone, nothing else may delete more.
+	trimmed seq
 	// offers has an element for each number from 1, and the limits are those of a rule that may be in force.
 	offers   []offer
 	maxBytes int

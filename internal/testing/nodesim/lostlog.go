@@ -14,6 +14,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
+const logFolder = "log/"
+
 // oldLogs are the servers' disks at one instant, and the streams' bounds from before it.
 type oldLogs struct {
 	disks map[*node]*disk.Mem
@@ -76,7 +78,7 @@ func (w *world) loseLogs(d dice) {
 }
 
 func putBackLog(now, old *disk.Mem) (err error) {
-	ofLog := func(name string) bool { return strings.HasPrefix(name, "log/") || path.Dir(name) == wal.SnapshotDir }
+	ofLog := func(name string) bool { return strings.HasPrefix(name, logFolder) || path.Dir(name) == wal.SnapshotDir }
 	for _, name := range now.Files() {
 		if ofLog(name) {
 			err = errors.Join(err, now.Remove(name))

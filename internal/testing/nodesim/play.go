@@ -46,6 +46,9 @@ func (w *world) play() {
 	w.spawn("the consumer to rest", func() { feed.run(w.stormy, feedProcess, feedClient) })
 	w.startOperators()
 	go storm{w, newDice(w.seed, "storm")}.rage()
+	if s.Chains {
+		go storm{w, newDice(w.seed, "chains")}.rageInChains()
+	}
 	early := d.upTo(s.Length)
 	if w.sleep(early); s.LosesLog {
 		w.spawn("the logs to be copied", func() { w.copyLogs(c) })

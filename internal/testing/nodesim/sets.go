@@ -113,7 +113,14 @@ func (o operator) replaceNode(s *set) {
 		_, err := o.c.Admin().ReplaceStorageNode(ctx, old.id, n.asStorageNode())
 		return err
 	}, driftproof.ErrRefused)
-	if !lost && o.chance(0.25) {
+	ended := func() {}
+	if o.w.setup.Chains && !lost && o.chance(0.7) {
+		o.w.locked(func() {
+			if o.w.stormy.Err() == nil {
+				ended = storm{o.w, o.dice}.divideChange(old, n)
+			}
+		})
+	} else if !lost && o.chance(0.25) {
 		o.w.locked(func() { n.leaving = true })
 		if setLists(o.cancelChange(s), old) {
 			old, n = n, old
@@ -122,6 +129,7 @@ func (o operator) replaceNode(s *set) {
 	}
 	o.awaitSet(s, func(now driftproof.StorageSet) bool { return setLists(now, n) && !setLists(now, old) })
 	old.retire()
+	o.w.locked(ended)
 	o.aftershock()
 }
 

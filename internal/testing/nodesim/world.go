@@ -69,6 +69,8 @@ type setup struct {
 	Upgrades bool
 	// Moves has the streams go from set to set all the time, so that rules and trims meet histories that are in pieces.
 	Moves bool
+	// Chains adds faults that follow one another in the worst order.
+	Chains bool
 }
 
 // forever is a time that no run reaches.
@@ -122,6 +124,7 @@ func newSetup(d dice) setup {
 	}
 	s.Upgrades = d.chance(0.3) && !s.Sheltered
 	s.Moves = len(s.Sets) > 0 && s.Deletes && !s.ChangesSets && d.chance(0.5)
+	s.Chains = d.chance(0.3)
 	return s
 }
 
