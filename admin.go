@@ -442,7 +442,7 @@ func (a Admin) Peek(ctx context.Context, group string, share int) (*Event, error
 	if err != nil {
 		return nil, err
 	}
-	for page, err := range a.client.feed(ctx, &pb.FeedRequest{Group: group, Part: uint32(share), Position: info.Cursor, Limit: 1}, false, false, nil) {
+	for page, err := range a.client.feed(ctx, &pb.FeedRequest{Group: group, Part: uint32(share), Position: info.Cursor, Limit: 1}, false, false, 0, nil) {
 		if err != nil {
 			return nil, err
 		} else if len(page.Events) > 0 {

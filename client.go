@@ -55,7 +55,8 @@ type Client struct {
 	// session is the default one, or nil.
 	session *Session
 
-	earlyPages atomic.Int32 // of all feeds; see maxEarlyPages
+	claims     chan struct{} // slots; see maxClaims
+	earlyPages atomic.Int32  // of all feeds; see maxEarlyPages
 }
 
 // Dial connects to a cluster. It tries each address once, so it fails at once if nothing listens
@@ -75,10 +76,11 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), polls: make(chan struct{}, maxPolls), finder: dial.NewFinder(dial.Config{
-		Addrs: config.Addrs, Cluster: config.Cluster, Access: access,
-		NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Clock: clk, Logger: config.Logger,
-	})}
+	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), polls: make(chan struct{}, maxPolls), claims: make(chan struct{}, maxClaims),
+		finder: dial.NewFinder(dial.Config{
+			Addrs: config.Addrs, Cluster: config.Cluster, Access: access,
+			NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Clock: clk, Logger: config.Logger,
+		})}
 	conn, err := c.finder.First(ctx)
 	if err != nil {
 		return nil, public(err)

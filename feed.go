@@ -69,15 +69,18 @@ func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, er
 		return iterate(func(func(FeedPage) bool) error { return err })
 	}
 	return c.feed(ctx, &pb.FeedRequest{Prefix: o.Prefix, Position: o.Position, FromNow: o.FromNow && len(o.Position) == 0,
-		Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), BlockSplit: o.BlockSplit}, o.Follow, o.SkipTrimmed, nil)
+		Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), BlockSplit: o.BlockSplit}, o.Follow, o.SkipTrimmed, quickPage, nil)
 }
 
 const (
-	// quickPage is the longest that the loop's body may take for the next pages to be fetched meanwhile. The service sizes a share's
-	// page by how soon it was asked for, and counts any time below one tick as a tick. So within this time, asking early changes nothing.
-	quickPage = 50 * time.Millisecond
+	// The next pages are fetched during the loop's body only while that is quick. It must take at most quickPage, so that they are fresh.
+	// The service sizes a share's page by how soon it was asked for, and lets it grow fourfold. So for a page to take no more than
+	// a third of the lease, the one before must also have taken at most a lease divided by quickPagesPerLease.
+	quickPage, quickPagesPerLease = 200 * time.Millisecond, 12
 	// A feed that is behind has up to pagesAhead pages on their way, and all of a client's feeds together up to maxEarlyPages.
 	pagesAhead, maxEarlyPages = 4, 16
+	// A client has at most maxClaims under way, so that their answers fit in what a door keeps for one connection.
+	maxClaims = 8
 	// After a claim has failed, a feed gets its payloads through a server for this long.
 	avoidClaimsFor = 5 * time.Second
 )
@@ -124,6 +127,11 @@ func (c *Client) claimPayloads(ctx context.Context, packed *pb.PackedEvents) err
 		claim := &pb.Request{Body: &pb.Request_Claim{Claim: refs[0]}}
 		refs = refs[1:]
 		claims.Go(func() error {
+			select {
+			case c.claims <- struct{}{}:
+				defer func() { <-c.claims }()
+			case <-ctx.Done():
+			}
 			reply, err := c.call(ctx, claim, 0)
 			if err != nil || len(reply.GetPacked().GetPayloads()) != 1 {
 				return errUnclaimed // asking for the page again meets any cause that lasts
@@ -190,7 +198,7 @@ func requestAfter(r *pb.FeedRequest, page *pb.FeedResponse) *pb.FeedRequest {
 
 // feed yields the page that a request asks for, and those that follow it. After each, it calls save, unless that is nil,
 // while the next page is on its way.
-func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTrimmed bool, save func(position []byte) error) iter.Seq2[FeedPage, error] {
+func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTrimmed bool, quickBody time.Duration, save func(position []byte) error) iter.Seq2[FeedPage, error] {
 	return iterate(func(yield func(FeedPage) bool) error {
 		r, refsFrom := proto.CloneOf(first), c.clock.Now() // r asks for the next page to yield
 		run := c.askPages(ctx, r, 0, false, true)
@@ -221,7 +229,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || caughtUp && !follow {
 				return nil
 			}
-			quick, last, r = c.clock.Now().Sub(began) <= quickPage, asked.began, requestAfter(r, asked.reply)
+			quick, last, r = c.clock.Now().Sub(began) <= quickBody, asked.began, requestAfter(r, asked.reply)
 			if caughtUp { // no wait may delay the news that the feed has caught up
 				r.WaitMs = uint32(pollWait.Milliseconds())
 			}

@@ -118,7 +118,8 @@ func (s *Share) pages(from []byte, o PageOptions, yield func(FeedPage) bool) err
 		}
 		return unsaved
 	}
-	for page, err := range s.lease.session.client.feed(draining, r, true, o.SkipTrimmed, save) {
+	session := s.lease.session
+	for page, err := range session.client.feed(draining, r, true, o.SkipTrimmed, min(quickPage, session.lease/quickPagesPerLease), save) {
 		if unsaved != nil {
 			return fmt.Errorf("saving the position: %w", unsaved)
 		} else if !s.awaitHeld() {

@@ -28,6 +28,7 @@ type Session struct {
 	client       *Client
 	core         *holder.Session
 	hooks        Hooks
+	lease        time.Duration
 	opened, done chan struct{}
 
 	writable wake.GuardedSignal
@@ -62,7 +63,7 @@ func (c *Client) open(config SessionConfig) *Session {
 		_, _ = rand.Read(b[:]) // it never fails
 		secret = wire.Secret(binary.LittleEndian.Uint64(b[:]))
 	}
-	s := &Session{client: c, hooks: config.Hooks, opened: make(chan struct{}), done: make(chan struct{})}
+	s := &Session{client: c, lease: config.Lease, hooks: config.Hooks, opened: make(chan struct{}), done: make(chan struct{})}
 	s.core = c.core.Open(secret, config.Lease, config.Worker, s)
 	return s
 }

@@ -36,6 +36,9 @@ func newPageCoder() *pageCoder {
 }
 
 func (c *pageCoder) Event(id wire.ShardID, e Event) {
+	if len(c.payloads)+len(e.Data) > cap(c.payloads) {
+		c.payloads = slices.Grow(c.payloads, len(c.payloads)) // append would copy a large page five times over
+	}
 	c.items = varint.Append(c.items, itemEvent, uint64(id), uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), uint64(len(e.Data)))
 	c.payloads, c.events = append(c.payloads, e.Data...), c.events+1
 }
@@ -133,6 +136,14 @@ func (h remoteSet) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*
 		return nil, err
 	}
 	return p.Place, p.replay(q.Match, to, true)
+}
+
+// RunHolder returns the id of the node that sent the page if the page ends inside a run, and otherwise 0.
+func (p *Fetched) RunHolder() uint64 {
+	if p.Place.GetThrough() == 0 {
+		return 0
+	}
+	return p.from.to.GetId()
 }
 
 // Replay gives the page to a sink. It claims the payloads if need be.

@@ -21,6 +21,8 @@ const (
 	pageWork                = 1 << 16
 	// Unpacking counts for one piece of work for so many bytes.
 	bytesPerWork = 64
+	// A share unpacks for the others too, and would get a small page for it. So it may do up to this many times as much.
+	sharedWork = 4
 	// Opening a run counts for this much.
 	runWork = 128
 	// A page takes a bundle in log order only whole. With this much on top of pageBytes, it still fits gRPC's 4 MiB.
@@ -153,7 +155,7 @@ func (p *pager) inLogOrder(w *heldWindow, through uint64) error {
 				return err
 			}
 			if unpacked {
-				p.work += b.EventBytes() / bytesPerWork
+				p.work += b.EventBytes() / bytesPerWork / int(min(max(p.Share.Of, 1), sharedWork))
 			}
 			err = p.takeBundle(v, b.Share(split, p.Share.Number, p.Share.Of))
 			if b.Release(); err != nil || p.at.Through != 0 {
@@ -225,7 +227,7 @@ func (p *pager) inRunOrder(l *layout) error {
 
 // awaitRun gives this node a moment to get the run in which another node left the reader. Without that run, it sorts the window for each page.
 func (p *pager) awaitRun(l *layout) *layout {
-	const fewVerdicts, timeout = 64, time.Second
+	const fewVerdicts, timeout = 64, 500 * time.Millisecond
 	w, end := l.window(p.at.Through - 1)
 	if w == nil || end == math.MaxUint64 || l.inRuns(w) || len(w.Verdicts(p.at.After, p.at.Through)) <= fewVerdicts {
 		return l

@@ -20,7 +20,7 @@ const (
 	// Fewer than defaultRefBytes of payloads take less time to send along than the claim would take.
 	defaultRefBytes = 256 << 10
 	// A node holds payloads for holdPayloadsFor. Past maxHeldBytes, they go with their pages.
-	holdPayloadsFor, maxHeldBytes = 3 * time.Second, 192 << 20
+	holdPayloadsFor, maxHeldBytes = 3 * time.Second, 256 << 20
 )
 
 type payloadSecret [16]byte

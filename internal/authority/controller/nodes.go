@@ -182,11 +182,13 @@ func (ns *Nodes) probe(n *Node) {
 
 // othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on, and slow ones last. A node that
 // has stopped answering would otherwise soon hold every reader, until they time out.
-// Readers that belong together all ask the first node, while it has fewer than fewQuestions.
+// Readers that belong together all ask the first node, while it has fewer than fewQuestions. The same goes for a preferred node.
 func (ns *Nodes) othersInTurn(s query.Source) (others []*Node) {
 	const fewQuestions = 24
 	members, turn, least := sets.Nodes(s.State), ns.turn.Add(1), int32(0)
-	if s.Together {
+	if i := slices.IndexFunc(members, func(m *pb.SetMember) bool { return m.GetId() == s.Prefer }); i >= 0 {
+		turn, least = uint64(i), fewQuestions
+	} else if s.Together {
 		turn, least = 0, fewQuestions
 	}
 	for i := range uint64(len(members)) {

@@ -45,7 +45,9 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 		}
 	}
 	if a.packed && a.pageBytes == PageBytes {
-		a.pageBytes = packedPageBytes
+		if a.pageBytes = packedPageBytes; a.refs {
+			a.pageBytes = refsPageBytes
+		}
 	}
 	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {

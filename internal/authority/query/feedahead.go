@@ -67,6 +67,8 @@ func (r *Readers) fetchAhead(key aheadKey, src Source, query storage.PageQuery, 
 			select {
 			case <-p.done:
 				if p.fetched != nil {
+					src := src // the other goroutine reads it
+					src.Prefer = p.fetched.RunHolder()
 					r.fetchAhead(key, src, query, p.fetched.Place, pages-1)
 				}
 			case <-p.ctx.Done():

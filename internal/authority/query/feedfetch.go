@@ -12,7 +12,7 @@ import (
 // count the events, since it does not know which streams have the prefix.
 const bytesPerEvent, minBytes = 1 << 10, 8 << 10
 
-// With manyShares, a feed that keeps up reads from one node of a set. Fewer shares gain more from three nodes' links.
+// With manyShares, a feed reads unsealed events from one node of a set. Fewer shares gain more from three nodes' links.
 const manyShares = 16
 
 // take adds one set's next events to the page, or none if it fails.
@@ -21,7 +21,7 @@ func (f *feedPage) take(ctx context.Context, src Source, query storage.PageQuery
 		return nil
 	}
 	query.From, query.Goal, query.Bytes = f.at.At.message(), f.at.To.Index, f.room(f.page.size(), f.events)
-	src.Together = query.Share.Of >= manyShares && !f.behind()
+	src.Together = together(src, query)
 	ahead := f.awaitAhead(ctx, src, query)
 	if err := ctx.Err(); err != nil || ahead != nil && f.takeFetched(ctx, src, query, ahead) == nil {
 		return err
@@ -39,8 +39,14 @@ func (f *feedPage) take(ctx context.Context, src Source, query storage.PageQuery
 	})
 }
 
+func together(src Source, query storage.PageQuery) bool {
+	return query.Share.Of >= manyShares && query.From.GetAfter() >= src.State.GetSealed()
+}
+
 func (f *feedPage) takeFetched(ctx context.Context, src Source, query storage.PageQuery, fetched *storage.Fetched) error {
-	f.askAhead(src, query, fetched.Place, fetched.Events)
+	if src.Prefer = fetched.RunHolder(); f.hasRoomFor(2 * fetched.Events) {
+		f.askAhead(src, query, fetched.Place, aheadOfAFeed)
+	}
 	return f.takeFrom(func() (*pb.FeedPlace, error) { return fetched.Place, f.replay(ctx, fetched) })
 }
 
@@ -69,11 +75,34 @@ func (f *feedPage) room(size, events int) int {
 	return min(f.pageBytes-size, max((f.limit-events)*bytesPerEvent, minBytes))
 }
 
-// askAhead starts on what follows a fetched page of so many events, unless the feed's next page is likely to begin elsewhere.
-func (f *feedPage) askAhead(src Source, query storage.PageQuery, next *pb.FeedPlace, events int) {
-	if f.packed && (f.limit == 0 || f.events+2*events <= f.limit) {
-		query.Bytes = f.room(0, 0)
-		f.fetchAhead(f.aheadKey(src.Set, query), src, query, next, aheadOfAFeed)
+// hasRoomFor reports whether the page's limit lets it take so many more events. If not, the next page is likely to begin at a cut.
+func (f *feedPage) hasRoomFor(events int) bool { return f.limit == 0 || f.events+events <= f.limit }
+
+// askAhead starts on so many of a set's pages.
+func (f *feedPage) askAhead(src Source, query storage.PageQuery, from *pb.FeedPlace, pages int) {
+	if f.packed {
+		query.From, query.Goal, query.Bytes = from, f.at.To.Index, f.room(0, 0)
+		src.Together = together(src, query)
+		f.fetchAhead(f.aheadKey(src.Set, query), src, query, from, pages)
+	}
+}
+
+// askLaterSets starts on the round's other sets while the page waits for the first, unless the feed will not get to them soon.
+func (f *feedPage) askLaterSets(query storage.PageQuery) {
+	const manyEvents = 4096
+	if f.behind() || !f.hasRoomFor(manyEvents) {
+		return
+	}
+	first := true
+	for _, src := range f.sources {
+		from := f.startOf(src.Set)
+		if src.At.Index <= from.After {
+			continue
+		}
+		if !first {
+			f.askAhead(src, query, from.message(), 1)
+		}
+		first = false
 	}
 }
 

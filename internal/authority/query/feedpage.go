@@ -153,12 +153,13 @@ func (f *feedPage) full() bool {
 
 // advance goes on until the page is full or has caught up.
 func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
-	at := &f.at
+	at, noStreams := &f.at, query.Ranges != nil && len(query.Ranges) == 0
 	for !f.caughtUp() {
 		if at.To.Index == 0 {
-			f.beginRound()
+			if f.beginRound(); !noStreams {
+				f.askLaterSets(query)
+			}
 		}
-		noStreams := query.Ranges != nil && len(query.Ranges) == 0
 		if src := f.sources[at.Set]; src.At.Index <= at.At.After || noStreams { // the set has nothing more for this feed
 			at.At = place{After: at.To.Index, Milli: at.At.Milli}
 		} else if !f.full() {
@@ -179,10 +180,15 @@ func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 		default:
 			at.To.Milli = max(at.To.Milli, at.At.Milli)
 			at.Set++
-			at.At = place{After: min(max(at.From.Index, f.added[at.Set]), at.To.Index), Milli: at.From.Milli}
+			at.At = f.startOf(at.Set)
 		}
 	}
 	return nil
+}
+
+// startOf returns the place at which the round takes up a set after the first.
+func (f *feedPage) startOf(set wire.SetID) place {
+	return place{After: min(max(f.at.From.Index, f.added[set]), f.at.To.Index), Milli: f.at.From.Milli}
 }
 
 // beginRound aims for the end of the log. No round passes an index at which slots moved, so each stream stays in order.

@@ -20,6 +20,8 @@ const (
 	// A packed page holds more, since it is about half as large on the wire, and need not fit a gRPC message.
 	// Its names count for packedNameBytes each, whatever their length.
 	packedPageBytes, packedNameBytes = 2 << 20, 32
+	// A page that may leave its payloads behind holds more still, since each page costs round trips, and a share a commit.
+	refsPageBytes = 4 << 20
 	// A door that has this much unread gets no more pages until it catches up.
 	doorBacklog = 16 << 20
 )

@@ -16,6 +16,8 @@ type Source struct {
 	At    storage.At
 	// Together says that many readers want the same bundles, which each node that is asked would unpack anew.
 	Together bool
+	// Prefer, unless it is 0, is a node that is known to have the run which the reader is in.
+	Prefer uint64
 }
 
 func sourceOf(m *state.Machine, set wire.SetID) Source {
