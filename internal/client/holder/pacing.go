@@ -15,10 +15,10 @@ import (
 // hot shards find the way clear. Time that the door spent waiting for the cluster does not count, since fewer packets
 // would not shorten it. See journal/pacing-clients.md.
 const (
-	// Pacing starts after two trips in a row took this much longer than the quickest. One pause of a process starts none.
-	pacingFrom = 15 * time.Millisecond
-	// After that, a trip that queued for longer than shortQueue widens the spacing in proportion, and any other narrows it.
-	shortQueue, longQueue = 5 * time.Millisecond, 100 * time.Millisecond
+	// A trip that queued for longer than shortQueue widens the spacing by the excess, up to that of longQueue. It takes two
+	// in a row to begin, so one pause of a process does not. Any other trip narrows it by a share of the time that has passed.
+	shortQueue, longQueue = 10 * time.Millisecond, 60 * time.Millisecond
+	narrowingShare        = 8
 	longestSpacing        = time.Second
 	// The quickest of so many trips is taken for the distance, so a lasting change of route ends up as no queue.
 	keptTrips = 32
@@ -49,15 +49,15 @@ func (p *pacing) answered(sentAt, now clock.Instant) {
 		return
 	}
 	trip := max(now.Sub(sentAt)-p.held, 0)
-	p.trips[p.samples%keptTrips], p.samples, p.sampledAt = trip, p.samples+1, now
+	p.trips[p.samples%keptTrips], p.samples = trip, p.samples+1
 	queued := trip - slices.Min(p.trips[:min(p.samples, keptTrips)])
 	switch {
 	case queued < shortQueue:
-		p.spacing = max(p.spacing*15/16-shortQueue, 0)
-	case p.spacing > 0 || min(queued, p.queued) >= pacingFrom:
-		p.spacing = min(p.spacing+3*min(queued, longQueue), longestSpacing)
+		p.spacing = max(p.spacing-now.Sub(p.sampledAt)/narrowingShare, 0)
+	case p.spacing > 0 || p.queued >= shortQueue:
+		p.spacing = min(p.spacing+min(queued, longQueue)-shortQueue, longestSpacing)
 	}
-	p.queued = queued
+	p.queued, p.sampledAt = queued, now
 }
 
 // paced reports whether the flow's appends must wait for the next packet, and if so sets the timer for that.
