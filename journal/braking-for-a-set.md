@@ -1,4 +1,4 @@
-# Slowing doors to the pace at which a set seals
+# Slowing doors to the pace at which a set seals and merges
 
 ## The problem
 
@@ -37,7 +37,43 @@ about 27,000 events/s, whatever the machine does. Blocks offered 52,000 events/s
 | The worst and the best 5 s | 10,000 and 30,000/s | 25,000 and 29,000/s |
 | Leases lost | 0 | 0 |
 
+## Merging
+
+At first only sealing slowed the doors. A set that sealed faster than it merged said so in the status and went on at full speed, so its runs piled up without bound.
+
+Each node now reports how many runs of one level wait beyond 288, which is the 240 that may wait and three groups at work. The leader passes on the figure that a majority has reached,
+so a node that lags alone sets nobody's pace. A door may then fill 4 windows a second, which is 1 GiB/s, and half as many for each 32 runs.
+It counts windows and not bytes, because each window becomes a run, whatever its size.
+
+| Option | Why or why not |
+| --- | --- |
+| A node holds back its sealing | It needs no new message. But 24 windows would then lie unsorted, which makes reads and restarts slow |
+| The same curve as for sealing | A merge takes 16 runs away at once, and on the steep part that is a factor of 3 or more |
+| **A gentler curve of its own, in the same throttle** | Chosen |
+
+Even the gentle curve makes a sawtooth. These are from the model in `throttle_test.go`, with 1 to 30 doors that are offered twice what three nodes merge:
+
+| What a node reports | The worst and the best 5 s, as a share of what the set merges |
+| --- | --- |
+| The count of runs | 0.66 and 1.53 |
+| The count, less the part of a merge that the last interval suggests | 0.65 and 1.56, since the nodes' merges drift into step |
+| The count, less the true progress of all nodes' merges | 0.93 and 1.06. But no node knows that, and a merged run counts at its peers only once they have copied it |
+| **The count, with each fall spread out at the mean pace of merging** | 0.92 and 1.05. Rises count at once, so the loop gains no delay and does not overshoot |
+
+The backlog levelled off at 120 to 220 runs. That is past the 80 at which the status says "behind with merging", so the operator learns why appends are slow.
+
+Two cases must not slow appends:
+
+- **Merging that cannot work.** With no room, after a failure, or behind a lost run, fewer appends would not help. The node then reports no backlog.
+- **A backlog from before.** The first version went by the count alone. After an upgrade, a restore or a full disk, 700 waiting runs of the second level would have all but stopped appends for hours.
+  So a node leaves out what it had when it could first merge, and gives a quarter of its merging to that. In the model, with 5,000 such runs, the doors always send at least 0.65 of what the set merges.
+  The price is that a restart of most nodes lets the backlog grow by up to 200 runs more before it shrinks again.
+
+In a story of the whole-node simulation, with nodes that merge two runs a second and a leader that loses power, a writer went from 17 appends a second to between 2 and 3, and the runs stayed under 310.
+With the threshold lowered from 240 to 8, so that most seeds reach it, 71 of 72 runs of the search passed. The other was a flood that never got under the status's threshold, which was then only 24 runs.
+It showed that a round which had merged all that it was given took that for being unable to merge, and so started the count afresh. With that fixed and the threshold at 60, it and three other heavy seeds passed twice each.
+
 ## What is left
 
-- It has not been run at full size, or with a set that is short of CPU or disk bandwidth.
-- Only sealing brakes. A set that seals and cannot merge says so in the status, and goes on at full speed. A fault in merging would otherwise slow appends that it does not endanger.
+- Neither curve has been run at full size, or with a set that is short of CPU or disk bandwidth. That for merging has not been run on real processes.
+- A single node that cannot keep up with merging says so in the status, and slows nothing.

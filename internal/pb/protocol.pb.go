@@ -2649,6 +2649,8 @@ type Topology struct {
 	FullSets []uint32 `protobuf:"varint,21,rep,packed,name=full_sets,json=fullSets,proto3" json:"full_sets,omitempty"`
 	// Those that take no appends, for that reason or because too few of their nodes answer.
 	StoppedSets []uint32 `protobuf:"varint,22,rep,packed,name=stopped_sets,json=stoppedSets,proto3" json:"stopped_sets,omitempty"`
+	// By set, the SetReport.merge_backlog that most of its nodes have at least.
+	MergeBacklogs []uint32 `protobuf:"varint,23,rep,packed,name=merge_backlogs,json=mergeBacklogs,proto3" json:"merge_backlogs,omitempty"`
 	// Random, and new each time that the sender starts. Doors derive passes from it.
 	PassSecret []byte `protobuf:"bytes,70,opt,name=pass_secret,json=passSecret,proto3" json:"pass_secret,omitempty"`
 	// The servers' secrets that the sender has kept on its disk. Clients may still have passes from them.
@@ -2763,6 +2765,13 @@ func (x *Topology) GetFullSets() []uint32 {
 func (x *Topology) GetStoppedSets() []uint32 {
 	if x != nil {
 		return x.StoppedSets
+	}
+	return nil
+}
+
+func (x *Topology) GetMergeBacklogs() []uint32 {
+	if x != nil {
+		return x.MergeBacklogs
 	}
 	return nil
 }
@@ -3100,7 +3109,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\"d\n" +
 	"\tLinkHello\x12!\n" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
-	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\"\xa1\x04\n" +
+	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\"\xc8\x04\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -3112,7 +3121,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\rmembers_index\x18\f \x01(\x04R\fmembersIndex\x123\n" +
 	"\x06layout\x18\x14 \x01(\v2\x1b.driftproof.internal.LayoutR\x06layout\x12\x1b\n" +
 	"\tfull_sets\x18\x15 \x03(\rR\bfullSets\x12!\n" +
-	"\fstopped_sets\x18\x16 \x03(\rR\vstoppedSets\x12\x1f\n" +
+	"\fstopped_sets\x18\x16 \x03(\rR\vstoppedSets\x12%\n" +
+	"\x0emerge_backlogs\x18\x17 \x03(\rR\rmergeBacklogs\x12\x1f\n" +
 	"\vpass_secret\x18F \x01(\fR\n" +
 	"passSecret\x12*\n" +
 	"\x11kept_pass_secrets\x18G \x03(\fR\x0fkeptPassSecrets\x12\x1d\n" +

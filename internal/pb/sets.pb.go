@@ -565,8 +565,10 @@ type Layout struct {
 	Owners  []byte           `protobuf:"bytes,2,opt,name=owners,proto3" json:"owners,omitempty"`
 	Extents []*Layout_Extent `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
 	// The index of the latest erasure, and of the latest that has made its second cut.
-	Erasure       uint64 `protobuf:"varint,4,opt,name=erasure,proto3" json:"erasure,omitempty"`
-	ErasureCut    uint64 `protobuf:"varint,5,opt,name=erasure_cut,json=erasureCut,proto3" json:"erasure_cut,omitempty"`
+	Erasure    uint64 `protobuf:"varint,4,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	ErasureCut uint64 `protobuf:"varint,5,opt,name=erasure_cut,json=erasureCut,proto3" json:"erasure_cut,omitempty"`
+	// The weight at which a window is cut.
+	WindowBytes   uint64 `protobuf:"varint,6,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,13 @@ func (x *Layout) GetErasure() uint64 {
 func (x *Layout) GetErasureCut() uint64 {
 	if x != nil {
 		return x.ErasureCut
+	}
+	return 0
+}
+
+func (x *Layout) GetWindowBytes() uint64 {
+	if x != nil {
+		return x.WindowBytes
 	}
 	return 0
 }
@@ -1219,14 +1228,15 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x0eReleasedWindow\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\x04R\aentries\"\x9b\x04\n" +
+	"\aentries\x18\x03 \x01(\x04R\aentries\"\xbe\x04\n" +
 	"\x06Layout\x123\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1f.driftproof.internal.Layout.SetR\x04sets\x12\x16\n" +
 	"\x06owners\x18\x02 \x01(\fR\x06owners\x12<\n" +
 	"\aextents\x18\x03 \x03(\v2\".driftproof.internal.Layout.ExtentR\aextents\x12\x18\n" +
 	"\aerasure\x18\x04 \x01(\x04R\aerasure\x12\x1f\n" +
 	"\verasure_cut\x18\x05 \x01(\x04R\n" +
-	"erasureCut\x1a\xbb\x01\n" +
+	"erasureCut\x12!\n" +
+	"\fwindow_bytes\x18\x06 \x01(\x04R\vwindowBytes\x1a\xbb\x01\n" +
 	"\x03Set\x128\n" +
 	"\amembers\x18\x01 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x122\n" +
 	"\x04next\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x04next\x12\x16\n" +

@@ -86,12 +86,12 @@ func TestAFailureThatEndsAfterAnotherRetryHasSucceededIsRetriedToo(t *testing.T)
 	h.grow(400)
 	n.settle()
 	must(t, n.tryArchive(new(record), true))
-	n.set.archiver.noteUnread(n.runs()[0], &run.Error{Run: n.runs()[0].Info, Err: io.ErrUnexpectedEOF})
-	bucket.meanwhile.Store(new(func() { n.set.archiver.retryUnread(t.Context()) }))
-	if n.set.archiver.retryUnread(t.Context()); n.problem() == "" {
+	n.archiver.noteUnread(n.runs()[0], &run.Error{Run: n.runs()[0].Info, Err: io.ErrUnexpectedEOF})
+	bucket.meanwhile.Store(new(func() { n.archiver.retryUnread(t.Context()) }))
+	if n.archiver.retryUnread(t.Context()); n.problem() == "" {
 		t.Error("the read that failed last is not reported")
 	}
-	if n.set.archiver.retryUnread(t.Context()); n.problem() != "" {
+	if n.archiver.retryUnread(t.Context()); n.problem() != "" {
 		t.Errorf("the object reads well, and the problem is %q", n.problem())
 	}
 }

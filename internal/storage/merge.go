@@ -51,6 +51,8 @@ type merger struct {
 	// lists are those of the peers that are up, from the oldest group that is due on, as of listedAt.
 	lists    []peerList
 	listedAt *clock.Instant
+	// hadRoom says that the present pass has had room for some group.
+	hadRoom bool
 }
 
 type peerList struct {
@@ -96,6 +98,8 @@ func (m *merger) pass() (bool, error) {
 			unmerged++
 		}
 	}
+	m.hadRoom = false
+	defer func(few bool) { m.canMerge[m.level].Store(m.hadRoom || few) }(unmerged <= maxUnmerged)
 	before, waiting := m.merges[m.level], merges{}
 	m.merges[m.level] = waiting
 	for group := range runs.Groups(m.cfg.FanIn) {
@@ -217,6 +221,8 @@ func (m *merger) take(group catalog.Runs, whole run.Extent, waited time.Duration
 	}
 	// With too little room the runs just stay as they are.
 	if m.catalog.Has(group[0]) && m.hasRoomBeside(t.claim, t.bytes+mergeReserve) {
+		m.hadRoom = true
+		m.canMerge[m.level].Store(true) // the pass may take minutes
 		m.findWays(t, waited)
 	}
 	if len(t.offers) == 0 && !t.ownTurn {

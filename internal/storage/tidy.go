@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -24,7 +26,12 @@ type upkeep struct {
 	merges    [topLevel]merges
 	estimates estimates
 
-	claims []*claim // need the set's lock
+	// canMerge says, by level, that the latest pass met few runs, or had room to merge some.
+	canMerge [topLevel]atomic.Bool
+
+	// These need the set's lock.
+	claims   []*claim
+	backlogs [topLevel]sets.Smoother
 }
 
 // claim is a stretch of the log whose runs a job is replacing.

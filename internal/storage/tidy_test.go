@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"testing"
@@ -133,6 +134,37 @@ func TestANodeSaysWhenItsUpkeepIsBehind(t *testing.T) {
 	now := n.cfg.Clock.Now()
 	if soon, late := n.problems.longBacklog(now), n.problems.longBacklog(now.Add(behindAfter)); soon != "" || !strings.Contains(late, "free the space") {
 		t.Errorf("it reports %q at first, and %q later", soon, late)
+	}
+}
+
+func TestANodeAsksForFewerAppendsOnlyWhileItCanMerge(t *testing.T) {
+	t.Parallel()
+	h, mem := newHistory(4, 5), newMem(1)
+	fs := &interrupted{FS: mem}
+	n := newNode(t, h, fs, small)
+	grow := func(runs int) (backlog uint32) {
+		n.report()
+		for range runs {
+			h.cut()
+		}
+		n.seal()
+		return n.report().GetMergeBacklog()
+	}
+	grow(maxUnmerged + behindGroups*small.FanIn)
+	mem.SetFull(true)
+	must(t, n.tidy(Trims{}, JobMergeWindows))
+	if mem.SetFull(false); grow(10) > 0 {
+		t.Error("a node that had no room to merge has a backlog")
+	}
+	// The call ends as its first merge is installed, which leaves the backlog.
+	ctx, stop := context.WithCancel(t.Context())
+	fs.atSync.Store(new(func() { stop() }))
+	_ = n.set.tidy(ctx, h.at(n.sealed), JobMergeWindows, Trims{})
+	if backlog := grow(20); backlog != 20 {
+		t.Errorf("after 20 more runs, its backlog is %d", backlog)
+	}
+	if n.settle(); n.report().GetMergeBacklog() > 0 {
+		t.Errorf("with %d runs, its backlog is %d", len(n.runs()), n.report().GetMergeBacklog())
 	}
 }
 

@@ -19,6 +19,8 @@ type Health struct {
 	Full    []uint32 // the sets with no majority that has disk space
 	Stopped []uint32 // those, and the others that cannot take their shards' appends
 	Reasons []string // about sets, and about nodes that are not servers
+	// MergeBacklogs is by set.
+	MergeBacklogs []uint32
 	// Programs is set only for a status.
 	Programs []*pb.NodeProgram
 }
@@ -27,6 +29,7 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 	h := &Health{Judged: true, Sets: sets.Describe(views)}
 	for i, v := range views {
 		set := h.Sets[i]
+		h.MergeBacklogs = append(h.MergeBacklogs, v.MergeBacklog(reports))
 		var answering, roomy []*pb.SetMember
 		for j, m := range sets.Nodes(v) {
 			node, report := set.Nodes[j], reports[m.GetId()]
@@ -68,7 +71,7 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 // isNewsAfter reports whether doors must be told. old may be nil.
 func (h *Health) isNewsAfter(old *Health) bool {
 	old = cmp.Or(old, new(Health))
-	return !slices.Equal(old.Full, h.Full) || !slices.Equal(old.Stopped, h.Stopped)
+	return !slices.Equal(old.Full, h.Full) || !slices.Equal(old.Stopped, h.Stopped) || !slices.Equal(old.MergeBacklogs, h.MergeBacklogs)
 }
 
 // LatestHealth returns what the leader's last polls showed. It is nil on any other server.

@@ -128,7 +128,7 @@ func (r *Replica) announce() {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 	}
 	if health := r.controller.LatestHealth(); health != nil {
-		t.FullSets, t.StoppedSets = health.Full, health.Stopped
+		t.FullSets, t.StoppedSets, t.MergeBacklogs = health.Full, health.Stopped, health.MergeBacklogs
 	}
 	for _, l := range r.doors.links {
 		l.out.SendMessage(wire.TypeTopology, t)

@@ -257,7 +257,7 @@ func (m *Machine) Sets() []sets.View {
 
 // Layout returns what doors need to store bundles.
 func (m *Machine) Layout() *pb.Layout {
-	layout := &pb.Layout{Owners: m.slotOwners(), Erasure: m.erasure.GetIndex(), ErasureCut: m.erasure.GetDisks()}
+	layout := &pb.Layout{Owners: m.slotOwners(), Erasure: m.erasure.GetIndex(), ErasureCut: m.erasure.GetDisks(), WindowBytes: m.windowWeight}
 	if m.erasure.GetCut() != 0 {
 		layout.ErasureCut = layout.Erasure
 	}

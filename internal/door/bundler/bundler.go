@@ -112,7 +112,7 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 	s.layout.Store(next)
 	for id, set := range t.GetLayout().GetSets() {
 		next.queues[id].setView(set, slices.Contains(t.GetFullSets(), uint32(id)))
-		next.queues[id].setBacklog(set.GetBacklog())
+		next.queues[id].setBacklogs(t, id)
 		next.queues[id].setClosed(slices.Contains(next.stopped, uint32(id)) || len(next.Owners) > 0 && !slices.Contains(next.Owners, wire.SetID(id)))
 	}
 	for id, n := range old.nodes {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -25,25 +26,65 @@ const (
 	throttleSlack, throttleRecheck = 5 * time.Millisecond, 20 * time.Millisecond
 )
 
-// throttle is a leaky bucket for one queue.
+// Merging is slower to show, and comes in steps of a whole group of runs. So its rate has a gentler slope. It counts windows,
+// since each becomes a run.
+const (
+	// One door may fill so many windows a second at first, which is throttleTop.
+	mergeTop = 4
+	// The rate halves with each so many runs of backlog.
+	runsPerHalving = 32
+	// A bundle fills a window by this much more than its size.
+	bundleOverhead = 2 << 10
+)
+
+// No rate halves more often than this.
+const maxHalvings = 16
+
+// throttle limits one queue to what its set can seal and merge.
 type throttle struct {
-	rate float64 // or zero for no limit
-	// ahead is how many bytes the queue had sent beyond its rate, at some time.
+	sealing     bucket // of bytes
+	merging     bucket // of windows
+	windowBytes float64
+}
+
+func (t *throttle) setBacklog(backlog float64, now clock.Instant) {
+	halvings := gentleHalvings*(backlog-throttleFrom) + (steepHalvings-gentleHalvings)*max(backlog-steepFrom, 0)
+	t.sealing.setRate(throttleTop, halvings, now)
+}
+
+func (t *throttle) setMergeBacklog(runs uint32, windowBytes uint64, now clock.Instant) {
+	t.windowBytes = float64(windowBytes)
+	t.merging.setRate(mergeTop, float64(runs)/runsPerHalving, now)
+}
+
+// wait returns how long to wait before asking again, or zero if a bundle may go.
+func (t *throttle) wait(now clock.Instant) time.Duration {
+	return max(t.sealing.wait(now), t.merging.wait(now))
+}
+
+func (t *throttle) send(bytes int) {
+	t.sealing.add(float64(bytes))
+	t.merging.add(min(float64(bytes+bundleOverhead)/t.windowBytes, 1))
+}
+
+// bucket is a leaky bucket.
+type bucket struct {
+	rate float64 // a second, or zero for no limit
+	// ahead is how much had been added beyond the rate, at some time.
 	ahead float64
 	at    clock.Instant
 }
 
-func (b *throttle) setBacklog(backlog float64, now clock.Instant) {
-	if b.wait(now); backlog <= throttleFrom {
-		*b = throttle{}
+// setRate takes the limit away if there are no halvings.
+func (b *bucket) setRate(top, halvings float64, now clock.Instant) {
+	if b.wait(now); halvings <= 0 {
+		*b = bucket{}
 		return
 	}
-	halvings := gentleHalvings*(backlog-throttleFrom) + (steepHalvings-gentleHalvings)*max(backlog-steepFrom, 0)
-	b.rate, b.at = throttleTop*math.Exp2(-min(halvings, 16)), now
+	b.rate, b.at = top*math.Exp2(-min(halvings, maxHalvings)), now
 }
 
-// wait returns how long to wait before asking again, or zero if a bundle may go.
-func (b *throttle) wait(now clock.Instant) time.Duration {
+func (b *bucket) wait(now clock.Instant) time.Duration {
 	if b.rate == 0 {
 		return 0
 	}
@@ -51,15 +92,21 @@ func (b *throttle) wait(now clock.Instant) time.Duration {
 	return time.Duration(min(max(b.ahead/b.rate, 0), throttleRecheck.Seconds()) * float64(time.Second))
 }
 
-func (b *throttle) send(bytes int) {
+func (b *bucket) add(amount float64) {
 	if b.rate > 0 {
-		b.ahead += float64(bytes)
+		b.ahead += amount
 	}
 }
 
-// setBacklog takes the leader's word on how far the queue's set is behind with sealing.
-func (q *queue) setBacklog(backlog float32) {
+// setBacklogs takes the leader's word on how far the queue's set is behind with sealing and with merging.
+func (q *queue) setBacklogs(t *pb.Topology, set int) {
+	var runs uint32
+	if all := t.GetMergeBacklogs(); set < len(all) { // a new leader has yet to ask
+		runs = all[set]
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.throttle.setBacklog(float64(backlog), q.clock.Now())
+	now := q.clock.Now()
+	q.throttle.setBacklog(float64(t.GetLayout().GetSets()[set].GetBacklog()), now)
+	q.throttle.setMergeBacklog(runs, t.GetLayout().GetWindowBytes(), now)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -59,5 +60,48 @@ func TestALongWaitEndsWhenTheSetHasCaughtUp(t *testing.T) {
 	}
 	if b.setBacklog(0.4, clock.Instant(time.Second)); b.wait(clock.Instant(time.Second+throttleRecheck)) > 0 {
 		t.Error("the queue still waits")
+	}
+}
+
+// Doors are offered twice what a model of a set can merge. Its three nodes each merge a group of 16 runs at a time, out of step.
+func TestThrottledDoorsSendWhatASetMergesAndItsBacklogLevelsOff(t *testing.T) {
+	const window, group, tick, ticks, span = 256 << 20, 16, 2 * time.Millisecond, 1_000_000, 2500
+	for _, c := range []struct {
+		doors  int
+		merges float64 // bytes a second
+		// A backlog from before leaves the doors a smaller share while it is worked off.
+		inherited int
+		share     float64
+	}{{1, 100e6, 0, 0.9}, {3, 200e6, 0, 0.9}, {10, 200e6, 0, 0.9}, {30, 500e6, 0, 0.9}, {10, 200e6, 5000, 0.65}} {
+		random := rand.New(rand.NewPCG(1, 2))
+		var each throttle // all doors are alike
+		var owed float64
+		var node sets.Smoother
+		perTick := c.merges * tick.Seconds()
+		lasts := func() int { return int(3 * group * window / perTick * (0.9 + 0.2*random.Float64())) }
+		endAt := []int{lasts() / 3, lasts() * 2 / 3, lasts()}
+		var sentBy []float64 // each tick
+		total, merged := 0.0, 0
+		for n := range ticks {
+			now, backlog := clock.Instant(time.Duration(n)*tick), c.inherited+int(total/window)-merged
+			if n%50 == 0 {
+				each.setMergeBacklog(uint32(node.Next(backlog, now)), window, now)
+			}
+			for owed = min(owed+2*perTick/float64(c.doors), CreditBytes); owed >= LargeBundle && each.wait(now) == 0; owed -= LargeBundle {
+				each.send(LargeBundle)
+				total += LargeBundle * float64(c.doors)
+			}
+			for i := range endAt {
+				if endAt[i] == n {
+					merged, endAt[i] = merged+group, n+lasts()
+				}
+			}
+			if sentBy = append(sentBy, total); backlog > max(c.inherited-merged/8, 0)+256 {
+				t.Fatalf("%+v: after %v, the backlog is %d runs", c, time.Duration(now), backlog)
+			}
+			if n >= span && total-sentBy[n-span] < c.share*span*perTick {
+				t.Fatalf("%+v: in the 5 s until %v, the doors sent %.0f%% of what the set merges", c, time.Duration(now), (total-sentBy[n-span])/(span*perTick)*100)
+			}
+		}
 	}
 }

@@ -24,8 +24,8 @@ type drive struct {
 	logEnd, stallAt logPlace
 	stallUntil      time.Duration
 	stallReads      int
-	// syncDelay is added to every sync.
-	syncDelay time.Duration
+	// syncDelay is added to every sync, and freeDelay to the taking away of every run.
+	syncDelay, freeDelay time.Duration
 	// sound says that it holds all that a node of a cluster with its true history wrote, and nothing else.
 	sound bool
 }
@@ -130,6 +130,10 @@ func (m mount) checkKept(name string, failure error) error {
 	covers := func(other string) bool {
 		r, ok := catalog.ParseFile(other)
 		return ok && r.Covers(gone.Extent)
+	}
+	var delay time.Duration
+	if m.p.w.locked(func() { delay = m.drive.freeDelay }); delay > 0 {
+		defer m.p.w.sleep(delay)
 	}
 	left, _ := m.drive.List(path.Dir(name))
 	place, _ := slices.BinarySearch(left, path.Base(name)) // names sort by where they start, so a cover is close by
