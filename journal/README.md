@@ -110,7 +110,7 @@ The last column marks each entry whose design has been replaced since.
 | [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
-| [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals | |
+| [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals and merges | |
 | [queue-bounds](queue-bounds.md) | The bound of every queue, and what happens when it is reached | |
 | [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |
 | **Speed** | | |
@@ -141,6 +141,7 @@ The last column marks each entry whose design has been replaced since.
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
 | [wider-search](wider-search.md) | Why the search missed a loss, what finds it now, and the end of the second simulation | |
+| [copying-and-cancelling](copying-and-cancelling.md) | Why a node dropped events that it held, how nodes share a survey, and when a replacement ends | |
 | [second-reading](second-reading.md) | An independent reading of the changes since 3835a9c, and of every fault test that they changed | |
 | [unsure-model](unsure-model.md) | Model checking the rule for unsure servers, and lease timing | |
 | [storage-model](storage-model.md) | Model checking storage sets | |

@@ -46,7 +46,7 @@ A majority is enough for safety. But a removal is followed by deleting three or 
 in the set, and the last server can copy from them. A server that is down thus blocks a removal, which is why a change now says what it waits for, and can be cancelled.
 
 Replacing a node still ends on a majority. Waiting for the new node would keep both lists in force for the whole copy: with the old node dead, the loss of one more
-would stop appends, although the new node could give receipts. So the command waits for the new node, and the set does not.
+would stop appends, although the new node could give receipts. So the command waits for the new node, and the set does not. (It now waits too, while the old node is well: see [copying-and-cancelling](copying-and-cancelling.md#a-cancel-that-did-nothing).)
 
 ## A server's readiness
 
