@@ -109,10 +109,6 @@ func (c *cluster) monitor(ctx context.Context) {
 		})
 		asked := w.now()
 		status, ok := c.askStatus(ctx, client)
-		if ok && w.outrunsMerging() && len(status.Reasons) > 0 &&
-			!slices.ContainsFunc(status.Reasons, func(reason string) bool { return !strings.Contains(reason, "is behind with merging") }) {
-			status.Health = driftproof.Healthy
-		}
 		if ok {
 			w.locked(func() { c.status, c.askedAt = status, asked })
 		}
@@ -131,12 +127,6 @@ func (c *cluster) monitor(ctx context.Context) {
 		}
 		cancel()
 	}
-}
-
-// outrunsMerging reports whether the load may be cutting windows faster than any disk could merge them. The smallest are cut
-// dozens of times a second, and merging slows no appends. It must then catch up once the load has ended.
-func (w *world) outrunsMerging() bool {
-	return w.loaded.Err() == nil && (w.setup.WindowBytes <= 4<<10 || w.setup.LargeBytes == floodBytes)
 }
 
 // verify returns nil if every server has been compared with the others, and they agree.
