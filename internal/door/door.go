@@ -91,7 +91,9 @@ type Door struct {
 	overflow  []*conn // those of conns that came while the door was full, oldest first
 	welcome   *pb.Welcome
 	slowDoors []string
-	leaveMs   atomic.Uint32 // see LeaveWithin
+	// toldSpreadMs is the least spread that a client may have been told last.
+	toldSpreadMs uint32
+	leaveMs      atomic.Uint32 // see LeaveWithin
 }
 
 // Start links a door to the servers. Call Serve to take clients.

@@ -211,3 +211,14 @@ func TestAGoClientsRepeatIsConfirmedWithoutComparing(t *testing.T) {
 	leader.Out.SendBytes(wire.TypeResults, e.Number, []byte{byte(wire.Repeated)})
 	r.until("the Go client's repeat is confirmed", func() bool { return c.sync()[wire.Stored] == 1 })
 }
+
+func TestTheFirstClientLearnsThatItIsInACrowd(t *testing.T) {
+	r := newRig(t)
+	first := r.greet()
+	for range 2 * wire.MinSpread / leaveEvery {
+		r.greet()
+	}
+	for welcome := new(pb.Welcome); wire.FlightSpread(welcome) == 0; {
+		must(t, wire.ParseMessage(first.expect(wire.TypeWelcome), welcome))
+	}
+}

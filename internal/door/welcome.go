@@ -12,7 +12,7 @@ import (
 
 // Clients that leave a door by choice spread their moves so that it sheds one in each leaveEvery at most. Only
 // the door knows how many they are.
-const leaveEvery, minSpread = 2 * time.Millisecond, time.Second
+const leaveEvery = 2 * time.Millisecond
 
 // announce tells clients which doors there are and how the sets share the slots, if that has changed.
 func (d *Door) announce(t *pb.Topology) {
@@ -40,6 +40,12 @@ func (d *Door) announce(t *pb.Topology) {
 	if d.leaveMs.Store(0); slow {
 		d.leaveMs.Store(w.GetSpreadMs())
 	}
+	d.tellAll(w)
+}
+
+// tellAll needs d.mu.
+func (d *Door) tellAll(w *pb.Welcome) {
+	d.toldSpreadMs = w.GetSpreadMs()
 	coded := wire.AppendMessage(nil, w)
 	for c := range d.conns {
 		if c.welcomed {
@@ -51,7 +57,7 @@ func (d *Door) announce(t *pb.Topology) {
 // currentWelcome adds what changes too often to be worth a packet to every client. d.mu is held.
 func (d *Door) currentWelcome() *pb.Welcome {
 	w := proto.CloneOf(d.welcome)
-	w.Slow, w.SpreadMs = d.slowDoors, uint32(max(time.Duration(len(d.conns))*leaveEvery, minSpread).Milliseconds())
+	w.Slow, w.SpreadMs = d.slowDoors, uint32(max(time.Duration(len(d.conns))*leaveEvery, wire.MinSpread).Milliseconds())
 	return w
 }
 
@@ -59,8 +65,12 @@ func (d *Door) greet(c *conn) {
 	spared := d.upstream.DoorToSpare()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	c.welcomed = true
 	w := d.currentWelcome()
+	// Those who came first would otherwise never learn that they are in a crowd.
+	if d.toldSpreadMs = min(d.toldSpreadMs, w.GetSpreadMs()); w.GetSpreadMs() >= 2*d.toldSpreadMs {
+		d.tellAll(w)
+	}
+	c.welcomed = true
 	w.Spared = spared
 	c.out.SendMessage(wire.TypeWelcome, w)
 }

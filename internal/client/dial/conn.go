@@ -24,7 +24,7 @@ type Conn struct {
 
 	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
-	welcome *pb.Welcome // the latest that the handshake saw
+	welcome *pb.Welcome
 	dialled clock.Instant
 }
 
@@ -46,8 +46,8 @@ func (c *Conn) OnPartial(f func()) { c.in.Partial = f }
 // Close closes the connection at once.
 func (c *Conn) Close() { _ = c.raw.Close() }
 
-// SlotSets returns what the door's Welcome said of the storage sets.
-func (c *Conn) SlotSets() []byte { return c.welcome.GetSlotSets() }
+// Welcome returns the latest that the handshake saw.
+func (c *Conn) Welcome() *pb.Welcome { return c.welcome }
 
 // Unreachable reports whether the door's machine is known not to acknowledge what is sent to it.
 func (c *Conn) Unreachable() bool { return socket.Unreachable(c.raw) }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -68,6 +69,7 @@ type Finder struct {
 	drawn          string                   // the new door that this client is to move to, or ""
 	slow           []string                 // as of the latest Welcome
 	spread         time.Duration            // likewise
+	flightSpread   time.Duration            // likewise
 	losses         losses
 	obstacles      failures
 	warnedAt       map[string]clock.Instant // when each address's obstacle was logged
@@ -100,6 +102,7 @@ func (f *Finder) Learn(w *pb.Welcome) Reason {
 		f.doors, f.servers = doors, w.Servers
 	}
 	f.slow, f.spread = w.Slow, cmp.Or(time.Duration(w.SpreadMs)*time.Millisecond, evenOutOver)
+	f.flightSpread = wire.FlightSpread(w)
 	why := f.faultWith(w)
 	if why == "" && f.drawn != w.Self && slices.Contains(f.doors, f.drawn) {
 		return Uneven
@@ -205,11 +208,13 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 			return nil, err
 		}
 	}
+	f.mu.Lock()
 	if s.needListed {
-		f.mu.Lock()
 		jitter = f.spread
-		f.mu.Unlock()
+	} else if why == Dead { // a client of a silent door has waited for its turn already
+		jitter += f.flightSpread
 	}
+	f.mu.Unlock()
 	if err := clock.Sleep(ctx, clk, rand.N(jitter)); err != nil {
 		return nil, err
 	}

@@ -114,3 +114,24 @@ func TestAClientStaysAtADoorThatIsNoLongerSlowOrIsItsOnlyAddress(t *testing.T) {
 		t.Errorf("once the door has recovered: %q", why)
 	}
 }
+
+func TestACrowdThatLosesItsDoorDialsInTurns(t *testing.T) {
+	const clients, spread = 200, 2 * time.Second
+	late := 0
+	for range clients {
+		synctest.Test(t, func(t *testing.T) {
+			c := newLargeCluster()
+			w := c.welcome(c.at)
+			w.SpreadMs = 21_000 // 10,500 clients
+			c.finder.Learn(w)
+			if took := move(t, c.finder, &c.at, Dead); took > spread+100*time.Millisecond {
+				t.Fatalf("the move took %v", took)
+			} else if took > spread/2 {
+				late++
+			}
+		})
+	}
+	if late < clients/4 || late > clients*3/4 {
+		t.Fatalf("%d of %d clients moved in the second half", late, clients)
+	}
+}

@@ -236,9 +236,15 @@ func (d *Driver) search(why dial.Reason) {
 func (d *Driver) adopt(conn *dial.Conn) {
 	d.disconnect()
 	d.connection.conn, d.connection.addr, d.connection.leave = conn, conn.Addr, d.cfg.Finder.Adopt(conn)
-	d.Core.Place(conn.SlotSets())
+	d.heed(conn.Welcome())
 	d.Core.Connected()
 	go d.receive(conn)
+}
+
+// heed gives the core what it needs of a Welcome.
+func (d *Driver) heed(w *pb.Welcome) {
+	d.Core.Place(w.GetSlotSets())
+	d.Core.Crowd(wire.FlightSpread(w))
 }
 
 func (d *Driver) disconnect() {
@@ -300,7 +306,7 @@ func (d *Driver) receive(conn *dial.Conn) {
 			welcome := &pb.Welcome{}
 			if err = wire.ParseMessage(body, welcome); err == nil {
 				d.connection.leave = d.cfg.Finder.Learn(welcome)
-				d.Core.Place(welcome.GetSlotSets())
+				d.heed(welcome)
 			}
 		default:
 			err = d.Core.Frame(t, body)

@@ -39,6 +39,7 @@ const (
 type watch struct {
 	timer   timer
 	verdict Door
+	turn    time.Duration // how much longer than the first of its door's clients this one bears with silence
 
 	heardAt    clock.Instant // of anything from the door
 	progressAt clock.Instant // of any answer from the service behind it
@@ -54,6 +55,13 @@ type watch struct {
 
 // Door says how the door is doing.
 func (c *Core) Door() Door { return c.watch.verdict }
+
+// Crowd takes the time over which the door's clients are to leave it if it falls silent, and draws this one's turn.
+func (c *Core) Crowd(spread time.Duration) {
+	if c.watch.turn = 0; spread > 0 {
+		c.watch.turn = time.Duration(c.rand.Int64N(int64(spread)))
+	}
+}
 
 // Probed takes the answer to a probe from a door that holds none of this connection's appends.
 func (c *Core) Probed(hasLeader bool) { c.probed(wire.Probed{HasLeader: hasLeader}) }
@@ -157,7 +165,7 @@ func (c *Core) checkDoor() {
 		c.probe()
 	}
 
-	silentAt := max(w.probedAt, w.heardAt).Add(silentAfter + slack)
+	silentAt := max(w.probedAt, w.heardAt).Add(silentAfter + slack + w.turn)
 	unreachableAt := max(w.overdueSince.Add(-c.overdueAfter()), w.heardAt).Add(unreachableAfter)
 	switch {
 	case w.probing && (c.now >= silentAt || c.now >= unreachableAt && c.host.Unreachable()):

@@ -53,6 +53,27 @@ func TestASilentDoorIsNoticed(t *testing.T) {
 	h.want("well again", h.core.Door() == DoorWell)
 }
 
+func TestACrowdFindsItsDoorSilentInTurns(t *testing.T) {
+	const clients, spread = 40, 2 * time.Second
+	h, early := newHarness(t), 0
+	l := h.acquire("a")
+	for range clients {
+		h.core.Crowd(spread)
+		h.core.delay = delay{}
+		copies := h.send(l, 1)
+		if h.pass(overdueAfter + silentAfter + spread/2); h.core.Door() == DoorSilent {
+			early++
+		}
+		h.pass(spread / 2)
+		h.want("silent in the end", h.core.Door() == DoorSilent)
+		h.ack(wire.Stored, copies...)
+		for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
+			h.reply(renewal, testHold)
+		}
+	}
+	h.want("about half are early", early > clients/5 && early < clients*4/5, early)
+}
+
 func TestASlowDoorIsGivenLonger(t *testing.T) {
 	h := newHarness(t)
 	h.send(h.acquire("a"), 1)
