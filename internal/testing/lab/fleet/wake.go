@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 )
@@ -48,7 +49,7 @@ func (m *machine) drowsy(dial dialFunc) dialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return &drowsyConn{conn, m}, nil
+		return &drowsyConn{socket.Wrap(conn), m}, nil
 	}
 }
 
@@ -56,6 +57,10 @@ type drowsyConn struct {
 	net.Conn
 	machine *machine
 }
+
+// WriteNow and NetConn leave the client all that it would have without the wrapper.
+func (c *drowsyConn) WriteNow(p []byte) int { return socket.WriteNow(c.Conn, p) }
+func (c *drowsyConn) NetConn() net.Conn     { return c.Conn }
 
 func (c *drowsyConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
