@@ -233,7 +233,7 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	r.Local = c.config.LocalReads && (r.GetRead() != nil || r.GetFeed() != nil || r.GetDescribe() != nil || r.GetListShards() != nil)
+	r.Local = c.config.LocalReads && (r.GetRead() != nil || r.GetFeed() != nil || r.GetConfirmPage() != 0 || r.GetDescribe() != nil || r.GetListShards() != nil)
 	done := make(chan struct{})
 	c.lock()
 	call := c.core.Call(r, millis(waitMs), func(r *pb.Response, e error) {

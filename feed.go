@@ -73,7 +73,7 @@ func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, er
 }
 
 const (
-	// The next pages are fetched during the loop's body only while that is quick. It must take at most quickPage, so that they are fresh.
+	// The next pages are fetched during the loop's body only while that is quick. It must take at most quickPage, or servers forget them.
 	// The service sizes a share's page by how soon it was asked for, and lets it grow fourfold. So for a page to take no more than
 	// a third of the lease, the one before must also have taken at most a lease divided by quickPagesPerLease.
 	quickPage, quickPagesPerLease = 200 * time.Millisecond, 12
@@ -81,8 +81,8 @@ const (
 	pagesAhead, maxEarlyPages = 4, 16
 	// A client has at most maxClaims under way, so that their answers fit in what a door keeps for one connection.
 	maxClaims = 8
-	// After a claim has failed, a feed gets its payloads through a server for this long.
-	avoidClaimsFor = 5 * time.Second
+	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
+	avoidFor = 3 * time.Second
 )
 
 // askedPage is a server's answer to a request for a page of the feed.
@@ -91,19 +91,25 @@ type askedPage struct {
 	began clock.Instant
 	// early says that it was asked for before the page before it was handled, and followed that the next page is early.
 	early, followed bool
+	hasEvents       bool
+	earlyID         uint64
 
 	ready chan struct{} // closed once the rest is set
 	page  FeedPage
 	err   error
 }
 
-var errUnclaimed = errors.New("a page's payloads could not be claimed")
+// After these, the page is asked for again. That meets any cause which lasts.
+var (
+	errUnclaimed = errors.New("a page's payloads could not be claimed")
+	errOutdated  = errors.New("an early page could not be confirmed")
+)
 
 // askPage returns once it has the page's position. The events are fetched and unpacked in the background.
-func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, refs bool) *askedPage {
-	p := &askedPage{began: c.clock.Now(), ready: make(chan struct{})}
-	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs}, r.WaitMs)
-	p.reply = reply.GetFeed()
+func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, refs, early bool) *askedPage {
+	p := &askedPage{began: c.clock.Now(), early: early, ready: make(chan struct{})}
+	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early}, r.WaitMs)
+	p.reply, p.hasEvents, p.earlyID = reply.GetFeed(), reply.GetPacked() != nil, reply.GetPacked().GetEarlyId()
 	go func() {
 		defer close(p.ready)
 		if p.err = err; p.err == nil {
@@ -134,7 +140,7 @@ func (c *Client) claimPayloads(ctx context.Context, packed *pb.PackedEvents) err
 			}
 			reply, err := c.call(ctx, claim, 0)
 			if err != nil || len(reply.GetPacked().GetPayloads()) != 1 {
-				return errUnclaimed // asking for the page again meets any cause that lasts
+				return errUnclaimed
 			}
 			packed.Payloads[i] = reply.GetPacked().GetPayloads()[0]
 			return nil
@@ -145,6 +151,7 @@ func (c *Client) claimPayloads(ctx context.Context, packed *pb.PackedEvents) err
 
 // pageRun is consecutive pages, each asked for as soon as the position of the one before is known.
 type pageRun struct {
+	ctx   context.Context
 	pages chan *askedPage // closed after the last
 	stop  func()
 }
@@ -160,20 +167,41 @@ func (c *Client) askPages(ctx context.Context, r *pb.FeedRequest, last clock.Ins
 			c.pace(ctx, last)
 		}
 		for early := false; ; early = true {
-			p := c.askPage(ctx, r, refs)
-			p.early, p.followed = early, ahead && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
+			p := c.askPage(ctx, r, refs, early)
+			p.followed = ahead && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
 			if pages <- p; !p.followed {
 				return
 			}
 			r = requestAfter(r, p.reply)
 		}
 	}()
-	return pageRun{pages, func() {
+	return pageRun{ctx, pages, func() {
 		cancel()
 		for p := range pages {
 			c.settleEarlyPage(p)
 		}
 	}}
+}
+
+// nextPage brings a run's next page once it is ready. An early page is as good as one that is asked for now, or else has an error.
+func (c *Client) nextPage(run pageRun) <-chan *askedPage {
+	next := make(chan *askedPage, 1)
+	go func() {
+		p, ok := <-run.pages
+		if !ok {
+			return // the run was stopped
+		}
+		c.settleEarlyPage(p)
+		var outdated error
+		if p.early && p.hasEvents {
+			_, outdated = c.call(run.ctx, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: p.earlyID}}, 0)
+		}
+		if <-p.ready; p.err == nil && outdated != nil {
+			p.err = errOutdated
+		}
+		next <- p
+	}()
+	return next
 }
 
 func (c *Client) takeEarlyPage() bool {
@@ -200,22 +228,26 @@ func requestAfter(r *pb.FeedRequest, page *pb.FeedResponse) *pb.FeedRequest {
 // while the next page is on its way.
 func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTrimmed bool, quickBody time.Duration, save func(position []byte) error) iter.Seq2[FeedPage, error] {
 	return iterate(func(yield func(FeedPage) bool) error {
-		r, refsFrom := proto.CloneOf(first), c.clock.Now() // r asks for the next page to yield
+		r := proto.CloneOf(first) // asks for the next page to yield
 		run := c.askPages(ctx, r, 0, false, true)
 		defer func() { run.stop() }()
-		var last clock.Instant
-		quick := false
+		last, refsFrom, aheadFrom, quick := clock.Instant(0), c.clock.Now(), c.clock.Now(), false
 		askAgain := func() {
 			run.stop()
-			run = c.askPages(ctx, r, last, quick, c.clock.Now() >= refsFrom)
+			now := c.clock.Now()
+			run = c.askPages(ctx, r, last, quick && now >= aheadFrom, now >= refsFrom)
 		}
-		for {
-			asked := <-run.pages
-			c.settleEarlyPage(asked)
-			switch <-asked.ready; {
-			case errors.Is(asked.err, errUnclaimed):
-				refsFrom = c.clock.Now().Add(avoidClaimsFor)
+		for next := c.nextPage(run); ; {
+			asked := <-next
+			switch unclaimed := errors.Is(asked.err, errUnclaimed); {
+			case unclaimed || errors.Is(asked.err, errOutdated):
+				if until := c.clock.Now().Add(avoidFor); unclaimed {
+					refsFrom = until
+				} else {
+					aheadFrom = until
+				}
 				askAgain()
+				next = c.nextPage(run)
 				continue
 			case asked.err != nil:
 				return asked.err
@@ -236,7 +268,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			if !quick || !asked.followed {
 				askAgain()
 			}
-			if save != nil {
+			if next = c.nextPage(run); save != nil {
 				if err := save(r.Position); err != nil {
 					return err
 				}

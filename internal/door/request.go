@@ -150,7 +150,7 @@ func receive[T any](ctx context.Context, d *Door, answer <-chan T) (none T, _ er
 // isReading reports whether a request only reads, so that it may be dropped, and no lease depends on it.
 func isReading(req *pb.Request) bool {
 	switch req.GetBody().(type) {
-	case *pb.Request_Read, *pb.Request_Feed, *pb.Request_Describe, *pb.Request_Settle,
+	case *pb.Request_Read, *pb.Request_Feed, *pb.Request_ConfirmPage, *pb.Request_Describe, *pb.Request_Settle,
 		*pb.Request_ListShards, *pb.Request_ListPools, *pb.Request_ListRetention, *pb.Request_ListKeys:
 		return true
 	}

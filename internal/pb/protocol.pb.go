@@ -209,6 +209,8 @@ type Request struct {
 	Packed bool `protobuf:"varint,92,opt,name=packed,proto3" json:"packed,omitempty"`
 	// Lets such a page leave large blocks of payloads on their storage nodes, for the caller to claim.
 	PayloadRefs bool `protobuf:"varint,93,opt,name=payload_refs,json=payloadRefs,proto3" json:"payload_refs,omitempty"`
+	// Says that such a page is asked for ahead of its use, so that the caller will want it confirmed.
+	Early bool `protobuf:"varint,95,opt,name=early,proto3" json:"early,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_OpenSession
@@ -253,6 +255,7 @@ type Request struct {
 	//	*Request_Digest
 	//	*Request_Activity
 	//	*Request_Incarnation
+	//	*Request_ConfirmPage
 	//	*Request_Claim
 	//	*Request_Authenticate
 	//	*Request_MemberStatus
@@ -352,6 +355,13 @@ func (x *Request) GetPacked() bool {
 func (x *Request) GetPayloadRefs() bool {
 	if x != nil {
 		return x.PayloadRefs
+	}
+	return false
+}
+
+func (x *Request) GetEarly() bool {
+	if x != nil {
+		return x.Early
 	}
 	return false
 }
@@ -741,6 +751,15 @@ func (x *Request) GetIncarnation() *IncarnationRequest {
 	return nil
 }
 
+func (x *Request) GetConfirmPage() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ConfirmPage); ok {
+			return x.ConfirmPage
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetClaim() *PayloadRef {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Claim); ok {
@@ -961,6 +980,10 @@ type Request_Incarnation struct {
 	Incarnation *IncarnationRequest `protobuf:"bytes,63,opt,name=incarnation,proto3,oneof"` // stamp
 }
 
+type Request_ConfirmPage struct {
+	ConfirmPage uint64 `protobuf:"fixed64,96,opt,name=confirm_page,json=confirmPage,proto3,oneof"` // no body; takes PackedEvents.early_id
+}
+
 type Request_Claim struct {
 	Claim *PayloadRef `protobuf:"bytes,94,opt,name=claim,proto3,oneof"` // no body, but packed with one block of payloads
 }
@@ -1065,6 +1088,8 @@ func (*Request_Digest) isRequest_Body() {}
 func (*Request_Activity) isRequest_Body() {}
 
 func (*Request_Incarnation) isRequest_Body() {}
+
+func (*Request_ConfirmPage) isRequest_Body() {}
 
 func (*Request_Claim) isRequest_Body() {}
 
@@ -1452,9 +1477,11 @@ type PackedEvents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Heads []byte                 `protobuf:"bytes,1,opt,name=heads,proto3" json:"heads,omitempty"`
 	// An empty block stands for the next of refs.
-	Payloads      [][]byte      `protobuf:"bytes,2,rep,name=payloads,proto3" json:"payloads,omitempty"`
-	Refs          []*PayloadRef `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
-	Count         uint32        `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Payloads [][]byte      `protobuf:"bytes,2,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	Refs     []*PayloadRef `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	Count    uint32        `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// Names an early page at the server that sent it, or is 0 if that cannot confirm it.
+	EarlyId       uint64 `protobuf:"fixed64,5,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1540,13 @@ func (x *PackedEvents) GetRefs() []*PayloadRef {
 func (x *PackedEvents) GetCount() uint32 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *PackedEvents) GetEarlyId() uint64 {
+	if x != nil {
+		return x.EarlyId
 	}
 	return 0
 }
@@ -2938,7 +2972,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
-	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\x8d\x19\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\xc8\x19\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2950,7 +2984,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"page_bytes\x18[ \x01(\rR\tpageBytes\x12\x16\n" +
 	"\x06packed\x18\\ \x01(\bR\x06packed\x12!\n" +
-	"\fpayload_refs\x18] \x01(\bR\vpayloadRefs\x12F\n" +
+	"\fpayload_refs\x18] \x01(\bR\vpayloadRefs\x12\x14\n" +
+	"\x05early\x18_ \x01(\bR\x05early\x12F\n" +
 	"\fopen_session\x18\x03 \x01(\v2!.driftproof.v1.OpenSessionRequestH\x00R\vopenSession\x123\n" +
 	"\x05renew\x18\x04 \x01(\v2\x1b.driftproof.v1.RenewRequestH\x00R\x05renew\x12I\n" +
 	"\rclose_session\x18\x05 \x01(\v2\".driftproof.v1.CloseSessionRequestH\x00R\fcloseSession\x129\n" +
@@ -3003,7 +3038,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"getErasure\x12<\n" +
 	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
 	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12K\n" +
-	"\vincarnation\x18? \x01(\v2'.driftproof.internal.IncarnationRequestH\x00R\vincarnation\x127\n" +
+	"\vincarnation\x18? \x01(\v2'.driftproof.internal.IncarnationRequestH\x00R\vincarnation\x12#\n" +
+	"\fconfirm_page\x18` \x01(\x06H\x00R\vconfirmPage\x127\n" +
 	"\x05claim\x18^ \x01(\v2\x1f.driftproof.internal.PayloadRefH\x00R\x05claim\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x126\n" +
@@ -3034,12 +3070,13 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x129\n" +
 	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packedB\x06\n" +
-	"\x04body\"\x8b\x01\n" +
+	"\x04body\"\xa6\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +
 	"\x04refs\x18\x03 \x03(\v2\x1f.driftproof.internal.PayloadRefR\x04refs\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"8\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x19\n" +
+	"\bearly_id\x18\x05 \x01(\x06R\aearlyId\"8\n" +
 	"\n" +
 	"PayloadRef\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
@@ -3374,6 +3411,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Digest)(nil),
 		(*Request_Activity)(nil),
 		(*Request_Incarnation)(nil),
+		(*Request_ConfirmPage)(nil),
 		(*Request_Claim)(nil),
 		(*Request_Authenticate)(nil),
 		(*Request_MemberStatus)(nil),

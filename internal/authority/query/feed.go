@@ -51,7 +51,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 	}
 	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
-		grew := a.grew.Wait()
+		grew, leader := a.grew.Wait(), a.server.UnderLeader()
 		f := &feedPage{Call: a, group: group}
 		if err := f.begin(req); err != nil {
 			return err
@@ -67,7 +67,9 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 				return false, nil
 			}
 			if a.packed && len(p.body) > 0 {
-				p.packHeads(f.events)
+				if p.packHeads(f.events); a.isEarly {
+					p.setEarlyID(a.rememberEarly(&earlyPage{index: f.index, leader: leader, streams: f.firsts, authorize: authorize}))
+				}
 			}
 			p.body = wire.AppendMessage(p.body, rest)
 			return true, authorize() // the key may have been revoked during the wait

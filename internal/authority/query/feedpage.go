@@ -41,6 +41,8 @@ type feedPage struct {
 	moves   []uint64
 	ranges  []wire.ShardID
 
+	firsts []firstEvent // of an early page. It may have more than the page does
+
 	// The feed passed over events, all below these numbers: trimmed ones, and those that an operator let the group skip.
 	missed, skipped passedOver
 	// The stream of the last event, its first kept number, and whether it is under the prefix. Its name is in the page.

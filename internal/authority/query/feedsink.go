@@ -82,6 +82,9 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 		f.endStream() // a StreamEvents has consecutive events
 		f.skipped.raise(id, e.Seq+1)
 	case f.packed:
+		if f.isEarly && !f.page.named {
+			f.firsts = append(f.firsts, firstEvent{id, e.Seq})
+		}
 		f.page.addPacked(e)
 		f.events++
 	default:

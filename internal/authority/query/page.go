@@ -68,6 +68,7 @@ var (
 	packedPayloads = field(&pb.PackedEvents{}, "payloads")
 	packedRefs     = field(&pb.PackedEvents{}, "refs")
 	packedCount    = field(&pb.PackedEvents{}, "count")
+	packedEarlyID  = field(&pb.PackedEvents{}, "early_id")
 )
 
 // page is a ReadResponse or FeedResponse being coded, with room to build its parts.
@@ -122,6 +123,10 @@ func (p *page) packPayloads() {
 func (p *page) packHeads(events int) {
 	p.block = wire.Pack(p.block[:0], p.body)
 	p.packed, p.body = appendNumber(appendBytes(p.packed, packedHeads, p.block), packedCount, uint64(events)), p.body[:0]
+}
+
+func (p *page) setEarlyID(id uint64) {
+	p.packed = protowire.AppendFixed64(protowire.AppendTag(p.packed, packedEarlyID, protowire.Fixed64Type), id)
 }
 
 func appendBytes(b []byte, n protowire.Number, v []byte) []byte {

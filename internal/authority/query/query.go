@@ -69,6 +69,7 @@ type Readers struct {
 	searches timeSearches
 	prefixes prefixRanges
 	ahead    pagesAhead
+	early    earlyPages
 }
 
 // New returns the readers of a server.
@@ -98,6 +99,7 @@ type Call struct {
 	pageBytes   int
 	packed      bool // a page of the feed is to be compressed
 	refs        bool // and may leave its payloads on the storage nodes
+	isEarly     bool // and will be confirmed
 	local       bool // only this server's own copy of a set may answer
 	// admitting is nil unless the query needs other nodes. See admittedTo.
 	admitting *turns.Scheduler[flow]
@@ -106,6 +108,7 @@ type Call struct {
 // Call sets up a door's query.
 func (r *Readers) Call(ctx context.Context, door *wire.Outbox, req *pb.Request) Call {
 	return Call{Readers: r, ctx: ctx, key: req.GetKeyId(), caller: req.GetCaller(), door: door, local: req.GetLocal(), packed: req.GetPacked(), refs: req.GetPayloadRefs(),
+		isEarly:   req.GetEarly(),
 		pageBytes: int(min(cmp.Or(req.GetPageBytes(), PageBytes), PageBytes))}
 }
 

@@ -57,3 +57,25 @@ func TestAPageThatLeavesOutAnEventGivesNoReferenceToIt(t *testing.T) {
 		t.Errorf("got %.20q, and %d references", got, len(page.GetRefs()))
 	}
 }
+
+func TestAnEarlyPageIsConfirmedOnlyWhileItCouldStillBeSent(t *testing.T) {
+	r := startAlone(t)
+	a, other, k := r.acquire("s/a"), r.acquire("other"), r.createKey(key("reader", pb.Role_ROLE_READ, ""))
+	r.append(a, 1, "1", "2", "3")
+	r.append(other, 1, "1")
+	for _, c := range []struct {
+		meanwhile *pb.Request
+		want      pb.Code
+	}{
+		{trim("other", 2), pb.Code_CODE_UNSPECIFIED},
+		{trim("s/a", 2), pb.Code_CODE_NOT_FOUND},
+		{read("s/a"), pb.Code_CODE_UNSPECIFIED},
+		{&pb.Request{Body: &pb.Request_RevokeKey{RevokeKey: &pb.RevokeKeyRequest{Id: k.GetId()}}}, pb.Code_CODE_NOT_FOUND},
+	} {
+		page := must(r.try(k, &pb.Request{Body: feed(&pb.FeedRequest{Prefix: "s/"}).Body, Packed: true, Early: true})).GetPacked()
+		r.call(c.meanwhile)
+		if _, err := r.try(r.root, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: page.GetEarlyId()}}); pb.CodeOf(err) != c.want {
+			t.Errorf("after %v: %v", c.meanwhile, err)
+		}
+	}
+}

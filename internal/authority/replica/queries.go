@@ -121,6 +121,8 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return nil, err
 	}
 	switch body := req.GetBody().(type) {
+	case *pb.Request_ConfirmPage:
+		return &pb.Response{}, call.ConfirmPage(body.ConfirmPage)
 	case *pb.Request_Compare:
 		return call.Compare(body.Compare)
 	case *pb.Request_GetErasure:

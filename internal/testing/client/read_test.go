@@ -234,3 +234,26 @@ func TestChangingTheNumberOfSharesSkipsNothing(t *testing.T) {
 	write()
 	run(three, false, 8)
 }
+
+func TestAFeedThatFetchesAheadYieldsNothingThatWasTrimmedBeforeItsTurn(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease)
+	const events = 40
+	l := must(c.Acquire(ctx, "s"))(t)
+	for range events {
+		must(l.Append(nil, make([]byte, 900<<10)))(t)
+	}
+	pages, missed := 0, false
+	for page, err := range c.Feed(ctx, driftproof.FeedOptions{SkipTrimmed: true}) {
+		check(t, err)
+		if pages++; pages == 2 { // the first that others follow at once
+			must(c.Admin().Trim(ctx, "s", events))(t)
+		} else if pages > 2 && len(page.Events) > 0 && page.Events[0].Seq < events {
+			t.Fatalf("page %d has event %d", pages, page.Events[0].Seq)
+		}
+		missed = missed || len(page.Missed) > 0
+	}
+	if !missed {
+		t.Error("the feed did not tell of the trim")
+	}
+}
