@@ -140,6 +140,8 @@ func (t *taking) receive(ctx context.Context, stream io.Reader) error {
 		return err
 	} else if s.Cluster != t.ID.Cluster {
 		return fmt.Errorf("the server is of cluster %q", s.Cluster)
+	} else if s.Sets == 0 {
+		return errors.New("the server runs an earlier release, whose backups can only go to a file")
 	} else if t.latest.sameChain(t.ID) && t.latest.Index >= s.Index {
 		return fmt.Errorf("%w: its log has not reached index %d", errDiverged, t.latest.Index)
 	}

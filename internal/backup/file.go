@@ -55,7 +55,7 @@ func load(ctx context.Context, src io.ReaderAt) (*Backup, byte, error) {
 func (b *Backup) loadState(src io.Reader) (err error) {
 	if b.State, err = state.Load(src); err != nil {
 		return fmt.Errorf("reading the backup's state: %w", err)
-	} else if b.State.Stats().Index != b.Index {
+	} else if b.State.Stats().Index != b.Index || b.Sets != 0 && b.Sets != b.State.SetCount() {
 		return damaged("its parts do not belong together")
 	}
 	b.serversDrained = b.State.Sets()[0].Drained

@@ -140,7 +140,7 @@ func (r Repository) open(ctx context.Context, id string, check func(ID, *Backup)
 
 func (r Repository) loadState(ctx context.Context, o object) (*Backup, error) {
 	b, _, err := load(ctx, r.reader(ctx, o, true))
-	if err == nil && (b.Index != o.Index || b.Cluster != o.Cluster) {
+	if err == nil && (b.Index != o.Index || b.Cluster != o.Cluster || b.Sets == 0) {
 		return nil, damaged("its state does not match its name")
 	}
 	return b, err
