@@ -70,9 +70,10 @@ The last column marks each entry whose design has been replaced since.
 | [archive-and-retention](archive-and-retention.md) | Object storage, and deleting old events | In part, by [archive-checks](archive-checks.md): when a node may drop its copy; and by [upkeep](upkeep.md): the sweeps |
 | [archive-checks](archive-checks.md) | When to trust that the archive has a run | |
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
-| [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next two |
+| [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next three |
 | [what-a-restore-carries](what-a-restore-carries.md) | Keys, trimmed events and old folders in a restore | |
 | [holes-in-backups](holes-in-backups.md) | Backups that restored with missing events, and the check that finds them | |
+| [incremental-backups](incremental-backups.md) | Copying only new events, pruning with no lock, and restoring into storage sets | |
 | [token-floor](token-floor.md) | Keeping tokens rising across restores | |
 | **Reading** | | |
 | [feed-positions](feed-positions.md) | A position that is good on every server | In part, by [truth-for-readers](truth-for-readers.md) and storage sets: the position's format |
