@@ -55,8 +55,8 @@ type Client struct {
 	// session is the default one, or nil.
 	session *Session
 
-	claims     chan struct{} // slots; see maxClaims
-	earlyPages atomic.Int32  // of all feeds; see maxEarlyPages
+	side       *dial.Side   // for the payloads of large pages
+	earlyPages atomic.Int32 // of all feeds; see maxEarlyPages
 }
 
 // Dial connects to a cluster. It tries each address once, so it fails at once if nothing listens
@@ -76,15 +76,15 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), polls: make(chan struct{}, maxPolls), claims: make(chan struct{}, maxClaims),
-		finder: dial.NewFinder(dial.Config{
-			Addrs: config.Addrs, Cluster: config.Cluster, Access: access,
-			NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Clock: clk, Logger: config.Logger,
-		})}
+	c := &Client{config: config, clock: clk, calls: make(chan struct{}, maxCalls), polls: make(chan struct{}, maxPolls), finder: dial.NewFinder(dial.Config{
+		Addrs: config.Addrs, Cluster: config.Cluster, Access: access,
+		NoDiscovery: config.NoDiscovery, ServersOnly: config.LocalReads, Clock: clk, Logger: config.Logger,
+	})}
 	conn, err := c.finder.First(ctx)
 	if err != nil {
 		return nil, public(err)
 	}
+	c.side = dial.NewSide(c.finder)
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
 	c.core = c.driver.Core

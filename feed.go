@@ -79,8 +79,6 @@ const (
 	quickPage, quickPagesPerLease = 200 * time.Millisecond, 12
 	// A feed that is behind has up to pagesAhead pages on their way, and all of a client's feeds together up to maxEarlyPages.
 	pagesAhead, maxEarlyPages = 4, 16
-	// A client has at most maxClaims under way, so that their answers fit in what a door keeps for one connection.
-	maxClaims = 8
 	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
 	avoidFor = 3 * time.Second
 )
@@ -124,8 +122,15 @@ func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, refs, early boo
 
 // claimPayloads fills in the blocks that a page has left on storage nodes.
 func (c *Client) claimPayloads(ctx context.Context, packed *pb.PackedEvents) error {
-	var claims errgroup.Group
 	refs := packed.GetRefs()
+	if len(refs) == 0 {
+		return nil
+	}
+	door := c.Door()
+	if door == "" {
+		return errUnclaimed
+	}
+	var claims errgroup.Group
 	for i, block := range packed.GetPayloads() {
 		if len(block) > 0 || len(refs) == 0 {
 			continue
@@ -133,12 +138,7 @@ func (c *Client) claimPayloads(ctx context.Context, packed *pb.PackedEvents) err
 		claim := &pb.Request{Body: &pb.Request_Claim{Claim: refs[0]}}
 		refs = refs[1:]
 		claims.Go(func() error {
-			select {
-			case c.claims <- struct{}{}:
-				defer func() { <-c.claims }()
-			case <-ctx.Done():
-			}
-			reply, err := c.call(ctx, claim, 0)
+			reply, err := c.side.Call(ctx, door, claim)
 			if err != nil || len(reply.GetPacked().GetPayloads()) != 1 {
 				return errUnclaimed
 			}

@@ -48,7 +48,10 @@ type Result struct {
 // host is the client as its driver sees it. It implements driver.Owner: it wakes those who wait, and queues hooks.
 type host struct{ *Client }
 
-func (h host) Stopping() { h.beginClosing() }
+func (h host) Stopping() {
+	h.beginClosing()
+	h.side.Close()
+}
 
 func (h host) NewLease(s *holder.Session) *holder.Lease {
 	l := &Lease{session: s.Owner.(*Session)}

@@ -110,3 +110,13 @@ func (c *Conn) greet(hello *pb.Hello, needLeader bool) error {
 
 // Probe asks the door whether it is in touch with a leader, and whether it holds appends.
 func (c *Conn) Probe() { c.Out.Send(wire.TypeProbe, wire.AppendProbe) }
+
+// ParseReply reads the body of a frame of wire.TypeReply.
+func ParseReply(body []byte) (uint64, *pb.Response, error) {
+	id, body, err := wire.SplitID(body)
+	if err != nil {
+		return 0, nil, err
+	}
+	reply := &pb.Response{}
+	return id, reply, wire.ParseMessage(body, reply)
+}

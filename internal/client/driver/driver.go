@@ -293,7 +293,7 @@ func (d *Driver) receive(conn *dial.Conn) {
 		var id uint64
 		var reply *pb.Response
 		if err == nil && t == wire.TypeReply {
-			id, reply, err = parseReply(body) // a page of events takes a while, so not under the lock
+			id, reply, err = dial.ParseReply(body) // a page of events takes a while, so not under the lock
 		}
 
 		d.Lock()
@@ -317,13 +317,4 @@ func (d *Driver) receive(conn *dial.Conn) {
 		}
 		d.unlockAndRunHooks()
 	}
-}
-
-func parseReply(body []byte) (uint64, *pb.Response, error) {
-	id, body, err := wire.SplitID(body)
-	if err != nil {
-		return 0, nil, err
-	}
-	reply := &pb.Response{}
-	return id, reply, wire.ParseMessage(body, reply)
 }

@@ -162,7 +162,7 @@ type Second struct {
 	Second    int      `json:"second"`
 	Confirmed int64    `json:"confirmed"`
 	P99Ms     float64  `json:"p99_ms"`
-	Read      int64    `json:"read"`        // events that feeds and groups got in it
+	Read      int64    `json:"read"`        // events of the timed part that feeds and groups got in it
 	ReadLagMs float64  `json:"read_lag_ms"` // the longest lag among those
 	Held      int64    `json:"held"`        // shards with a holder at its end
 	Grants    int64    `json:"grants"`      // made in it
