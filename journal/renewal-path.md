@@ -42,6 +42,16 @@ and the state machine. A datagram is a copy of a renewal, with the same number a
   loses a sixth of all datagrams and delays a third by up to 3 s, and one run in 26,000 lost a lease to that (seed 50501032; the story shows no other cause).
   We played 20,000 sessions for two minutes each on such a network. 125 ran out. With the pause held to a third of the time left, 3 did, for 3% more datagrams.
   With a sixth, which we chose, none did, for 19% more. A ninth cost 33%. The pause stays above T/20, and a client that has a connection sends no more than before.
+- **A client's own backlog is no reason for patience.** Behind 4 MiB of its appends, answers took 0.6 s, and that estimate stretched every pause, also those of the datagrams that
+  pass the backlog. A lease of 1 s then had three tries, and was suspended (seed 71100437). With 64 KiB or more in flight, copies now go every T/20 and renewals every T/6.
+  A fleet of small workers never has that much in flight, so it still slows down when the service does. We replayed the first 6 s of that seed, with this result for each 100 runs.
+  New renewals help beyond more copies, since the answer to a repeated one has a shorter hold. Chance can still take every try, but far more rarely.
+
+  | | Runs | Sessions suspended | Confirmed with under 100 ms left | Datagrams |
+  | --- | --- | --- | --- | --- |
+  | Before | 62 | 8 | 18 | 1,700 |
+  | More copies | 107 | 1 | 8 | 23,900 |
+  | And more renewals | 174 | 0 | 1 | 24,900 |
 - **Two minutes at most.** A worker with no connection stores nothing. The cost shows in the first row below: without datagrams the shards
   moved to workers that had a door, and the longest wait was 11 s against 19 s. Promise 8 chooses the lease.
 

@@ -91,7 +91,14 @@ func (s *Session) sendCopy() {
 	c.set(&b.timer, c.now.Add(c.jitter(pause)))
 }
 
+// isBehindOwnAppends reports whether answers may be slow only for the client's own large flight of appends. Datagrams
+// pass that flight and cost next to nothing beside it, so slow answers are then no reason to renew less often.
+func (s *Session) isBehindOwnAppends() bool { return s.core.InFlight() >= largeFlight && s.mayBypass() }
+
 func (s *Session) beforeCopy(pause time.Duration) time.Duration {
+	if s.isBehindOwnAppends() {
+		return min(pause, s.duration/copyShare)
+	}
 	return min(s.core.stretch(pause), s.duration/lateCopyShare)
 }
 

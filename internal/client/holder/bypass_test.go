@@ -132,3 +132,14 @@ func TestDatagramsAloneKeepASessionOnANetworkThatLosesAndDelaysThem(t *testing.T
 		t.Errorf("%d of %d sessions ran out, with %d datagrams in each lease's time", expired, trials, perLease)
 	}
 }
+
+func TestAClientsOwnBacklogDoesNotSpaceOutItsDatagrams(t *testing.T) {
+	for _, c := range []struct{ backlog, atLeast, atMost int }{{100, 1, 4}, {largeFlight, 10, 20}} {
+		h := newBypassHarness(t)
+		l := h.acquire("a")
+		h.want("the append is taken", l.Append(0, nil, [][]byte{make([]byte, c.backlog)}) == nil)
+		h.core.delay.sample(testLease/4, h.boot)
+		h.pass(testHold)
+		h.want("the datagrams before the lease's end", len(h.datagrams) >= c.atLeast && len(h.datagrams) <= c.atMost, c, len(h.datagrams))
+	}
+}

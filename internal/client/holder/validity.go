@@ -72,7 +72,11 @@ func (s *Session) renew() {
 	if s.phase != open && s.phase != flushing || !c.connected && !s.mayBypass() {
 		return // Connected renews
 	}
-	c.set(&v.renewal, c.now.Add(c.jitter(min(c.stretch(min(s.duration/6, longestRenewalRetry)), s.duration/3))))
+	retry := min(s.duration/6, longestRenewalRetry)
+	if !s.isBehindOwnAppends() {
+		retry = min(c.stretch(retry), s.duration/3)
+	}
+	c.set(&v.renewal, c.now.Add(c.jitter(retry)))
 	late := !c.connected || len(v.unanswered) > 0
 	blocked := !c.connected || late && c.isCrowded()
 	if blocked && !s.mayBypass() {
