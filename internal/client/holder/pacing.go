@@ -17,8 +17,8 @@ import (
 const (
 	// A trip that queued for longer than shortQueue widens the spacing by the excess, up to that of longQueue. It takes two
 	// in a row to begin, so one pause of a process does not. Any other trip narrows it by a share of the time that has passed.
-	shortQueue, longQueue = 10 * time.Millisecond, 60 * time.Millisecond
-	narrowingShare        = 8
+	shortQueue, longQueue = 10 * time.Millisecond, 250 * time.Millisecond
+	narrowingShare        = 12
 	longestSpacing        = time.Second
 	// The quickest of so many trips is taken for the distance, so a lasting change of route ends up as no queue.
 	keptTrips = 32
@@ -49,7 +49,7 @@ func (p *pacing) answered(sentAt, now clock.Instant) {
 		return
 	}
 	trip := max(now.Sub(sentAt)-p.held, 0)
-	p.trips[p.samples%keptTrips], p.samples = trip, p.samples+1
+	p.noteTrip(trip)
 	queued := trip - slices.Min(p.trips[:min(p.samples, keptTrips)])
 	switch {
 	case queued < shortQueue:
@@ -58,6 +58,12 @@ func (p *pacing) answered(sentAt, now clock.Instant) {
 		p.spacing = min(p.spacing+min(queued, longQueue)-shortQueue, longestSpacing)
 	}
 	p.queued, p.sampledAt = queued, now
+}
+
+// noteTrip takes a trip, or the time of a renewal, which is longer. Without renewals, a fleet whose appends all began
+// at once would take the full queue for its distance.
+func (p *pacing) noteTrip(trip time.Duration) {
+	p.trips[p.samples%keptTrips], p.samples = trip, p.samples+1
 }
 
 // paced reports whether the flow's appends must wait for the next packet, and if so sets the timer for that.

@@ -15,10 +15,11 @@ func (h *harness) pacedTrip(l *Lease, trip, held time.Duration) (waited time.Dur
 		h.pass(time.Millisecond)
 		waited += time.Millisecond
 	}
+	renewals := takeAll(h, (*pb.Request).GetRenew)
 	h.pass(trip + held)
 	h.want("the frame", h.core.Frame(wire.TypeHeld, wire.AppendHeld(nil, held)) == nil)
 	h.ack(wire.Stored, sent...)
-	for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
+	for _, renewal := range renewals {
 		h.reply(renewal, testHold)
 	}
 	return waited
@@ -48,6 +49,7 @@ func TestOnlyALastingQueueOnTheWayToTheDoorSpacesPackets(t *testing.T) {
 	} {
 		h := newHarness(t)
 		l := h.acquire("a")
+		h.core.Connected() // the harness opened the session in no time
 		h.pacedTrip(l, c.trips[0], 0)
 		for _, trip := range c.trips {
 			h.pacedTrip(l, trip, c.held)
@@ -55,6 +57,15 @@ func TestOnlyALastingQueueOnTheWayToTheDoorSpacesPackets(t *testing.T) {
 		h.pacedTrip(l, ms, 0)
 		h.want("the next append waits", h.pacedTrip(l, ms, 0) > 0 == c.paced, name)
 	}
+}
+
+func TestAQueueThatIsFullFromTheFirstAppendIsNotTakenForDistance(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	for range 4 {
+		h.pacedTrip(l, 60*time.Millisecond, 0)
+	}
+	h.want("the next append waits", h.pacedTrip(l, time.Millisecond, 0) > 0)
 }
 
 func TestAPacedPacketCarriesAllThatHasGathered(t *testing.T) {

@@ -114,6 +114,7 @@ func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 	c, v := s.core, &s.validity
 	v.bypass.connectedAt, c.watch.leaderless = c.now, false
 	c.delay.answered(r.sentAt, c.now)
+	c.window.pacing.noteTrip(c.now.Sub(r.sentAt))
 	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {
 		c.Cancel(v.unanswered[0].call)
 		v.unanswered = slices.Delete(v.unanswered, 0, 1)
