@@ -109,6 +109,7 @@ The last column marks each entry whose design has been replaced since.
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |
 | [delay-creates-no-work](delay-creates-no-work.md) | Keeping late answers from causing more dials, probes and renewals | |
 | [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | |
+| [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
 | [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals and merges | |
