@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -203,27 +204,28 @@ func (c *conn) onRequest(body []byte) error {
 		return err
 	}
 	paged := req.GetRead() != nil || req.GetFeed() != nil || req.GetClaim() != nil
+	unread := &c.door.unread
 	counted := !isReading(req) // reads have their own limit, so that they cannot crowd out sessions
 	reply := func(response []byte) {
 		if counted {
 			c.unanswered.Add(-1)
 		}
-		if paged && len(response) > smallPage && c.isBehind() {
-			response = behind
+		if paged && len(response) > smallPage {
+			unread.send(c.out, id, response)
+		} else {
+			c.out.SendBytes(wire.TypeReply, id, response)
 		}
-		c.out.SendBytes(wire.TypeReply, id, response)
+	}
+	if paged && unread.isShort() {
+		req.PageBytes = min(cmp.Or(req.PageBytes, smallPageBytes), smallPageBytes)
 	}
 	switch {
 	case counted && c.unanswered.Add(1) > maxUnanswered && req.GetRenew() == nil:
 		reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "a connection can have %d requests unanswered", maxUnanswered))
-	case paged && c.isBehind():
+	case paged && unread.isBehind(c.out):
 		reply(behind)
 	default:
 		c.door.handle(from, c.key, req, c.door.sessions.watch(c, req, reply))
 	}
 	return nil
 }
-
-var behind = wire.Failure(pb.Code_CODE_UNAVAILABLE, "this connection has %d MiB of replies unread: read them, then ask again", pageBacklog>>20)
-
-func (c *conn) isBehind() bool { return c.out.Queued() >= pageBacklog }

@@ -79,6 +79,7 @@ type Door struct {
 	upstream                  *upstream.Upstream
 	bundler                   *bundler.Bundler
 	claims                    claims
+	unread                    unreadPages
 	keys                      *keys
 	sessions                  sessions
 	passes                    datagram.Issuer
@@ -172,6 +173,7 @@ func (d *Door) onBeat() {
 	now := d.beats.Add(1)
 	d.upstream.OnBeat(now)
 	d.bundler.OnBeat()
+	d.unread.recount()
 	if now%beatsPerSecond == 0 {
 		d.onSecond(now)
 	}

@@ -36,6 +36,7 @@ type query struct {
 
 	reader  *reader // nil unless it may be withdrawn
 	call    uint64  // the reader's id for it
+	asked   []byte  // the part of request that is the same in every copy
 	repeats int     // further copies that the reader has sent
 
 	copies  []sentCopy // at the servers that may be working on it

@@ -32,7 +32,8 @@ var repeated = wire.Failure(pb.Code_CODE_UNAVAILABLE, "an earlier copy of this r
 
 // Read takes a reader's query, which is the given call of its connection. If the caller asks again meanwhile, the copies share the work.
 func (qs *Queries) Read(conn net.Conn, call uint64, req *pb.Request, reply Reply) {
-	req.Caller = 0
+	pageBytes := req.PageBytes // the door may lower it for one copy and not for another
+	req.Caller, req.PageBytes = 0, 0
 	q, ok := newQuery(req, qs.upstream.routeFor(req), reply)
 	if !ok {
 		return
@@ -43,9 +44,11 @@ func (qs *Queries) Read(conn net.Conn, call uint64, req *pb.Request, reply Reply
 		qs.last++
 		r = &reader{conn: conn, number: qs.last, calls: map[uint64]*query{}}
 	}
-	q.request = wire.AppendMessage(q.request, &pb.Request{Caller: r.number})
+	asked := len(q.request)
+	q.request = wire.AppendMessage(q.request, &pb.Request{Caller: r.number, PageBytes: pageBytes})
+	q.asked = q.request[:asked]
 	switch earlier := r.calls[call]; {
-	case earlier != nil && bytes.Equal(earlier.request, q.request):
+	case earlier != nil && bytes.Equal(earlier.asked, q.asked):
 		earlier.repeats = min(earlier.repeats+1, maxRepeats)
 	case earlier != nil:
 		reply(wire.Failure(pb.Code_CODE_INVALID, "the id %d belongs to another request that is unanswered", call))

@@ -25,6 +25,7 @@ type Outbox struct {
 	queue, spare []byte
 	unwritten    []byte // what Flush left over; it goes first, and may lie in spare
 	open         int    // where the frame that Extend may still add to starts, or -1
+	inWrite      int    // the size of the write that is under way
 	takes        uint64 // how often the queue was handed to a write
 	writing      bool
 	closing      bool
@@ -81,6 +82,8 @@ func (o *Outbox) writeNow() {
 	o.mu.Lock()
 	if n < len(out) {
 		o.unwritten = out[n:]
+	} else {
+		o.inWrite = 0
 	}
 	o.keep(out)
 	if o.writing = false; n < len(out) || len(o.queue) > 0 || o.closing {
@@ -108,6 +111,13 @@ func (o *Outbox) Queued() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return len(o.queue)
+}
+
+// Unwritten is Queued, and all of a write that is unfinished.
+func (o *Outbox) Unwritten() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.queue) + o.inWrite
 }
 
 // Progress returns how many writes have begun, and whether the last is unfinished.
@@ -191,6 +201,7 @@ func (o *Outbox) take() []byte {
 	o.endFrame()
 	o.takes++
 	out := o.queue
+	o.inWrite = len(out)
 	o.queue, o.spare = o.spare[:0], nil
 	o.taken.Broadcast()
 	return out
@@ -206,6 +217,7 @@ func (o *Outbox) write(b []byte) {
 	o.mu.Unlock()
 	_, err := o.conn.Write(b)
 	o.mu.Lock()
+	o.inWrite = 0
 	if err != nil {
 		o.abandon()
 	}
