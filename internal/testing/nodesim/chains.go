@@ -15,7 +15,7 @@ var chains = []func(storm, []*node){storm.swapMajority, storm.swapMajority, stor
 func (s storm) rageInChains() {
 	for free := s.now(); s.observer.rest(s.stormy, max(free-s.now(), 0)+s.upTo(4*time.Second)); {
 		s.locked(func() {
-			if len(s.victims()) == 0 || s.stormy.Err() != nil {
+			if len(s.victims()) == 0 || s.stormy.Err() != nil || s.now() < s.dividedUntil {
 				return
 			}
 			nodes := s.shuffled(s.someSet())
@@ -146,8 +146,10 @@ func (s storm) divideChange(leaving, joining *node) (ended func()) {
 		s.cutFor(d, links, "%v are cut off from %v", far, others)
 	}
 	s.notef("FAULT a divided change")
-	cutFrom(s.longOutage(), append(slices.Clone(near), leaving))
-	alone := 100*time.Millisecond + s.upTo(time.Second)
+	apart := s.longOutage()
+	s.dividedUntil = s.now() + apart
+	cutFrom(apart, append(slices.Clone(near), leaving))
+	alone := 300*time.Millisecond + s.upTo(time.Second)
 	cutFrom(alone, s.cluster.nodesThat((*node).isDoor))
 	s.then(alone-time.Microsecond, func() {
 		leaving.kill(false) // so that the change need not wait for the new node

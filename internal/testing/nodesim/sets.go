@@ -56,7 +56,7 @@ func (o operator) changeSets() {
 		return
 	}
 	switch s := pick(o.dice, c.sets...); {
-	case o.chance(0.4):
+	case o.chance(0.4), o.w.setup.Chains && !s.drained && o.chance(0.6):
 		o.replaceNode(s)
 	case s.drained && o.chance(0.6):
 		o.removeSet(s)
@@ -114,7 +114,7 @@ func (o operator) replaceNode(s *set) {
 		return err
 	}, driftproof.ErrRefused)
 	ended := func() {}
-	if o.w.setup.Chains && !lost && o.chance(0.7) {
+	if o.w.setup.Chains && !lost && !s.drained && o.chance(0.85) {
 		o.w.locked(func() {
 			if o.w.stormy.Err() == nil {
 				ended = storm{o.w, o.dice}.divideChange(old, n)

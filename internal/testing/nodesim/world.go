@@ -161,6 +161,8 @@ type world struct {
 	oldLogs     *oldLogs
 	// raising says that the cluster may have the version of nextRelease.
 	raising bool
+	// dividedUntil holds other chains back, which would spoil the one that has struck a change of a set's members.
+	dividedUntil time.Duration
 	// jolts asks for a fault at once.
 	jolts chan struct{}
 
