@@ -110,7 +110,7 @@ These planted bugs were the old simulation's:
 | A story, and not by 100 to 150 seeds | `confirm-before-sync`, `old-disk-votes`, `unsure-votes` |
 | Only a unit test, and not by 150 seeds | `change-not-joint` |
 
-The last two rows are the price: the old search found `old-disk-votes`, `unsure-votes` and `change-not-joint` within its 400 seeds.
+The last two rows are the price: the old search found `old-disk-votes`, `unsure-votes` and `change-not-joint` within its 400 seeds. [Chains of faults](planted-bugs.md#chains-of-faults) have since brought them back.
 One ported story found a fault at once: a leader's power cut counted as a needless election, and slowed the next failover (e6d1268).
 
 ## Cost
