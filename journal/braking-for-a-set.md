@@ -73,7 +73,18 @@ In a story of the whole-node simulation, with nodes that merge two runs a second
 With the threshold lowered from 240 to 8, so that most seeds reach it, 71 of 72 runs of the search passed. The other was a flood that never got under the status's threshold, which was then only 24 runs.
 It showed that a round which had merged all that it was given took that for being unable to merge, and so started the count afresh. With that fixed and the threshold at 60, it and three other heavy seeds passed twice each.
 
+Three servers then ran as real processes, with windows of 96 KiB and a pause of 10 s in each merge, which fixes what they merge at about 4,600 events/s. The leader was killed once. There was one run of each.
+
+| Version | Offered | Confirmed in each 5 s, once throttled |
+| --- | --- | --- |
+| The first | 4,000/s | 2,500 to 10,200/s. A round of merges took the count under the threshold for a moment, and the doors let all that waited rush through |
+| The backlog ends only once the smooth figure does | 9,000/s | 3,400 to 5,000/s, but 12,700 and then 2,500 after the kill, since the new leader had no reports yet |
+| **Doors keep the last figure until a new leader has asked every member** | 9,000/s | 2,900 at the worst, half a minute in. From 50 s on, 4,200 to 5,100/s, through the kill |
+
+In the last run at most 360 runs waited, no lease was lost, and the history was clean. The early dip is to 64% of what the set merges, so it misses the 90% that the model keeps.
+It is probably the first estimate of the pace, which rests on one or two merges.
+
 ## What is left
 
-- Neither curve has been run at full size, or with a set that is short of CPU or disk bandwidth. That for merging has not been run on real processes.
+- Neither curve has been run at full size, or with a set that is short of CPU or disk bandwidth.
 - A single node that cannot keep up with merging says so in the status, and slows nothing.

@@ -27,12 +27,9 @@ type Smoother struct {
 	inherited float64
 }
 
-// Next takes the present backlog, and returns the smooth one.
+// Next takes the present backlog, which is negative if more runs may wait, and returns the smooth one.
 func (s *Smoother) Next(runs int, now clock.Instant) int {
-	if runs <= 0 {
-		*s = Smoother{}
-		return 0
-	} else if s.runs == 0 || now < s.at {
+	if *s == (Smoother{}) || now < s.at {
 		*s = Smoother{runs: runs, began: now, at: now, owed: spreadRuns, inherited: float64(runs)}
 	}
 	if s.merged > 0 && now > s.at {
@@ -41,13 +38,30 @@ func (s *Smoother) Next(runs int, now clock.Instant) int {
 	fall := max(s.runs-runs, 0)
 	repaid := min(s.inherited, repaidShare*float64(fall))
 	s.runs, s.at, s.merged = runs, now, s.merged+fall
-	s.inherited, s.owed = min(s.inherited-repaid, float64(runs)), min(s.owed+float64(fall)-repaid, 2*spreadRuns)
-	return max(runs+int(s.owed-s.inherited)-spreadRuns, 0)
+	s.inherited, s.owed = min(s.inherited-repaid, float64(max(runs, 0))), min(s.owed+float64(fall)-repaid, 2*spreadRuns)
+	smooth := max(runs+int(s.owed-s.inherited)-spreadRuns, 0)
+	if smooth == 0 && runs <= 0 { // a dip alone must not let the doors rush
+		*s = Smoother{}
+	}
+	return smooth
 }
 
-// MergeBacklog returns the largest backlog of merging that most of a set's members have. The nodes share the merging, so
+// MergeBacklogs returns each set's, or nil while some member has not been asked. Doors then keep to what the last leader said.
+func MergeBacklogs(views []View, reports map[uint64]Report) (all []uint32) {
+	for _, v := range views {
+		for _, m := range v.GetMembers() {
+			if _, asked := reports[m.GetId()]; !asked {
+				return nil
+			}
+		}
+		all = append(all, v.mergeBacklog(reports))
+	}
+	return all
+}
+
+// mergeBacklog returns the largest backlog of merging that most of a set's members have. The nodes share the merging, so
 // one that lags alone is a slow node, and must not set the pace.
-func (v View) MergeBacklog(reports map[uint64]Report) uint32 {
+func (v View) mergeBacklog(reports map[uint64]Report) uint32 {
 	var backlogs []uint32
 	for _, m := range v.GetMembers() {
 		if own := reports[m.GetId()].Of(v.ID); own != nil {

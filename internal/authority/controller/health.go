@@ -19,17 +19,16 @@ type Health struct {
 	Full    []uint32 // the sets with no majority that has disk space
 	Stopped []uint32 // those, and the others that cannot take their shards' appends
 	Reasons []string // about sets, and about nodes that are not servers
-	// MergeBacklogs is by set.
+	// MergeBacklogs is by set, or nil.
 	MergeBacklogs []uint32
 	// Programs is set only for a status.
 	Programs []*pb.NodeProgram
 }
 
 func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]sets.Report) *Health {
-	h := &Health{Judged: true, Sets: sets.Describe(views)}
+	h := &Health{Judged: true, Sets: sets.Describe(views), MergeBacklogs: sets.MergeBacklogs(views, reports)}
 	for i, v := range views {
 		set := h.Sets[i]
-		h.MergeBacklogs = append(h.MergeBacklogs, v.MergeBacklog(reports))
 		var answering, roomy []*pb.SetMember
 		for j, m := range sets.Nodes(v) {
 			node, report := set.Nodes[j], reports[m.GetId()]

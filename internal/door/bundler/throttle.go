@@ -100,13 +100,11 @@ func (b *bucket) add(amount float64) {
 
 // setBacklogs takes the leader's word on how far the queue's set is behind with sealing and with merging.
 func (q *queue) setBacklogs(t *pb.Topology, set int) {
-	var runs uint32
-	if all := t.GetMergeBacklogs(); set < len(all) { // a new leader has yet to ask
-		runs = all[set]
-	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := q.clock.Now()
 	q.throttle.setBacklog(float64(t.GetLayout().GetSets()[set].GetBacklog()), now)
-	q.throttle.setMergeBacklog(runs, t.GetLayout().GetWindowBytes(), now)
+	if all := t.GetMergeBacklogs(); set < len(all) { // or else a new leader has yet to ask
+		q.throttle.setMergeBacklog(all[set], t.GetLayout().GetWindowBytes(), now)
+	}
 }
