@@ -109,7 +109,7 @@ func TestAConsumersOwnEmptyPositionMeansTheBeginning(t *testing.T) {
 	d.write(1)
 	type pages = iter.Seq2[driftproof.FeedPage, error]
 	asOption := func(position any) func(*driftproof.Share) pages {
-		return func(s *driftproof.Share) pages { return s.Pages(driftproof.PageOptions{Position: position}) }
+		return func(s *driftproof.Share) pages { return s.Pages(driftproof.PageOptions{Position: position}) } //nolint:staticcheck // the released form must keep working
 	}
 	for name, from := range map[string]func(*driftproof.Share) pages{
 		"PagesFrom":     func(s *driftproof.Share) pages { return s.PagesFrom(nil, driftproof.PageOptions{}) },
