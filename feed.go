@@ -80,7 +80,7 @@ const (
 	// A feed that is behind has up to pagesAhead pages on their way, and all of a client's feeds together up to maxEarlyPages.
 	pagesAhead, maxEarlyPages = 4, 16
 	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
-	avoidFor = 3 * time.Second
+	avoidFor = 2 * time.Second
 )
 
 // askedPage is a server's answer to a request for a page of the feed.
@@ -90,6 +90,7 @@ type askedPage struct {
 	// early says that it was asked for before the page before it was handled, and followed that the next page is early.
 	early, followed bool
 	hasEvents       bool
+	server          uint64 // that sent it, or else the page before it
 	earlyID         uint64
 
 	ready chan struct{} // closed once the rest is set
@@ -104,10 +105,13 @@ var (
 )
 
 // askPage returns once it has the page's position. The events are fetched and unpacked in the background.
-func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, refs, early bool) *askedPage {
+func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, server uint64, refs, early bool) *askedPage {
 	p := &askedPage{began: c.clock.Now(), early: early, ready: make(chan struct{})}
-	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early}, r.WaitMs)
+	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early, PreferServer: server}, r.WaitMs)
 	p.reply, p.hasEvents, p.earlyID = reply.GetFeed(), reply.GetPacked() != nil, reply.GetPacked().GetEarlyId()
+	if p.server = reply.GetPacked().GetServer(); !p.hasEvents {
+		p.server = server
+	}
 	go func() {
 		defer close(p.ready)
 		if p.err = err; p.err == nil {
@@ -157,22 +161,24 @@ type pageRun struct {
 }
 
 // askPages asks for a page, and if ahead is set for those that follow, until the feed has caught up.
-// If the request waits for events, it follows the one that began at last by at least pollGap.
-func (c *Client) askPages(ctx context.Context, r *pb.FeedRequest, last clock.Instant, ahead, refs bool) pageRun {
+// If the request waits for events, it follows the one for the last page by at least pollGap. If not, it goes to the same server.
+func (c *Client) askPages(ctx context.Context, r *pb.FeedRequest, last *askedPage, ahead, refs bool) pageRun {
 	ctx, cancel := context.WithCancel(ctx)
 	pages := make(chan *askedPage, pagesAhead-1)
 	go func() {
 		defer close(pages)
+		server := last.server
 		if r.WaitMs > 0 {
-			c.pace(ctx, last)
+			server = 0
+			c.pace(ctx, last.began)
 		}
 		for early := false; ; early = true {
-			p := c.askPage(ctx, r, refs, early)
+			p := c.askPage(ctx, r, server, refs, early)
 			p.followed = ahead && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
 			if pages <- p; !p.followed {
 				return
 			}
-			r = requestAfter(r, p.reply)
+			r, server = requestAfter(r, p.reply), p.server
 		}
 	}()
 	return pageRun{ctx, pages, func() {
@@ -194,7 +200,7 @@ func (c *Client) nextPage(run pageRun) <-chan *askedPage {
 		c.settleEarlyPage(p)
 		var outdated error
 		if p.early && p.hasEvents {
-			_, outdated = c.call(run.ctx, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: p.earlyID}}, 0)
+			_, outdated = c.call(run.ctx, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: p.earlyID}, PreferServer: p.server}, 0)
 		}
 		if <-p.ready; p.err == nil && outdated != nil {
 			p.err = errOutdated
@@ -229,9 +235,9 @@ func requestAfter(r *pb.FeedRequest, page *pb.FeedResponse) *pb.FeedRequest {
 func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTrimmed bool, quickBody time.Duration, save func(position []byte) error) iter.Seq2[FeedPage, error] {
 	return iterate(func(yield func(FeedPage) bool) error {
 		r := proto.CloneOf(first) // asks for the next page to yield
-		run := c.askPages(ctx, r, 0, false, true)
+		last, refsFrom, aheadFrom, quick := new(askedPage), c.clock.Now(), c.clock.Now(), false
+		run := c.askPages(ctx, r, last, false, true)
 		defer func() { run.stop() }()
-		last, refsFrom, aheadFrom, quick := clock.Instant(0), c.clock.Now(), c.clock.Now(), false
 		askAgain := func() {
 			run.stop()
 			now := c.clock.Now()
@@ -261,7 +267,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || caughtUp && !follow {
 				return nil
 			}
-			quick, last, r = c.clock.Now().Sub(began) <= quickBody, asked.began, requestAfter(r, asked.reply)
+			quick, last, r = c.clock.Now().Sub(began) <= quickBody, &askedPage{began: asked.began, server: asked.server}, requestAfter(r, asked.reply)
 			if caughtUp { // no wait may delay the news that the feed has caught up
 				r.WaitMs = uint32(pollWait.Milliseconds())
 			}

@@ -211,6 +211,8 @@ type Request struct {
 	PayloadRefs bool `protobuf:"varint,93,opt,name=payload_refs,json=payloadRefs,proto3" json:"payload_refs,omitempty"`
 	// Says that such a page is asked for ahead of its use, so that the caller will want it confirmed.
 	Early bool `protobuf:"varint,95,opt,name=early,proto3" json:"early,omitempty"`
+	// The server that sent the page before, and so may have fetched this one already; or that can confirm a page.
+	PreferServer uint64 `protobuf:"varint,97,opt,name=prefer_server,json=preferServer,proto3" json:"prefer_server,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_OpenSession
@@ -364,6 +366,13 @@ func (x *Request) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *Request) GetPreferServer() uint64 {
+	if x != nil {
+		return x.PreferServer
+	}
+	return 0
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -1482,6 +1491,7 @@ type PackedEvents struct {
 	Count    uint32        `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// Names an early page at the server that sent it, or is 0 if that cannot confirm it.
 	EarlyId       uint64 `protobuf:"fixed64,5,opt,name=early_id,json=earlyId,proto3" json:"early_id,omitempty"`
+	Server        uint64 `protobuf:"varint,6,opt,name=server,proto3" json:"server,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1557,13 @@ func (x *PackedEvents) GetCount() uint32 {
 func (x *PackedEvents) GetEarlyId() uint64 {
 	if x != nil {
 		return x.EarlyId
+	}
+	return 0
+}
+
+func (x *PackedEvents) GetServer() uint64 {
+	if x != nil {
+		return x.Server
 	}
 	return 0
 }
@@ -2972,7 +2989,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
-	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\xc8\x19\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\xed\x19\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -2985,7 +3002,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"page_bytes\x18[ \x01(\rR\tpageBytes\x12\x16\n" +
 	"\x06packed\x18\\ \x01(\bR\x06packed\x12!\n" +
 	"\fpayload_refs\x18] \x01(\bR\vpayloadRefs\x12\x14\n" +
-	"\x05early\x18_ \x01(\bR\x05early\x12F\n" +
+	"\x05early\x18_ \x01(\bR\x05early\x12#\n" +
+	"\rprefer_server\x18a \x01(\x04R\fpreferServer\x12F\n" +
 	"\fopen_session\x18\x03 \x01(\v2!.driftproof.v1.OpenSessionRequestH\x00R\vopenSession\x123\n" +
 	"\x05renew\x18\x04 \x01(\v2\x1b.driftproof.v1.RenewRequestH\x00R\x05renew\x12I\n" +
 	"\rclose_session\x18\x05 \x01(\v2\".driftproof.v1.CloseSessionRequestH\x00R\fcloseSession\x129\n" +
@@ -3070,13 +3088,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x129\n" +
 	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packedB\x06\n" +
-	"\x04body\"\xa6\x01\n" +
+	"\x04body\"\xbe\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +
 	"\x04refs\x18\x03 \x03(\v2\x1f.driftproof.internal.PayloadRefR\x04refs\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x19\n" +
-	"\bearly_id\x18\x05 \x01(\x06R\aearlyId\"8\n" +
+	"\bearly_id\x18\x05 \x01(\x06R\aearlyId\x12\x16\n" +
+	"\x06server\x18\x06 \x01(\x04R\x06server\"8\n" +
 	"\n" +
 	"PayloadRef\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +

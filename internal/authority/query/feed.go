@@ -67,7 +67,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 				return false, nil
 			}
 			if a.packed && len(p.body) > 0 {
-				if p.packHeads(f.events); a.isEarly {
+				if p.packHeads(f.events, a.cfg.ID); a.isEarly {
 					p.setEarlyID(a.rememberEarly(&earlyPage{index: f.index, leader: leader, streams: f.firsts, authorize: authorize}))
 				}
 			}

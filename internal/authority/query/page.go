@@ -69,6 +69,7 @@ var (
 	packedRefs     = field(&pb.PackedEvents{}, "refs")
 	packedCount    = field(&pb.PackedEvents{}, "count")
 	packedEarlyID  = field(&pb.PackedEvents{}, "early_id")
+	packedServer   = field(&pb.PackedEvents{}, "server")
 )
 
 // page is a ReadResponse or FeedResponse being coded, with room to build its parts.
@@ -120,9 +121,10 @@ func (p *page) packPayloads() {
 }
 
 // packHeads completes packed, which leaves the body free for the FeedResponse's other fields.
-func (p *page) packHeads(events int) {
+func (p *page) packHeads(events int, server uint64) {
 	p.block = wire.Pack(p.block[:0], p.body)
-	p.packed, p.body = appendNumber(appendBytes(p.packed, packedHeads, p.block), packedCount, uint64(events)), p.body[:0]
+	p.packed, p.body = appendBytes(p.packed, packedHeads, p.block), p.body[:0]
+	p.packed = appendNumber(appendNumber(p.packed, packedCount, uint64(events)), packedServer, server)
 }
 
 func (p *page) setEarlyID(id uint64) {

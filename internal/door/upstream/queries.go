@@ -166,7 +166,7 @@ func (qs *Queries) relieve(lagging *link) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for _, q := range qs.pending {
-		if q.at == lagging && q.route == (route{}) && len(q.tried) == 0 {
+		if q.at == lagging && q.route.allowsAny() && len(q.tried) == 0 {
 			qs.send(q)
 		}
 	}

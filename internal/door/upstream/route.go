@@ -11,7 +11,12 @@ import (
 type route struct {
 	leader bool
 	server uint64
+	// prefer is a server that has state for the query. It is taken while it is well and does not lead, or with insist while it is alive.
+	prefer uint64
+	insist bool
 }
+
+func (r route) allowsAny() bool { return !r.leader && r.server == 0 && !r.insist }
 
 func (u *Upstream) routeFor(req *pb.Request) route {
 	switch {
@@ -26,11 +31,11 @@ func (u *Upstream) routeFor(req *pb.Request) route {
 	case req.GetLocal():
 		return route{server: u.cfg.Server}
 	}
-	return route{}
+	return route{prefer: req.GetPreferServer(), insist: req.GetConfirmPage() != 0}
 }
 
 // pick returns a live link on the route, other than those tried, and its outbox for queries.
-// It prefers a server that is serving, among those one that does not lag, then one that is not
+// It prefers a server that is serving, among those one that does not lag, then the route's choice, then one that is not
 // leading while bundles wait for it, and then the door's own.
 func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	u.mu.Lock()
@@ -45,9 +50,14 @@ func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		}
 		rank := 1
 		if l.topology.GetServing() {
-			rank += 8
+			rank += 16
 		}
 		if !l.topology.GetLagging() {
+			rank += 8
+		}
+		if l.id == r.prefer && r.insist {
+			rank += 32
+		} else if l.id == r.prefer && l != u.leader {
 			rank += 4
 		}
 		if l != u.leader || len(u.inFlight) == 0 {

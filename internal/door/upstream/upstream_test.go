@@ -79,3 +79,28 @@ func TestRenewalsLingerWhileManyComeEvenWithNoAppends(t *testing.T) {
 		t.Fatalf("the next entry has %v", requests)
 	}
 }
+
+func TestAFeedStaysWithItsServerUnlessThatLeadsOrLags(t *testing.T) {
+	u, servers := start(t)
+	leader, follower := servers[0].Member.Id, servers[1].Member.Id
+	<-servers[1].Linked
+	picks := func(req *pb.Request) map[uint64]bool {
+		picked := map[uint64]bool{}
+		for range servers {
+			l, _ := u.pick(u.routeFor(req), nil)
+			picked[l.id] = true
+		}
+		return picked
+	}
+	servers[1].Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Serving: true})
+	doortest.Until(t, "an idle door asks both", func() bool { return len(picks(&pb.Request{PreferServer: leader})) == 2 })
+	page := &pb.Request{PreferServer: follower}
+	if picks(page)[leader] {
+		t.Error("a feed left its server")
+	}
+	servers[1].Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Serving: true, Lagging: true})
+	doortest.Until(t, "the feed leaves a server that lags", func() bool { return !picks(page)[follower] })
+	if picks(&pb.Request{PreferServer: follower, Body: &pb.Request_ConfirmPage{ConfirmPage: 1}})[leader] {
+		t.Error("a page was to be confirmed by a server that never sent it")
+	}
+}
