@@ -60,3 +60,11 @@ The command now names the nodes that the set needs, since the change may have en
 
 Seeds 40600328 and 41000265 stayed degraded for an object that read well. Two goroutines retry such objects. One succeeded and forgot the failure, and the other, which had begun earlier,
 then reported its own without noting it. Nothing tried again. A failure is now always noted where it is reported.
+
+## A set that never sealed again
+
+In seed 80800782 a leader was paused while a set was removed into another. When it woke, it sent two of the new nodes the set's old members, and they took themselves for dropped. The new leader sends
+a set's members only when they change, so nothing put that right. The two nodes went on storing and indexing, and so counted as healthy, but they sorted nothing, and no backup could be taken.
+
+A node already ignored the verdicts of an earlier term, and now ignores its list of members too. That rule lapses after 5 s, because a vouch can lower terms. So a node that takes itself for dropped also
+refuses any update that treats it as a member, and the leader then sends the members again.

@@ -48,14 +48,32 @@ type heldWindow struct {
 	passed atomic.Bool
 }
 
+// deposed needs s.mu.
+func (s *set) deposed(u *pb.LedgerUpdate) bool {
+	return u.GetTerm() < s.term && s.cfg.Clock.Now().Sub(s.fedAt) < deposedFor
+}
+
+// noteListed takes an update's word on whether the set lists this node.
+func (s *set) noteListed(u *pb.LedgerUpdate, listed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.deposed(u) {
+		s.unlisted.Store(!listed)
+	}
+}
+
 func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.cfg.Clock.Now()
-	if u.GetTerm() < s.term && now.Sub(s.fedAt) < deposedFor {
+	if s.deposed(u) {
 		return true
 	}
 	state, changed := u.GetState(), u.GetState() != nil
+	// A sender leaves the state out only for a member. So another has said that this node was dropped, and this one must say it all again.
+	if state == nil && s.unlisted.Load() {
+		return false
+	}
 	if s.erasure.leaving || s.erasure.left && (state == nil || state.GetAsOf() <= s.erasure.leftAt) {
 		return false
 	}
