@@ -91,6 +91,8 @@ None lost an event or gave a wrong answer. At 685da56, 429 runs that change the 
 | The same | 22100075 | A copy waited on a connection that a power cut had left silent, which takes up to 2 s to find out |
 | `accept-loss` does not end in 75 s | 22200552 | It was still reading hundreds of tiny archived runs, on one node after another, from slow disks |
 
+All three were fixed later, and the first had another cause: see [copying-and-cancelling](copying-and-cancelling.md).
+
 Of the planted bugs of [the first search](whole-node-simulation.md#planted-bugs), 14 were tried again, and 13 were found by seed 30. `half-replayed` was not found in 100 seeds, and its unit test remains.
 
 ## The simulation of the pure cores is gone
