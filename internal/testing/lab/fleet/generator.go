@@ -181,7 +181,7 @@ func (g *generator) catchUp(now time.Duration) {
 	g.behind = passed
 }
 
-// losesGround reports whether a shard's oldest due event has waited longer than when the shard fell behind.
+// losesGround reports whether a shard's oldest due event has waited longer than h.age.
 func (h *holding) losesGround(now time.Duration) bool {
 	return h.age > 0 && h.stream.Due != source.Preloaded && now-h.stream.Due > h.age
 }
@@ -200,8 +200,8 @@ func (g *generator) offer(h *holding, now time.Duration) {
 		h.timely, h.age = true, 0
 		g.wheel.add(h)
 	default:
-		if h.age == 0 {
-			h.age = max(now-h.stream.Due, 1)
+		if age := max(now-h.stream.Due, 1); h.age == 0 || age < h.age {
+			h.age = age
 		}
 		h.timely = false
 		g.behind.push(h)
@@ -220,7 +220,7 @@ func (g *generator) send(h *holding, now time.Duration) bool {
 	}
 	after := g.build(h.stream, now)
 	backlog := 0
-	if h.age > 0 {
+	if h.age > 0 && !h.losesGround(now) {
 		backlog = len(g.data)
 	}
 	err := h.lease.TrySend(tag(h.id, backlog), g.cursor, g.events...)
