@@ -64,6 +64,9 @@ func (inj *Injector) Dial(ctx context.Context, d socket.Dialer, addr string, far
 	if err != nil {
 		return nil, err
 	}
+	if inj != nil {
+		c = socket.Wrap(c) // the caller cannot do that through the injector
+	}
 	return inj.Conn(c, far), nil
 }
 
@@ -192,6 +195,17 @@ func (c *conn) readAhead(size int) {
 	}
 	f.setPumping(false)
 	f.added.Ring()
+}
+
+// WriteNow implements socket.NowWriter, so that a calm network costs about what it does with no injector.
+func (c *conn) WriteNow(p []byte) int {
+	f := &c.out
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if c.usable(f) != nil || f.pumping || !c.calm(f) {
+		return 0
+	}
+	return socket.WriteNow(c.Conn, p)
 }
 
 func (c *conn) Write(p []byte) (int, error) {
