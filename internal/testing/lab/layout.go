@@ -168,7 +168,7 @@ const readerThreads = 4
 // machine with one connection has work for only one.
 func machineThreads(machines int, shareConnection bool) int {
 	cores := runtime.GOMAXPROCS(0)
-	if machines > 4*cores || (shareConnection && 2*machines > cores) {
+	if machines > cores || (shareConnection && 2*machines > cores) {
 		return 1
 	}
 	return max(2, cores/machines)
