@@ -52,9 +52,18 @@ func (s *set) loadLocal(v *pb.Verdict, buf *[]byte) (_ []byte, err error) {
 	}
 	body, err := s.bundle(nameOf(v), v.GetSum(), buf)
 	if errors.Is(err, bundlelog.ErrMissing) {
-		return s.bundle(rebuiltName(v), bundlelog.AnySum, buf)
+		if body, err = s.bundle(rebuiltName(v), bundlelog.AnySum, buf); err == nil {
+			s.noteRebuilt(v)
+		}
 	}
 	return body, err
+}
+
+// noteRebuilt follows each load of a rebuilt bundle. The indexer's comes before any reader sees the verdict.
+func (s *set) noteRebuilt(v *pb.Verdict) {
+	if _, w := s.layout.Load().verdict(v.GetIndex()); w != nil {
+		w.rebuilt.Store(true)
+	}
 }
 
 // bundle reads a bundle from this node's disk. One that came in the Raft log is in the bundle log only if it had to be fetched.
@@ -95,6 +104,7 @@ func (s *set) fetchBundle(ctx context.Context, v *pb.Verdict, stored func(error)
 	body, err := s.fetchNamed(ctx, nameOf(v), v.GetSum(), stored)
 	if err != nil {
 		if body, failed := s.fetchNamed(ctx, rebuiltName(v), bundlelog.AnySum, stored); failed == nil {
+			s.noteRebuilt(v)
 			return body, nil
 		}
 	}

@@ -46,6 +46,8 @@ type heldWindow struct {
 	firstLogged uint64
 	// passed says that the indexer has left the window to a run.
 	passed atomic.Bool
+	// rebuilt says that some of its bundles were made again, and so may differ from other nodes' copies.
+	rebuilt atomic.Bool
 }
 
 // deposed needs s.mu.

@@ -113,12 +113,16 @@ func (p *pager) advance(l *layout) (err error) {
 		w, end := l.window(p.at.After)
 		r, inRun := l.runs.Next(p.at.After)
 		switch {
-		case w != nil && (!inRun || len(w.Unindexed()) == 0 && !p.runIsCheaper(l, w, r)):
+		case w != nil && !w.rebuilt.Load() && (!inRun || len(w.Unindexed()) == 0 && !p.runIsCheaper(l, w, r)):
 			if err = p.inLogOrder(w, min(p.Goal, end)); err != nil && inRun {
 				p.at.Through, err = min(r.Through, p.Goal), nil
 			}
 		case inRun:
 			p.at.Through = min(r.Through, p.Goal)
+		case w != nil:
+			// A gap's mark is in a later bundle than its events were. In log order, a reader could pass their
+			// bundles here and that one at a node that has the events, and so no mark.
+			p.at.Through = min(end, p.Goal)
 		default:
 			err = errMissing(p.at.After + 1)
 		}
