@@ -84,7 +84,9 @@ Reading every way to a file found four real leaks. Each has a test that failed e
 | An old snapshot that a peer was still sending was discarded into `spare` after the purge | The log's rewrite waits for the snapshots that are being written |
 | After a disk had been purged, reclaiming could write an archived run back to it, with trims that were older than the erasure or held back for a backup. The erasure then cleaned that run, and left the copy in `spare` | From its last step on a disk, only the erasure may claim a run that is not known to be clean |
 
-For the last, a second purge after the archive's step would have been simpler to reason about. But it adds a round of reports to every erasure, and peers could have copied the run meanwhile.
+With spares of any size, so that nearly every removed file became one, 719 runs that end in an erasure then passed. One more, a flood, was stopped by hand after ten minutes.
+
+For the last leak, a second purge after the archive's step would have been simpler to reason about. But it adds a round of reports to every erasure, and peers could have copied the run meanwhile.
 
 ## A bug on the way
 

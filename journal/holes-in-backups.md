@@ -52,12 +52,19 @@ The marks made the streams look whole to `accept-loss`, which an existing test c
 - Nodes that had freed different amounts rebuild different bundles. One that mixes them may be unable to sort the window, and must copy it from the others.
 - A span that is cut at a backup's index takes that index, so a restored group that had already read those events may be told that it missed them.
 
-A read of such a hole fails, and a restore counts each stream's events, so neither can pass one. A feed can, in two of these cases, and that is **not fixed**: for the stream that moved, and when it takes one page from a node that has marked a gap
-late in the window and the next from a node that had freed nothing. These ways to close them were reasoned, and none was built.
+A read of such a hole fails, and a restore counts each stream's events, so neither can pass one. A feed could in two of these cases.
+
+**A feed that changed nodes** took the gap's first bundles from a node that had freed the events, and the bundle with the mark from one that had freed nothing, and so has no mark.
+A test with pages of one bundle showed it every time. A mark in every bundle would need a number for each. Instead, a node now serves a window that has rebuilt bundles
+in the order of runs. A stream's events and its mark are then next to each other, and the position names the next number, so any node can go on from it.
+This does not cover a position whose stretch was fixed before the vouch and ends inside the gap, or a node that copied some rebuilt bundles from each of two such peers.
+
+**The stream that moved is not fixed.** Its slot must move, and it must be appended to, after the vouch and before its old set has asked. That takes a second or two, unless the set is down.
+These ways to close it were reasoned, and none was built.
 
 | Option | Why not |
 | --- | --- |
 | Mark the moved stream's gap anyway | The mark may cover events that another set holds. Reads, `accept-loss`, backups and retention all believe a mark, and two of them delete |
 | Have the server ask the other sets which numbers they hold | It is exact. But a set can say "not here" only once it has set its own lost run aside, so two sets would wait for each other |
 | Refuse to move slots until every set has dealt with its lost runs | It forbids draining a dead set after a disaster, and misses a move that was itself lost |
-| Commit each gap to the state, and report it from the server | It would close both, and replace the stand-ins. But the state could gain an entry for each stream, and a position cannot point into such a list. This is the one to build |
+| Commit each gap to the state, and report it from the server | It would close every case, and replace the stand-ins. But the state could gain an entry for each stream, and a position cannot point into such a list. This is the one to build |

@@ -139,4 +139,4 @@ Searches on many machines then found these.
 | 40400284 | Two sound voters elected nobody for 75 s | They split every vote, since both had the first turn and equal timeouts | [A random wait](elections.md#bugs-found) after a failed election |
 | 40900198 | A worker gave up, as if its cluster had been replaced | Two of three addresses had led to a stranger for about a second together. They then hung and the worker was paused, and those old answers counted until 5 s had passed | An address counts only once an attempt that began 5 s after its first such answer has had one too |
 | 50501032 | A worker with no TCP lost its lease | Slow answers had spaced its datagrams so far apart that chance could take them all | [They come closer](renewal-path.md#choices-within-it) as the session's end nears |
-| 71100437 | Under a flood, a lease of 1 s was suspended although no server had a fault | The renewal waited behind the client's own appends, and that delay spaced out the datagrams too | [Not with a large flight](renewal-path.md#choices-within-it) |
+| 71100437 | Under a flood, a lease of 1 s was suspended although no server had a fault | The renewal waited behind the client's own appends, and that delay spaced out the datagrams too | [Not with a large flight](renewal-path.md#choices-within-it). Seed 80700793 was the same: 130 short replays had 49 suspensions and one failure before the fix, and 89 had neither after it |
