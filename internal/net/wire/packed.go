@@ -3,39 +3,49 @@ package wire
 import (
 	"sync"
 
-	"github.com/minio/minlz"
-
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
 // A packed page of the feed keeps its events' heads and payloads apart, so that a server can pass on the payloads as a
 // storage node compressed them. The heads are one packed block, and the payloads, one after another, are in any number.
 //
-// A block is uvarints of its size before compression and of its codec, and then its bytes.
+// A block is one or more pieces. A piece is uvarints of its size before compression and of its codec, its size after as a u32, and then its bytes.
 // A head is uvarints of the number, the token, the time label, the payload's size and the name's size, and then the
 // name. An empty name stands for that of the head before.
 
+// pieceBytes are compressed at a time. That runs in assembly, which Go cannot interrupt, and so holds up all other goroutines whenever
+// the garbage collector must stop them. Small pieces also stay in the processor's cache.
+const pieceBytes = 64 << 10
+
 // Pack appends b as a block.
 func Pack(dst, b []byte) []byte {
-	dst = varint.Append(dst, uint64(len(b)), codecNone)
-	if len(b) > minlz.MaxBlockSize {
-		return append(dst, b...)
+	for more := true; more; more = len(b) > 0 {
+		piece := b[:min(len(b), pieceBytes)]
+		b, dst = b[len(piece):], le.AppendUint32(varint.Append(dst, uint64(len(piece)), codecNone), 0)
+		start := len(dst)
+		var codec byte
+		dst, codec = compress(dst, piece)
+		dst[start-5] = codec
+		le.PutUint32(dst[start-4:], uint32(len(dst)-start))
 	}
-	at := len(dst) - 1
-	dst, codec := compress(dst, b)
-	dst[at] = codec
 	return dst
 }
 
 // Unpack appends the bytes of a block.
 func Unpack(dst, block []byte) ([]byte, error) {
-	r := varint.Reader{Rest: block}
-	if size, codec := r.Next(), r.Next(); !r.Bad && size <= MaxFrame && codec <= codecHuffman {
-		if dst, ok := decompress(dst, r.Rest, byte(codec), int(size)); ok {
-			return dst, nil
+	r, limit := varint.Reader{Rest: block}, len(dst)+MaxFrame
+	for more := true; more; more = len(r.Rest) > 0 {
+		size, codec := r.Next(), r.Next()
+		piece := r.Bytes(uint64(r.Uint32()))
+		ok := !r.Bad && size <= pieceBytes && codec <= codecHuffman && len(dst) < limit
+		if ok {
+			dst, ok = decompress(dst, piece, byte(codec), int(size))
+		}
+		if !ok {
+			return dst, garbled("a compressed block is damaged")
 		}
 	}
-	return dst, garbled("a compressed block is damaged")
+	return dst, nil
 }
 
 // PageHead is an event of a packed page, without its payload.
