@@ -19,7 +19,7 @@ const (
 	pausePerFeed = 200 * time.Microsecond
 	// A share that waits for events lets itself fall this far behind for each other share of its feed, up to longestSharePause. A page
 	// has a fixed cost, and all the shares together then ask for as many pages as a few would.
-	pausePerShare, longestSharePause = time.Millisecond, 250 * time.Millisecond
+	pausePerShare, longestSharePause = 3 * time.Millisecond, 250 * time.Millisecond
 )
 
 // Feed sends a page of the feed.
