@@ -44,11 +44,6 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 			_ = clock.Sleep(pollContext, a.cfg.Clock, pause)
 		}
 	}
-	if a.packed && a.pageBytes == PageBytes {
-		if a.pageBytes = packedPageBytes; a.refs {
-			a.pageBytes = refsPageBytes
-		}
-	}
 	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
 		grew, leader := a.grew.Wait(), a.server.UnderLeader()
@@ -56,8 +51,10 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 		if err := f.begin(req); err != nil {
 			return err
 		}
+		admitted := a.admittedTo(f.sources)
+		f.pageBytes = admitted.feedPageBytes()
 		var rest *pb.FeedResponse
-		sent, err := a.admittedTo(f.sources).sendPage(id, responseFeed, func(ctx context.Context, p *page) (ready bool, err error) {
+		sent, err := admitted.sendPage(id, responseFeed, func(ctx context.Context, p *page) (ready bool, err error) {
 			if rest, err = f.fill(ctx, p, query); err != nil {
 				return false, err
 			}
@@ -89,4 +86,15 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 		case <-pollContext.Done():
 		}
 	}
+}
+
+// feedPageBytes returns the size of the call's pages. Only other nodes leave payloads behind, and the server's own works in its turn.
+func (a Call) feedPageBytes() int {
+	switch {
+	case !a.packed || a.pageBytes != PageBytes:
+		return a.pageBytes
+	case a.refs && a.admitting != nil:
+		return refsPageBytes
+	}
+	return packedPageBytes
 }
