@@ -36,6 +36,10 @@ const (
 	goodProgress = 1 << 30
 )
 
+// inheritedErasure says that only an earlier chain has had an erasure, which a restore or a vouch made the cluster forget.
+// It comes before all of the backup's own chain, so a prune deletes the old versions of the earlier ones.
+const inheritedErasure = state.Origin
+
 // Add takes a backup of a cluster, from the first source that gives it. It copies only the runs that the newest
 // chain lacks, or with full begins a new chain. The runs that it stores count for the next call even if it fails.
 func (r Repository) Add(ctx context.Context, cluster string, full bool, sources []Source) (Added, error) {
@@ -50,6 +54,12 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 	} else if latest.Cluster != cluster {
 		return Added{}, fmt.Errorf("its backups are of cluster %s, not %s: name another place. If this cluster has replaced that one, add --full, "+
 			"and a prune will count that one's backups as older", latest.Cluster, cluster)
+	}
+	if n := len(l.states); n > 0 {
+		// If its manifest cannot be read, there may have been one.
+		if last, err := r.manifest(ctx, l.states[n-1]); err != nil || last.Erasure > 0 {
+			a.inherited = inheritedErasure
+		}
 	}
 	for try, failures, restarts := 0, 0, 0; ; try++ {
 		before := a.Bytes
@@ -85,6 +95,8 @@ type adding struct {
 	Added
 	// overtaken is the trimmed span that ended the last try, if one did.
 	overtaken run.Span
+	// inherited is inheritedErasure or 0.
+	inherited uint64
 }
 
 func (a *adding) try(ctx context.Context, l *listing, source Source) error {
@@ -145,6 +157,7 @@ func (t *taking) receive(ctx context.Context, stream io.Reader) error {
 	} else if t.latest.sameChain(t.ID) && t.latest.Index >= s.Index {
 		return fmt.Errorf("%w: its log has not reached index %d", errDiverged, t.latest.Index)
 	}
+	s.Erasure = max(s.Erasure, t.inherited)
 	t.Manifest, t.ID.Index = s.Manifest, s.Index
 	if t.state, err = t.newDraft(); err != nil {
 		return err

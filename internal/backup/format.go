@@ -79,7 +79,7 @@ type Manifest struct {
 	// Events counts all that the cluster ever stored, trimmed ones too.
 	Events uint64 `json:"events"`
 	Sets   int    `json:"sets,omitempty"`
-	// Erasure is the log index of the latest erasure, if there has been one.
+	// Erasure is the log index of the latest erasure, if there has been one. In a repository it may also be inheritedErasure.
 	Erasure uint64 `json:"erasure,omitempty"`
 	// FanIn is how many runs the cluster merges into one.
 	FanIn int `json:"fan_in,omitempty"`

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -231,10 +232,11 @@ func (p *pruning) replace(ctx context.Context, old []object, write func(*draft) 
 	if o.Info, err = write(d); err != nil {
 		return err
 	}
-	if err := p.put(ctx, o, d); err != nil {
+	// Every backup prefers the new run as soon as it is stored, and the next prune deletes the old ones unread.
+	if err := (storedRun{o.Info, o.set, d}).verify(ctx); err != nil {
 		return err
 	}
-	if err := (storedRun{o.Info, o.set, p.reader(ctx, o, true)}).verify(ctx); err != nil {
+	if err := p.put(ctx, o, d); err != nil {
 		return err
 	}
 	p.freed(-o.Bytes)
@@ -242,5 +244,19 @@ func (p *pruning) replace(ctx context.Context, old []object, write func(*draft) 
 	for _, o := range old {
 		names = append(names, o.name())
 	}
+	if err := (storedRun{o.Info, o.set, p.reader(ctx, o, true)}).verify(ctx); errors.Is(err, run.ErrDamaged) {
+		return errors.Join(err, p.takeBack(ctx, o, names))
+	} else if err != nil {
+		return err
+	}
 	return p.delete(ctx, names)
+}
+
+// takeBack deletes a run that was stored damaged, unless another prune has deleted any of those that it was to replace.
+func (p *pruning) takeBack(ctx context.Context, o object, replaced []string) error {
+	names, err := p.Objects.List(ctx)
+	if err != nil || slices.ContainsFunc(replaced, func(name string) bool { return !slices.Contains(names, name) }) {
+		return err
+	}
+	return p.delete(ctx, []string{o.name()})
 }

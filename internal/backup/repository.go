@@ -90,7 +90,7 @@ func (r Repository) List(ctx context.Context) ([]Listed, error) {
 		for _, run := range runs {
 			b.Bytes += run.Bytes
 		}
-		if erasure.Index == 0 && b.Erasure > 0 {
+		if erasure.Index == 0 && b.Erasure > inheritedErasure {
 			erasure = ID{o.Chain, o.Cluster, b.Erasure}
 		}
 		all[i] = b

@@ -198,3 +198,54 @@ func TestAPruneRemovesTheFirstUploadOfAChainThatGotNoFurther(t *testing.T) {
 		t.Errorf("%s is left, and may hold erased events", leftover)
 	}
 }
+
+// garbling is a folder or a scratch space that changes the first byte of each file as it is written.
+type garbling struct{ disk.FS }
+
+type garbledFile struct{ disk.File }
+
+func (g garbling) Create(name string) (disk.File, error) {
+	f, err := g.FS.Create(name)
+	return garbledFile{f}, err
+}
+
+func (f garbledFile) WriteAt(b []byte, offset int64) (int, error) {
+	if b = slices.Clone(b); offset == 0 && len(b) > 0 {
+		b[0]++
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+// Every backup prefers a rewritten run to the old one, and the next prune deletes the old one.
+func TestAPruneWhoseRewriteIsDamagedHarmsNoBackup(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	folder := disk.NewMem(rand.New(rand.NewPCG(1, 1)))
+	churn(t, c.client())
+	_, err := c.addTo(folder, nil)
+	check(t, err)
+	churn(t, c.client())
+	newest, err := c.addTo(folder, nil)
+	check(t, err)
+	want := restorable(t, folder)[newest.ID]
+	for name, spoil := range map[string]func(*backup.Repository, *disk.Mem){
+		"in the scratch file": func(r *backup.Repository, _ *disk.Mem) {
+			r.Scratch = func() (backup.Scratch, error) { return garbling{disk.NewMem(nil)}.Create("scratch") }
+		},
+		"in the repository": func(r *backup.Repository, folder *disk.Mem) {
+			r.Objects = archive.New(archive.Folder{FS: garbling{folder}}, impatientClock{})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			folder := folder.Clone()
+			r := inMemory(folder)
+			spoil(&r, folder)
+			if _, err := r.Prune(t.Context(), 1); err == nil {
+				t.Error("the prune did not notice")
+			}
+			_, err := inMemory(folder).Prune(t.Context(), 1)
+			if check(t, err); restorable(t, folder)[newest.ID] != want {
+				t.Error("the backup has changed")
+			}
+		})
+	}
+}
