@@ -60,7 +60,7 @@ That left a late copy free to put back a pool's state or cap, to drain a set aga
 | Refuse only the content that an earlier unstamped command had | One pause and one resume would work. But a command that was given up, and first arrives after the next, would still undo it |
 | **Refuse an unstamped command that would override the last one about its subject** | Chosen |
 
-Creating a pool, repeating that, growing it, and the first pause, seek, skip or change of sets need no header. The rest costs a script one more call, and the refusal names it. The commands and the Go client have always sent stamps since 3835a9c.
+Creating a pool, repeating that, growing it, adding a set while none is drained or removed, and the first pause, seek, skip or change of sets need no header. The rest costs a script one more call, and the refusal names it. The commands and the Go client have always sent stamps since 3835a9c.
 
 ## Half-replayed state
 

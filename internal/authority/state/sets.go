@@ -164,6 +164,11 @@ func (m *Machine) changeSet(key uint64, r *pb.SetRequest) error {
 	return nil
 }
 
+// mayUndo reports whether a request could undo an earlier one. Adding a set can only bring back nodes that are being retired, or have been.
+func (ts *setTable) mayUndo(r *pb.SetRequest) bool {
+	return r.GetAction() != pb.SetRequest_ACTION_ADD || slices.ContainsFunc(ts.ledgers[1:], func(l *ledger) bool { return l.Drained })
+}
+
 func (m *Machine) addSet(existing *ledger, r *pb.SetRequest) error {
 	switch {
 	case existing != nil && !existing.removed() && sets.SameNodes(existing.State.Members, m.listed(r.GetMembers())):

@@ -323,3 +323,22 @@ func TestTheLastEventsOfADrainedSetZeroDoNotHoldTheLog(t *testing.T) {
 		t.Errorf("the log is still held after entry %d", f.m.LogNeededAfter())
 	}
 }
+
+func TestAddingASetNeedsAStampOnlyOnceOneIsBeingRetired(t *testing.T) {
+	f := startSets(t)
+	unstamped := func(set uint32) *pb.Error {
+		first := uint64(10 * set)
+		r := request(&pb.SetRequest{Action: pb.SetRequest_ACTION_ADD, Set: set, Members: nodes(first+1, first+2, first+3)})
+		r.Stamp, r.StampedByDoor = f.must(&pb.StampRequest{}).GetStamp().GetStamp(), true
+		return f.do(r)[0].GetError()
+	}
+	for set := range uint32(2) {
+		if refusal := unstamped(set + 1); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	f.must(&pb.SetRequest{Action: pb.SetRequest_ACTION_DRAIN, Set: 1})
+	if refusal := unstamped(3); refusal.GetCode() != pb.Code_CODE_REFUSED {
+		t.Errorf("with a drained set, it gave %v", refusal)
+	}
+}

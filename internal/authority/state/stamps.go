@@ -159,7 +159,7 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 		// A later command need not undo an earlier one, so one that comes late is not confirmed, and its caller sends it again.
 		c = adminCommand{kind: "sets", name: "",
 			run:       func() (*pb.Response, error) { return nil, m.changeSet(key, b.ChangeSet) },
-			overrides: func() bool { return m.Authorize(key, pb.Role_ROLE_ADMIN, "") == nil }}
+			overrides: func() bool { return m.Authorize(key, pb.Role_ROLE_ADMIN, "") == nil && m.mayUndo(b.ChangeSet) }}
 	case *pb.Request_RevokeKey:
 		c = adminCommand{kind: "revoke-key", name: b.RevokeKey.GetId(), repeatable: true,
 			run: func() (*pb.Response, error) { return nil, m.revokeKey(key, b.RevokeKey.GetId()) }}
