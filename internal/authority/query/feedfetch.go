@@ -12,9 +12,6 @@ import (
 // count the events, since it does not know which streams have the prefix.
 const bytesPerEvent, minBytes = 1 << 10, 8 << 10
 
-// With manyShares, a feed reads unsealed events from one node of a set. Fewer shares gain more from three nodes' links.
-const manyShares = 16
-
 // take adds one set's next events to the page, or none if it fails.
 func (f *feedPage) take(ctx context.Context, src Source, query storage.PageQuery) error {
 	if f.at.At.After == f.at.To.Index {
@@ -39,8 +36,9 @@ func (f *feedPage) take(ctx context.Context, src Source, query storage.PageQuery
 	})
 }
 
+// together has all shares read a set's unsealed events from one node, so that each bundle is unpacked once.
 func together(src Source, query storage.PageQuery) bool {
-	return query.Share.Of >= manyShares && query.From.GetAfter() >= src.State.GetSealed()
+	return query.Share.Of > 1 && query.From.GetAfter() >= src.State.GetSealed()
 }
 
 func (f *feedPage) takeFetched(ctx context.Context, src Source, query storage.PageQuery, fetched *storage.Fetched) error {
