@@ -60,7 +60,9 @@ in the order of runs. A stream's events and its mark are then next to each other
 This does not cover a position whose stretch was fixed before the vouch and ends inside the gap, or a node that copied some rebuilt bundles from each of two such peers.
 
 **The stream that moved is not fixed.** Its slot must move, and it must be appended to, after the vouch and before its old set has asked. That takes a second or two, unless the set is down.
-These ways to close it were reasoned, and none was built.
+The server used to count every move of any slot against a stream that had ever moved, and now counts only its own. It also says when a stream's last append was in another set altogether.
+Otherwise, by our reading, a move that was itself lost could have had its old numbers marked here while another set held them. That has a test of the state's answer, but none on whole servers.
+These ways to close the case were reasoned, and none was built.
 
 | Option | Why not |
 | --- | --- |

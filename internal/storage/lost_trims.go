@@ -23,7 +23,7 @@ const goneToken wire.Token = 0
 // StreamTail is where a stream stands in a server's state.
 type StreamTail struct {
 	Next wire.Seq
-	// LastAppend is the log index of its last append, and Moved that of the last move of slots before it, if its own has ever moved.
+	// LastAppend is the log index of its last append, and Moved the last one up to there at which it belonged to another set, or zero.
 	LastAppend, Moved uint64
 }
 

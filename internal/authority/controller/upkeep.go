@@ -117,25 +117,21 @@ func (c *Controller) tellTails(ctx context.Context, n *Node) {
 	clock.Every(ctx, c.cfg.Clock, UpkeepPause, func() {
 		c.eachSet(n, func(s *RaftView, set wire.SetID, _ bool) {
 			if applied, err := c.server.ViewAs(s, func(*state.Machine) error { return nil }); err == nil {
-				_ = n.TellTails(ctx, set, applied, c.streamTail) // or else the node asks again
+				tail := func(id wire.ShardID) storage.StreamTail { return c.streamTail(set, id) }
+				_ = n.TellTails(ctx, set, applied, tail) // or else the node asks again
 			}
 		})
 	})
 }
 
-func (c *Controller) streamTail(id wire.ShardID) (tail storage.StreamTail) {
+func (c *Controller) streamTail(set wire.SetID, id wire.ShardID) (tail storage.StreamTail) {
 	m, _ := c.server.RLock()
 	defer c.server.RUnlock()
 	if int(id) >= m.Shards() {
 		return tail
 	}
 	_, tail.Next = m.Bounds(id)
-	if tail.LastAppend = m.LastAppend(id); len(m.Holders(id)) > 1 {
-		for _, index := range m.Moves() {
-			if index < tail.LastAppend {
-				tail.Moved = index
-			}
-		}
-	}
+	tail.LastAppend = m.LastAppend(id)
+	tail.Moved = m.LastOutside(id, set, tail.LastAppend)
 	return tail
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -79,25 +80,46 @@ func (r *router) setOf(id wire.ShardID) wire.SetID {
 	return wire.SetID(r.owners[r.near.Slot(id)])
 }
 
+// placements yields each set that a stream has been in and the log index since when, newest first. A set may repeat.
+func (m *Machine) placements(id wire.ShardID) iter.Seq2[wire.SetID, uint64] {
+	return func(yield func(wire.SetID, uint64) bool) {
+		slot, e := m.slotOf(id), m.extentOf(id)
+		for _, o := range slices.Backward(m.owners) {
+			if e != nil && o.Index <= e.adopted {
+				if !yield(wire.SetID(o.Sets[slot]), e.adopted) {
+					return
+				}
+				slot, e = sets.NamedSlot(id), nil
+			}
+			if !yield(wire.SetID(o.Sets[slot]), o.Index) || uint32(id) >= o.Shards {
+				return
+			}
+		}
+		yield(0, 0)
+	}
+}
+
 // Holders returns the sets that may hold some of a stream's history, the present one first.
 func (m *Machine) Holders(id wire.ShardID) (holders []wire.SetID) {
-	add := func(set wire.SetID) []wire.SetID {
+	for set := range m.placements(id) {
 		if !slices.Contains(holders, set) {
 			holders = append(holders, set)
 		}
-		return holders
 	}
-	slot, e := m.slotOf(id), m.extentOf(id)
-	for _, o := range slices.Backward(m.owners) {
-		if e != nil && o.Index <= e.adopted {
-			add(wire.SetID(o.Sets[slot]))
-			slot, e = sets.NamedSlot(id), nil
+	return holders
+}
+
+// LastOutside returns the highest log index, up to the given one, at which a stream belonged to another set than this, or zero.
+func (m *Machine) LastOutside(id wire.ShardID, set wire.SetID, through uint64) uint64 {
+	for in, since := range m.placements(id) {
+		if since >= through {
+			continue
+		} else if in != set {
+			return through
 		}
-		if add(wire.SetID(o.Sets[slot])); uint32(id) >= o.Shards {
-			return holders
-		}
+		through = since
 	}
-	return add(0)
+	return 0
 }
 
 // Moves returns the indexes at which slots moved, ascending.
