@@ -15,12 +15,27 @@ import (
 	"time"
 )
 
-// backUp takes backups, spread over the time of the faults. One that a fault spoils is tried again.
+// backUp takes backups, spread over the time of the faults. One that a fault spoils is tried again. Of several, the
+// last is the newest of a chain of incremental ones.
 func (c *cluster) backUp(ctx context.Context, count int, within time.Duration) error {
-	for i := 1; i <= count && sleep(ctx, within/time.Duration(count+1)); i++ {
-		if err := c.takeBackup(i); err != nil {
+	const increments = 3
+	files, began := count, int64(0)
+	if count > 1 {
+		files--
+	}
+	for step := 1; step <= count*increments && sleep(ctx, within/time.Duration((count+1)*increments)); step++ {
+		var err error
+		if number := step / increments; step%increments == 0 && number <= files {
+			err = c.takeBackup(number)
+		} else if count > 1 {
+			began, err = c.addToFolder(c.path(backupFolder), 2)
+		}
+		if err != nil {
 			return err
 		}
+	}
+	if began != 0 {
+		c.rec.add(entry{Kind: kindBackup, Began: began, Note: backupFolder})
 	}
 	return nil
 }
@@ -44,19 +59,15 @@ func (c *cluster) takeBackup(number int) error {
 func (c *cluster) damageBackup(name string, rng *rand.Rand) {
 	_, err := c.driftproof("restore", "--check", name)
 	c.rec.probe("damaged-backup", err == nil, "a sound backup was refused: %v", err)
+	if filepath.Base(name) == backupFolder {
+		c.damageFolder(name, rng)
+		return
+	}
 	file, err := os.OpenFile(name, os.O_RDWR, 0)
 	must(err)
 	defer file.Close()
 	size, err := file.Seek(0, io.SeekEnd)
 	must(err)
-	try := func(damage string, at int64) {
-		_, checkErr := c.driftproof("restore", "--check", name)
-		_, restoreErr := c.driftproof("restore", name, name+".damaged", "--above", "1")
-		left, _ := os.ReadDir(name + ".damaged")
-		c.rec.probe("damaged-backup", checkErr != nil && restoreErr != nil && len(left) == 0,
-			"%s, %s at %d of %d: the check gave %v, and the restore gave %v and left %d files", name, damage, at, size, checkErr, restoreErr, len(left))
-		must(os.RemoveAll(name + ".damaged"))
-	}
 	flip := func(at int64) {
 		var b [1]byte
 		_, readErr := file.ReadAt(b[:], at)
@@ -65,17 +76,27 @@ func (c *cluster) damageBackup(name string, rng *rand.Rand) {
 	}
 	for _, at := range []int64{0, rng.Int64N(64), rng.Int64N(min(size, 2048)), rng.Int64N(size), size - 1 - rng.Int64N(64)} {
 		flip(at)
-		try("a flipped bit", at)
+		c.requireRefused(name, "with a flipped bit", at)
 		flip(at)
 	}
 	for _, at := range []int64{size - 1, rng.Int64N(size), 0} {
 		must(file.Truncate(at))
-		try("cut", at)
+		c.requireRefused(name, "cut", at)
 	}
 }
 
+func (c *cluster) requireRefused(name, damage string, at int64) {
+	_, checkErr := c.driftproof("restore", "--check", name)
+	_, restoreErr := c.driftproof("restore", name, name+".damaged", "--above", "1")
+	left, _ := os.ReadDir(name + ".damaged")
+	c.rec.probe("damaged-backup", checkErr != nil && restoreErr != nil && len(left) == 0,
+		"%s, %s at %d: the check gave %v, and the restore gave %v and left %d files", name, damage, at, checkErr, restoreErr, len(left))
+	must(os.RemoveAll(name + ".damaged"))
+}
+
 // restore makes a new cluster from a backup of c, which has been closed. A worker goes on with the pool there, and
-// then everything is read. Both use their old keys, which are the first two after the admin's.
+// then everything is read. Both use their old keys, which are the first two after the admin's. The folder of backups
+// is restored into one storage set, however many c had, and each node fetches its own events.
 func (c *cluster) restore(file string) (err error) {
 	n := &cluster{dir: file + ".restored", records: c.records, binary: c.binary, self: c.self}
 	if n.rec, err = newRecorder(n.records, "restore", filepath.Base(file)); err != nil {
@@ -86,7 +107,14 @@ func (c *cluster) restore(file string) (err error) {
 	if err := n.plan(len(c.servers), 0); err != nil {
 		return err
 	}
-	args := []string{"restore", file, n.path("setup"), "--server", strings.Join(n.doors[:len(n.servers)], ","), "--keep-keys", "2,3"}
+	args := []string{"restore", file, n.path("setup"), "--server", doors(n.servers), "--keep-keys", "2,3"}
+	intoSet := filepath.Base(file) == backupFolder
+	if intoSet {
+		if err := n.planStores(1); err != nil {
+			return err
+		}
+		args = append(args, "--storage-set", doors(n.stores[:setSize]), "--defer-events")
+	}
 	if _, err = n.driftproof(args...); err != nil && strings.Contains(err.Error(), "the backup is dated after") {
 		// The server's clock was set ahead. The lowest answer gives the restore no help, so its tokens are still put to the test.
 		_, err = n.driftproof(append(args, "--above", "1")...)
@@ -95,6 +123,11 @@ func (c *cluster) restore(file string) (err error) {
 		return err
 	}
 	must(os.Rename(n.path("setup", "data"), n.path("data")))
+	if intoSet {
+		if err := n.fetchEvents(file); err != nil {
+			return err
+		}
+	}
 	for _, key := range []string{"read.key", "write.key"} {
 		must(os.Link(c.path("setup", key), n.path("setup", key)))
 	}

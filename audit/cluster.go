@@ -157,13 +157,13 @@ func (c *cluster) install(p *process, id int) {
 	p.argv = append(p.argv, c.nodeFlags...)
 }
 
-// boot starts the servers and gateways for the first time.
+// boot starts the nodes for the first time.
 func (c *cluster) boot() error {
 	for _, p := range c.all() {
 		c.setClock(p, "--reset")
 	}
 	c.rec.add(entry{Kind: kindMembers, Members: ids(c.servers)})
-	start(slices.Concat(c.servers, c.gateways)...)
+	start(slices.Concat(c.servers, c.setNodes(), c.gateways)...)
 	return c.awaitHealth()
 }
 

@@ -89,11 +89,15 @@ func (c *cluster) eraseSecret(during func(erase func())) {
 }
 
 // filesWith searches the archive, and the data folder of every member.
-func (c *cluster) filesWith(needle []byte) (found []string) {
+func (c *cluster) filesWith(needle []byte) []string {
 	roots := []string{c.path("archive")}
 	for _, p := range slices.Concat(c.servers, c.setNodes()) {
 		roots = append(roots, c.path("data", p.name))
 	}
+	return search(needle, roots...)
+}
+
+func search(needle []byte, roots ...string) (found []string) {
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.NumCPU()/4 + 1)

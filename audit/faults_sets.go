@@ -54,21 +54,30 @@ func (t *track) enrollStores(count int) []*process {
 	t.setupMu.Lock()
 	defer t.setupMu.Unlock()
 	fresh := without(t.stores, t.setNodes())[:count]
-	var doors []string
-	for _, p := range fresh {
-		doors = append(doors, p.door())
-	}
-	_, err := t.driftproof("enroll", t.path("setup"), "--storage", strings.Join(doors, ","))
+	_, err := t.driftproof("enroll", t.path("setup"), "--storage", doors(fresh))
 	must(err)
 	for _, p := range fresh {
 		t.lastID++
-		p.id, p.config = t.lastID, t.path("setup", fmt.Sprint("storage-", t.lastID), "driftproof.toml")
-		p.argv = append([]string{t.binary, "storage", "--config", p.config, "--peer-listen", p.host + ":27451", "--dir", t.path("data", p.name)}, t.nodeFlags...)
+		t.installStore(p, t.lastID)
 		t.note("enroll %s with the id %d", p.name, p.id)
 		t.emptyDisk(p)()
 	}
 	start(fresh...)
 	return fresh
+}
+
+// installStore makes a machine the storage node with this id.
+func (c *cluster) installStore(p *process, id int) {
+	p.id, p.config = id, c.path("setup", fmt.Sprint("storage-", id), "driftproof.toml")
+	p.argv = append([]string{c.binary, "storage", "--config", p.config, "--peer-listen", p.host + ":27451", "--dir", c.path("data", p.name)}, c.nodeFlags...)
+}
+
+func doors(nodes []*process) string {
+	var all []string
+	for _, p := range nodes {
+		all = append(all, p.door())
+	}
+	return strings.Join(all, ",")
 }
 
 func storeArgument(p *process) string { return fmt.Sprintf("%d=%s:27450", p.id, p.host) }
@@ -158,10 +167,23 @@ func (t *track) replaceStore(victims []*process) {
 	t.retire(victims)
 }
 
-// cancelReplace begins to replace a node by one that is then paused, and gives the change up. Whichever of the
-// two the set does not list afterward is destroyed: the new one, unless the change had already ended.
+// cancelReplace cancels during another fault, which may end the change first.
 func (t *track) cancelReplace(victims []*process) {
-	old, fresh := victims[0], t.enrollStores(1)[0]
+	t.replaceAndCancel(victims[0], func(cancel func()) { t.meanwhile(t.set.nodes, cancel) })
+}
+
+// cancelCalmly cancels while no node fails, so the old node must stay.
+func (t *track) cancelCalmly() {
+	t.set = t.sets[0]
+	old := t.set.nodes[0]
+	t.replaceAndCancel(old, func(cancel func()) { cancel() })
+	t.rec.probe("cancel", t.set.nodes[0] == old, "set %d lost %s by a cancel, though it was well and had not been copied", t.set.number, old.name)
+}
+
+// replaceAndCancel begins to replace a node by one that is then paused, and gives the change up. Whichever of the
+// two the set does not list afterward is destroyed.
+func (t *track) replaceAndCancel(old *process, during func(cancel func())) {
+	fresh := t.enrollStores(1)[0]
 	heal := t.net.slow(names(fresh), 150*time.Millisecond) // or it would have copied a small set before it is paused
 	t.asOperator("sets", func(ctx context.Context, client *driftproof.Client) error {
 		return retry(func() error {
@@ -171,7 +193,7 @@ func (t *track) cancelReplace(victims []*process) {
 	})
 	resume := freeze([]*process{fresh})
 	heal()
-	t.meanwhile(t.set.nodes, func() { t.changeSets("cancel", fmt.Sprint(t.set.number)) })
+	during(func() { t.changeSets("cancel", fmt.Sprint(t.set.number)) })
 	resume()
 	t.saysHealthy()
 	var listed []int

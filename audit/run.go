@@ -26,7 +26,7 @@ type runCmd struct {
 	Batch     uint64        `default:"20" help:"The most events in a Go worker's batch. Raise it with the rate, to keep the record small."`
 	Flood     time.Duration `default:"8s" help:"How long the cluster is offered more than it can take, after the faults."`
 	Large     float64       `help:"The share of the Go workers' batches whose events have about 20 KB."`
-	Backups   int           `default:"2" help:"How many backups to take during the faults, and to restore afterward."`
+	Backups   int           `default:"2" help:"How many backups to take during the faults, and to restore afterward. Of several, the last is incremental."`
 	Crowd     int           `help:"How many more TypeScript workers to run, which no fault strikes."`
 	Only      []string      `help:"Strike servers and sets only with the faults of these names."`
 	Dir       string        `type:"path" help:"A new folder for data, logs and records. Without it, a temporary one is used, and kept only on failure."`
@@ -93,7 +93,7 @@ func (r *runCmd) planClients(c *cluster) {
 	}
 	c.bystanders = []*process{
 		worker("steady", "write", "steady", "10s"), worker("revoker", "admin", "revoker", "10s"), worker("keys", "admin", "keys", "10s"),
-		worker("retention", "admin", "retention", "10s"), worker("seeker", "admin", "seeker", "10s"),
+		worker("retention", "admin", "retention", "10s"), worker("seeker", "admin", "seeker", "10s"), worker("feeds", "admin", "feeds", "10s"),
 		c.newProcess("reader", c.client("reader", "read", "reader", seed, "--spare", c.spare().door())...),
 	}
 	c.floodWatchers = []*process{worker("datagrams", "write", "steady", floodLease), worker("steady-go", "write", "steady", floodLease)}
@@ -146,10 +146,18 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 		return err
 	}
 	stop(syscall.SIGTERM, c.bystanders[1]) // a revoke is a fault too
+	if r.Sets > 0 && r.chose("cancel-replace") {
+		setUp.cancelCalmly()
+	}
 	c.calmDown(r.Batch)
 	stop(syscall.SIGTERM, clients...)
 	c.floodFor(r.Flood)
-	c.eraseSecret(func(erase func()) { erase() })
+	erase := func() { c.eraseSecret(func(erase func()) { erase() }) }
+	if r.Backups > 1 {
+		c.eraseFromBackups(erase)
+	} else {
+		erase()
+	}
 
 	if err := c.readBack(); err != nil {
 		return err
@@ -163,9 +171,11 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 	return err
 }
 
+func (r *runCmd) chose(fault string) bool { return r.Only == nil || slices.Contains(r.Only, fault) }
+
 func (r *runCmd) strike(ctx context.Context, c *cluster) error {
 	chosen := func(faults []fault) []fault {
-		return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return r.Only != nil && !slices.Contains(r.Only, f.name) })
+		return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !r.chose(f.name) })
 	}
 	onServers, onSets := chosen(serverFaults), chosen(setFaults)
 	if r.Sets == 0 {
