@@ -47,12 +47,14 @@ type conn struct {
 
 	dropAt     atomic.Int64 // the beat by which the frame being read must be whole, or 0
 	unanswered atomic.Int32 // requests
+	load       load
 
-	welcomed bool                     // guarded by Door.mu
-	writes   uint64                   // the outbox's count; guarded by Door.mu
-	wroteAt  int64                    // the last beat in which it had risen or nothing was to write; likewise
-	secrets  map[wire.Secret]struct{} // guarded by sessions.mu
-	gone     bool                     // guarded by sessions.mu
+	welcomed    bool                     // guarded by Door.mu
+	askedToMove bool                     // likewise
+	writes      uint64                   // the outbox's count; guarded by Door.mu
+	wroteAt     int64                    // the last beat in which it had risen or nothing was to write; likewise
+	secrets     map[wire.Secret]struct{} // guarded by sessions.mu
+	gone        bool                     // guarded by sessions.mu
 
 	// These are the reader's.
 	phase  phase
@@ -171,6 +173,7 @@ func (c *conn) onAppends(body []byte) error {
 		return err
 	}
 	size, binding := len(body), wire.BindingOf(c.key)
+	c.load.taken.Add(uint64(size))
 	c.parsed = c.parsed[:0]
 	for len(body) > 0 {
 		c.parsed = append(c.parsed, bundler.Tagged{})

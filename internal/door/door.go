@@ -85,6 +85,7 @@ type Door struct {
 	passes                    datagram.Issuer
 	datagrams, strayDatagrams atomic.Uint64
 
+	load     load
 	lastCall atomic.Uint64 // numbers the calls that come without an id
 
 	mu        sync.Mutex
@@ -109,7 +110,8 @@ func Start(cfg Config) *Door {
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
 	d.keys, d.claims.Claims = &keys{door: d}, remote.NewClaims(cfg.Net, cfg.Clock)
 	d.announce(&pb.Topology{Members: cfg.Seeds})
-	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onTopology, Members: d.announce, RolledBack: d.bundler.RollBack, Notices: d.sessions.notify})
+	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onTopology, Members: d.announce, RolledBack: d.bundler.RollBack,
+		Notices: d.sessions.notify, Shed: d.shed})
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
 	return d
 }
@@ -186,5 +188,9 @@ func (d *Door) onSecond(now int64) {
 	defer d.mu.Unlock()
 	for c := range d.conns {
 		c.dropIfStalled(now)
+		c.load.update()
 	}
+	d.load.taken.Add(d.bundler.Taken()) // which includes HTTP and gRPC
+	d.load.update()
+	d.upstream.SetLoad(d.load.rate)
 }

@@ -96,7 +96,9 @@ type Welcome struct {
 	// this door joins or leaves the list.
 	Slow []string `protobuf:"bytes,7,rep,name=slow,proto3" json:"slow,omitempty"`
 	// The storage set of each slot, or empty if set 0 has them all. A client keeps each set's appends apart.
-	SlotSets      []byte `protobuf:"bytes,8,opt,name=slot_sets,json=slotSets,proto3" json:"slot_sets,omitempty"`
+	SlotSets []byte `protobuf:"bytes,8,opt,name=slot_sets,json=slotSets,proto3" json:"slot_sets,omitempty"`
+	// A door with less load, to which this one client should move now.
+	MoveTo        string `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,67 @@ func (x *Welcome) GetSlotSets() []byte {
 	return nil
 }
 
+func (x *Welcome) GetMoveTo() string {
+	if x != nil {
+		return x.MoveTo
+	}
+	return ""
+}
+
+// Shed is the leader's request that a busy door send one of its connections to another door.
+type Shed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	// The bytes of appends a second that would even the two doors out.
+	BytesPerSecond uint64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Shed) Reset() {
+	*x = Shed{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shed) ProtoMessage() {}
+
+func (x *Shed) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shed.ProtoReflect.Descriptor instead.
+func (*Shed) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Shed) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Shed) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 // Request is a command, which goes through the log, or a query, which one server answers.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -270,7 +333,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[2]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +345,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[2]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +358,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{2}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetKeyId() uint64 {
@@ -1143,7 +1206,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[3]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1218,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[3]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1231,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{3}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Response) GetBody() isResponse_Body {
@@ -1498,7 +1561,7 @@ type PackedEvents struct {
 
 func (x *PackedEvents) Reset() {
 	*x = PackedEvents{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1573,7 @@ func (x *PackedEvents) String() string {
 func (*PackedEvents) ProtoMessage() {}
 
 func (x *PackedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[4]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1586,7 @@ func (x *PackedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedEvents.ProtoReflect.Descriptor instead.
 func (*PackedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{4}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PackedEvents) GetHeads() []byte {
@@ -1579,7 +1642,7 @@ type PayloadRef struct {
 
 func (x *PayloadRef) Reset() {
 	*x = PayloadRef{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1654,7 @@ func (x *PayloadRef) String() string {
 func (*PayloadRef) ProtoMessage() {}
 
 func (x *PayloadRef) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1667,7 @@ func (x *PayloadRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadRef.ProtoReflect.Descriptor instead.
 func (*PayloadRef) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PayloadRef) GetNode() uint64 {
@@ -1633,7 +1696,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1708,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1721,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pass) GetTicket() []byte {
@@ -1685,7 +1748,7 @@ type Commands struct {
 
 func (x *Commands) Reset() {
 	*x = Commands{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1760,7 @@ func (x *Commands) String() string {
 func (*Commands) ProtoMessage() {}
 
 func (x *Commands) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1773,7 @@ func (x *Commands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commands.ProtoReflect.Descriptor instead.
 func (*Commands) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Commands) GetRequests() []*Request {
@@ -1730,7 +1793,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1805,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1818,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -1775,7 +1838,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1850,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1863,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuthenticateRequest) GetHash() []byte {
@@ -1823,7 +1886,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1898,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1911,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyVerdict) GetIndex() uint64 {
@@ -1878,7 +1941,7 @@ type TrimMany struct {
 
 func (x *TrimMany) Reset() {
 	*x = TrimMany{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1953,7 @@ func (x *TrimMany) String() string {
 func (*TrimMany) ProtoMessage() {}
 
 func (x *TrimMany) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1966,7 @@ func (x *TrimMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimMany.ProtoReflect.Descriptor instead.
 func (*TrimMany) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TrimMany) GetShardIds() []uint32 {
@@ -1938,7 +2001,7 @@ type MemberTurn struct {
 
 func (x *MemberTurn) Reset() {
 	*x = MemberTurn{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2013,7 @@ func (x *MemberTurn) String() string {
 func (*MemberTurn) ProtoMessage() {}
 
 func (x *MemberTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2026,7 @@ func (x *MemberTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
 func (*MemberTurn) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberTurn) GetOver() bool {
@@ -1985,7 +2048,7 @@ type ClusterVersion struct {
 
 func (x *ClusterVersion) Reset() {
 	*x = ClusterVersion{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2060,7 @@ func (x *ClusterVersion) String() string {
 func (*ClusterVersion) ProtoMessage() {}
 
 func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2073,7 @@ func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
 func (*ClusterVersion) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterVersion) GetVersion() uint32 {
@@ -2037,7 +2100,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2112,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2125,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -2086,7 +2149,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2161,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2174,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -2148,7 +2211,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2223,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2236,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -2209,7 +2272,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2284,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2297,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -2269,7 +2332,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2344,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2357,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -2313,7 +2376,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2388,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2401,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -2352,7 +2415,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2427,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2440,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -2415,7 +2478,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2490,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2503,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -2513,7 +2576,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2588,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2601,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -2582,7 +2645,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2657,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2670,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -2637,7 +2700,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2712,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2725,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -2715,7 +2778,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2790,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2803,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -2870,7 +2933,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2945,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2958,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2931,7 +2994,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3006,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3019,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -2980,7 +3043,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xcd\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xe6\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
@@ -2989,7 +3052,11 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06spared\x18\x05 \x01(\tR\x06spared\x12\x1b\n" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
-	"\tslot_sets\x18\b \x01(\fR\bslotSets\"\xed\x19\n" +
+	"\tslot_sets\x18\b \x01(\fR\bslotSets\x12\x17\n" +
+	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
+	"\x04Shed\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xed\x19\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
@@ -3206,173 +3273,174 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
-	(*Request)(nil),               // 2: driftproof.internal.Request
-	(*Response)(nil),              // 3: driftproof.internal.Response
-	(*PackedEvents)(nil),          // 4: driftproof.internal.PackedEvents
-	(*PayloadRef)(nil),            // 5: driftproof.internal.PayloadRef
-	(*Pass)(nil),                  // 6: driftproof.internal.Pass
-	(*Commands)(nil),              // 7: driftproof.internal.Commands
-	(*Responses)(nil),             // 8: driftproof.internal.Responses
-	(*AuthenticateRequest)(nil),   // 9: driftproof.internal.AuthenticateRequest
-	(*KeyVerdict)(nil),            // 10: driftproof.internal.KeyVerdict
-	(*TrimMany)(nil),              // 11: driftproof.internal.TrimMany
-	(*MemberTurn)(nil),            // 12: driftproof.internal.MemberTurn
-	(*ClusterVersion)(nil),        // 13: driftproof.internal.ClusterVersion
-	(*IncarnationRequest)(nil),    // 14: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                // 15: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),           // 16: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 17: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 18: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 19: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 20: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 21: driftproof.internal.Digest
-	(*CopyDigest)(nil),            // 22: driftproof.internal.CopyDigest
-	(*Genesis)(nil),               // 23: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 24: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 25: driftproof.internal.Topology
-	(*Membership)(nil),            // 26: driftproof.internal.Membership
-	(*Memberships)(nil),           // 27: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 28: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 29: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 30: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 31: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 32: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 33: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 34: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 35: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),   // 36: driftproof.v1.SetPoolStateRequest
-	(*SeekRequest)(nil),           // 37: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),           // 38: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),           // 39: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 40: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 41: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 42: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 43: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 44: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),          // 45: driftproof.v1.EraseRequest
-	(*SetSteps)(nil),              // 46: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 47: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 48: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 49: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 50: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 51: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 52: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 53: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 54: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 55: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 56: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 57: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 58: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),   // 59: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),     // 60: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 61: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 62: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 63: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 64: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 65: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 66: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 67: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 68: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 69: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 70: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 71: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 72: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 73: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 74: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 75: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 76: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 77: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 78: driftproof.v1.Erasure
-	(*NodeProgram)(nil),           // 79: driftproof.v1.NodeProgram
-	(*Member)(nil),                // 80: driftproof.v1.Member
-	(*Layout)(nil),                // 81: driftproof.internal.Layout
+	(*Shed)(nil),                  // 2: driftproof.internal.Shed
+	(*Request)(nil),               // 3: driftproof.internal.Request
+	(*Response)(nil),              // 4: driftproof.internal.Response
+	(*PackedEvents)(nil),          // 5: driftproof.internal.PackedEvents
+	(*PayloadRef)(nil),            // 6: driftproof.internal.PayloadRef
+	(*Pass)(nil),                  // 7: driftproof.internal.Pass
+	(*Commands)(nil),              // 8: driftproof.internal.Commands
+	(*Responses)(nil),             // 9: driftproof.internal.Responses
+	(*AuthenticateRequest)(nil),   // 10: driftproof.internal.AuthenticateRequest
+	(*KeyVerdict)(nil),            // 11: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),              // 12: driftproof.internal.TrimMany
+	(*MemberTurn)(nil),            // 13: driftproof.internal.MemberTurn
+	(*ClusterVersion)(nil),        // 14: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),    // 15: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                // 16: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),           // 17: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),         // 18: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),            // 19: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),         // 20: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 21: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 22: driftproof.internal.Digest
+	(*CopyDigest)(nil),            // 23: driftproof.internal.CopyDigest
+	(*Genesis)(nil),               // 24: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 25: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 26: driftproof.internal.Topology
+	(*Membership)(nil),            // 27: driftproof.internal.Membership
+	(*Memberships)(nil),           // 28: driftproof.internal.Memberships
+	(*OpenSessionRequest)(nil),    // 29: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 30: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 31: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 32: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 33: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 34: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 35: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 36: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),   // 37: driftproof.v1.SetPoolStateRequest
+	(*SeekRequest)(nil),           // 38: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),           // 39: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),           // 40: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 41: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 42: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 43: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 44: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 45: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),          // 46: driftproof.v1.EraseRequest
+	(*SetSteps)(nil),              // 47: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 48: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 49: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 50: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 51: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 52: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 53: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 54: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 55: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 56: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 57: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 58: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 59: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),   // 60: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),     // 61: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 62: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 63: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 64: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 65: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 66: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 67: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 68: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 69: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 70: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 71: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 72: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 73: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 74: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 75: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 76: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 77: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 78: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 79: driftproof.v1.Erasure
+	(*NodeProgram)(nil),           // 80: driftproof.v1.NodeProgram
+	(*Member)(nil),                // 81: driftproof.v1.Member
+	(*Layout)(nil),                // 82: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	28, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	29, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	30, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	31, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	32, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	33, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	34, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	35, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	36, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	37, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	38, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	39, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	40, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	41, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	42, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	18, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	19, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	43, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	44, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	45, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	11, // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	17, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	12, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	46, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	13, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	47, // 25: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	48, // 26: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	49, // 27: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	50, // 28: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	51, // 29: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	52, // 30: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	53, // 31: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	54, // 32: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	55, // 33: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	56, // 34: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	57, // 35: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	58, // 36: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	59, // 37: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	60, // 38: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	20, // 39: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	61, // 40: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	14, // 41: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	5,  // 42: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	9,  // 43: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	56, // 44: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	62, // 45: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	63, // 46: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	64, // 47: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	65, // 48: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	66, // 49: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	67, // 50: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	68, // 51: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	69, // 52: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	70, // 53: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	71, // 54: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	72, // 55: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	41, // 56: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	73, // 57: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	74, // 58: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	21, // 59: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	75, // 60: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	76, // 61: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	10, // 62: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	77, // 63: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	78, // 64: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	6,  // 65: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	4,  // 66: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	5,  // 67: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	2,  // 68: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	3,  // 69: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	64, // 70: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	16, // 71: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	22, // 72: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	21, // 73: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	41, // 74: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	79, // 75: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	80, // 76: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	81, // 77: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	13, // 78: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	80, // 79: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	26, // 80: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	29, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	30, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	31, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	32, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	33, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	34, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	35, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	36, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	37, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	38, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	39, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	40, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	41, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	42, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	43, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	19, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	20, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	44, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	45, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	46, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	12, // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	18, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	13, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	47, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	14, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	48, // 25: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	49, // 26: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	50, // 27: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	51, // 28: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	52, // 29: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	53, // 30: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	54, // 31: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	55, // 32: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	56, // 33: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	57, // 34: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	58, // 35: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	59, // 36: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	60, // 37: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	61, // 38: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	21, // 39: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	62, // 40: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	15, // 41: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 42: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 43: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	57, // 44: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	63, // 45: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	64, // 46: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	65, // 47: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	66, // 48: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	67, // 49: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	68, // 50: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	69, // 51: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	70, // 52: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	71, // 53: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	72, // 54: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	73, // 55: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	42, // 56: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	74, // 57: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	75, // 58: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	22, // 59: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	76, // 60: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	77, // 61: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 62: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	78, // 63: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	79, // 64: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	7,  // 65: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 66: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 67: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 68: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 69: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	65, // 70: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	17, // 71: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	23, // 72: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	22, // 73: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	42, // 74: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	80, // 75: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	81, // 76: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	82, // 77: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	14, // 78: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	81, // 79: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	27, // 80: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
 	81, // [81:81] is the sub-list for method output_type
 	81, // [81:81] is the sub-list for method input_type
 	81, // [81:81] is the sub-list for extension type_name
@@ -3387,7 +3455,7 @@ func file_driftproof_internal_protocol_proto_init() {
 	}
 	file_driftproof_internal_sets_proto_init()
 	file_driftproof_v1_driftproof_proto_init()
-	file_driftproof_internal_protocol_proto_msgTypes[2].OneofWrappers = []any{
+	file_driftproof_internal_protocol_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_OpenSession)(nil),
 		(*Request_Renew)(nil),
 		(*Request_CloseSession)(nil),
@@ -3437,7 +3505,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_CheckAdmin)(nil),
 		(*Request_Compare)(nil),
 	}
-	file_driftproof_internal_protocol_proto_msgTypes[3].OneofWrappers = []any{
+	file_driftproof_internal_protocol_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_Update)(nil),
 		(*Response_Settle)(nil),
@@ -3458,14 +3526,14 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Erasure)(nil),
 		(*Response_Compared)(nil),
 	}
-	file_driftproof_internal_protocol_proto_msgTypes[11].OneofWrappers = []any{}
+	file_driftproof_internal_protocol_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,19 @@ type doorLink struct {
 	server  uint64          // whose door it is, or 0
 	silent  atomic.Int32
 	trips   outlier.Trips
+	load    atomic.Uint64 // see wire.LinkProbe
+}
+
+func (l *doorLink) answers() bool { return l.silent.Load() <= outlier.Kept }
+
+// doorAddr returns where clients reach a gateway or another server's door, and otherwise "".
+func (r *Replica) doorAddr(l *doorLink) string {
+	for _, m := range r.raft.Load().Members {
+		if m.GetId() == l.server && l.server != r.cfg.ID {
+			return m.GetDoorAddr()
+		}
+	}
+	return l.gateway
 }
 
 func (d *doors) get(link uint32) *doorLink {
@@ -195,6 +208,7 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			}
 			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {
 				l.trips.Add(probe.LastTrip)
+				l.load.Store(probe.Load)
 			}
 			answeredIn = beats
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })

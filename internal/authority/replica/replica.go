@@ -153,6 +153,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.controller.OnBeat()
 			r.doors.dropSilent()
 			r.judgeDoors()
+			r.balanceDoors()
 		})
 	})
 	r.tasks.Go(func() { r.fill.Run(r.ctx, cfg.Clock, r.free.Load) })

@@ -12,13 +12,11 @@ func (r *Replica) judgeDoors() {
 	var gateways, servers []outlier.Speed
 	d.mu.RLock()
 	for _, l := range d.links {
-		group, addr := &gateways, l.gateway
-		for _, m := range s.Members {
-			if m.GetId() == l.server && l.server != r.cfg.ID {
-				group, addr = &servers, m.GetDoorAddr()
-			}
+		group, addr := &gateways, r.doorAddr(l)
+		if l.gateway == "" {
+			group = &servers
 		}
-		if speed, known := l.trips.Speed(addr); known && addr != "" && s.Leading && l.silent.Load() <= outlier.Kept {
+		if speed, known := l.trips.Speed(addr); known && addr != "" && s.Leading && l.answers() {
 			*group = append(*group, speed)
 		}
 	}

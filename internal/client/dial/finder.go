@@ -39,7 +39,7 @@ const (
 	CutOff   Reason = "the door is cut off from the leader"
 	Unlisted Reason = "the door is not one that clients should use"
 	Slow     Reason = "the door is much slower than the others"
-	Uneven   Reason = "a new door needs its share of the clients"
+	Uneven   Reason = "another door needs its share of the clients"
 )
 
 // leavesSlowDoor reports whether the client leaves a door that it is connected to for being too slow.
@@ -66,7 +66,7 @@ type Finder struct {
 	doors, servers []string                 // from the latest Welcome that had any
 	spared         string                   // the leader's door, as of the latest connection
 	listedAt       map[string]clock.Instant // when each recent door was last among them
-	drawn          string                   // the new door that this client is to move to, or ""
+	drawn          string                   // the new or idle door that this client is to move to, or ""
 	slow           []string                 // as of the latest Welcome
 	spread         time.Duration            // likewise
 	flightSpread   time.Duration            // likewise
@@ -103,6 +103,9 @@ func (f *Finder) Learn(w *pb.Welcome) Reason {
 	}
 	f.slow, f.spread = w.Slow, cmp.Or(time.Duration(w.SpreadMs)*time.Millisecond, evenOutOver)
 	f.flightSpread = wire.FlightSpread(w)
+	if w.MoveTo != "" {
+		f.drawn, f.spread = w.MoveTo, firstGap // it is the only one to go
+	}
 	why := f.faultWith(w)
 	if why == "" && f.drawn != w.Self && slices.Contains(f.doors, f.drawn) {
 		return Uneven

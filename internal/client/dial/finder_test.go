@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -236,5 +237,16 @@ func TestAClientThatStaysCutOffMovesSoonAfterALongOutage(t *testing.T) {
 				t.Fatalf("it moved %v after the outage", late)
 			}
 		})
+	}
+}
+
+func TestAClientGoesToTheListedDoorThatItsOwnNames(t *testing.T) {
+	for to, want := range map[string]Reason{"b": Uneven, "a": "", "unlisted": ""} {
+		f := NewFinder(Config{Clock: new(clock.Manual)})
+		f.Learn(&pb.Welcome{Self: "a", Doors: []string{"a", "b", "c"}})
+		why := f.Learn(&pb.Welcome{Self: "a", Doors: []string{"a", "b", "c"}, MoveTo: to})
+		if why != want || why == Uneven && !slices.Equal(f.alternatives("a", why), []string{to}) {
+			t.Errorf("sent to %s, the client has the reason %q and would try %v", to, why, f.alternatives("a", why))
+		}
 	}
 }

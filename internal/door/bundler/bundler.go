@@ -32,6 +32,7 @@ type Bundler struct {
 	ctx         context.Context
 	closing     sync.WaitGroup // links to nodes that have left the layout
 	connections atomic.Int64
+	taken       atomic.Uint64
 	// id is random. A set's bundles are named with it plus the set's number.
 	id     uint64
 	layout atomic.Pointer[layout]
@@ -197,3 +198,6 @@ func (s *Bundler) Lists(node uint64) (listed, known bool) {
 	nodes := s.layout.Load().nodes
 	return nodes[node] != nil, len(nodes) > 0
 }
+
+// Taken returns the bytes of appends that have gone into bundles since the last call.
+func (s *Bundler) Taken() uint64 { return s.taken.Swap(0) }

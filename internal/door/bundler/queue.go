@@ -179,6 +179,7 @@ func (q *queue) claimEarly(by time.Duration) bool {
 		return false
 	}
 	q.throttle.send(b.builder.Size())
+	q.bundler.taken.Add(uint64(b.builder.Size()))
 	q.filling, q.packing = slices.Delete(q.filling, 0, 1), append(q.packing, b)
 	q.inFlight, q.sentAt, b.taken, b.packed = q.inFlight+1, now, false, false
 	return true

@@ -92,7 +92,9 @@ func (l *link) onBeat() {
 	if renewalsSilent%quietBeats == 0 {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
-	l.bundles.Send(wire.TypeProbe, wire.LinkProbe{SentAt: int64(l.upstream.cfg.Clock.Now()), LastTrip: time.Duration(l.lastTrip.Load())}.AppendTo)
+	u := l.upstream
+	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), LastTrip: time.Duration(l.lastTrip.Load()), Load: u.load.Load()}
+	l.bundles.Send(wire.TypeProbe, probe.AppendTo)
 }
 
 func (l *link) dial(ctx context.Context, service transport.Service) (net.Conn, error) {
@@ -187,6 +189,11 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 				if topology.GetLagging() {
 					u.Queries.relieve(l)
 				}
+			}
+		case wire.TypeShed:
+			shed := new(pb.Shed)
+			if err = wire.ParseMessage(body, shed); err == nil {
+				u.events.Shed(shed)
 			}
 		case wire.TypeProbed:
 			if probe, timed := wire.ParseLinkProbe(body); timed {

@@ -42,6 +42,8 @@ type Events struct {
 	RolledBack func(term uint64)
 	// Notices is given the body of a frame of notices.
 	Notices func(body []byte) error
+	// Shed asks the door to send a connection elsewhere.
+	Shed func(*pb.Shed)
 }
 
 // Reply takes a coded pb.Response, valid during the call. It is called once and must not block.
@@ -63,6 +65,7 @@ type Upstream struct {
 	beats    atomic.Int64
 	numbers  atomic.Uint64
 	diskFull atomic.Bool
+	load     atomic.Uint64
 
 	mu      priority.Mutex
 	links   []*link
@@ -225,3 +228,6 @@ func (u *Upstream) OnBeat(now int64) {
 	u.mu.Unlock()
 	u.Queries.onBeat(now)
 }
+
+// SetLoad gives the bytes of appends that the door takes a second, which it tells the servers.
+func (u *Upstream) SetLoad(load uint64) { u.load.Store(load) }

@@ -56,6 +56,7 @@ const (
 	TypeTopology                   // pb.Topology
 	TypeBundle                     // the leader's term u64, a log entry
 	TypeResults                    // bundle number u64, then a Status for each append, or pb.Responses
+	TypeShed                       // pb.Shed
 )
 
 // TypePeer and the types above it belong to the services that servers offer each other.

@@ -47,23 +47,25 @@ func ParseProbed(body []byte) Probed {
 	return Probed{HasLeader: body[0]&probedHasLeader != 0, HoldsAppends: body[0]&probedHoldsAppends != 0, Receiving: body[0]&probedReceiving != 0}
 }
 
-// LinkProbe is a door's probe of a server, which sends it back unchanged. It is coded as two u64s.
+// LinkProbe is a door's probe of a server, which sends it back unchanged. It is coded as three u64s.
 type LinkProbe struct {
 	// SentAt is a reading of the door's clock.
 	SentAt int64
 	// LastTrip is how long the last probe took to come back, or 0.
 	LastTrip time.Duration
+	// Load is how many bytes of appends the door takes a second.
+	Load uint64
 }
 
 // AppendTo appends the body of the probe, or of its answer.
 func (p LinkProbe) AppendTo(b []byte) []byte {
-	return le.AppendUint64(le.AppendUint64(b, uint64(p.SentAt)), uint64(p.LastTrip))
+	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(p.SentAt)), uint64(p.LastTrip)), p.Load)
 }
 
 // ParseLinkProbe reads that body. It is false for an empty probe, which measures nothing.
 func ParseLinkProbe(body []byte) (LinkProbe, bool) {
-	if len(body) < 16 {
+	if len(body) < 24 {
 		return LinkProbe{}, false
 	}
-	return LinkProbe{int64(le.Uint64(body)), time.Duration(le.Uint64(body[8:]))}, true
+	return LinkProbe{int64(le.Uint64(body)), time.Duration(le.Uint64(body[8:])), le.Uint64(body[16:])}, true
 }
