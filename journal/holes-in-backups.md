@@ -59,7 +59,8 @@ A test with pages of one bundle showed it every time. A mark in every bundle wou
 in the order of runs. A stream's events and its mark are then next to each other, and the position names the next number, so any node can go on from it.
 This does not cover a position whose stretch was fixed before the vouch and ends inside the gap, or a node that copied some rebuilt bundles from each of two such peers.
 
-**The stream that moved is not fixed.** Its slot must move, and it must be appended to, after the vouch and before its old set has asked. That takes a second or two, unless the set is down.
+**The stream that moved is not fixed.** Its slot must move after the shared cut, and it must be appended to in its new set before the old one has asked.
+So the move is in the last window that the log kept, or in the second or two after the vouch, or the old set is down meanwhile.
 The server used to count every move of any slot against a stream that had ever moved, and now counts only its own. It also says when a stream's last append was in another set altogether.
 Otherwise, by our reading, a move that was itself lost could have had its old numbers marked here while another set held them. That has a test of the state's answer, but none on whole servers.
 These ways to close the case were reasoned, and none was built.
@@ -68,5 +69,6 @@ These ways to close the case were reasoned, and none was built.
 | --- | --- |
 | Mark the moved stream's gap anyway | The mark may cover events that another set holds. Reads, `accept-loss`, backups and retention all believe a mark, and two of them delete |
 | Have the server ask the other sets which numbers they hold | It is exact. But a set can say "not here" only once it has set its own lost run aside, so two sets would wait for each other |
-| Refuse to move slots until every set has dealt with its lost runs | It forbids draining a dead set after a disaster, and misses a move that was itself lost |
+| Refuse to move slots until every set has dealt with its lost runs | It forbids draining a dead set after a disaster, and misses a move that came before the vouch |
+| Stop the feed, by keeping back a bundle or a run until the loss is accepted | The node cannot tell whether there is a gap at all. Accepting would then delete live events of other streams, to report ones that had been trimmed on purpose |
 | Commit each gap to the state, and report it from the server | It would close every case, and replace the stand-ins. But the state could gain an entry for each stream, and a position cannot point into such a list. This is the one to build |
