@@ -79,6 +79,7 @@ const (
 	quickPage, quickPagesPerLease = 200 * time.Millisecond, 12
 	// A feed that is behind has up to pagesAhead pages on their way, and all of a client's feeds together up to maxEarlyPages.
 	pagesAhead, maxEarlyPages = 4, 16
+	maxJoinedPages            = 3
 	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
 	avoidFor = 2 * time.Second
 )
@@ -89,7 +90,7 @@ type askedPage struct {
 	began clock.Instant
 	// early says that it was asked for before the page before it was handled, and followed that the next page is early.
 	early, followed bool
-	hasEvents       bool
+	events          int
 	server          uint64 // that sent it, or else the page before it
 	earlyID         uint64
 
@@ -108,8 +109,8 @@ var (
 func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, server uint64, refs, early bool) *askedPage {
 	p := &askedPage{began: c.clock.Now(), early: early, ready: make(chan struct{})}
 	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early, PreferServer: server}, r.WaitMs)
-	p.reply, p.hasEvents, p.earlyID = reply.GetFeed(), reply.GetPacked() != nil, reply.GetPacked().GetEarlyId()
-	if p.server = reply.GetPacked().GetServer(); !p.hasEvents {
+	p.reply, p.events, p.earlyID = reply.GetFeed(), int(reply.GetPacked().GetCount()), reply.GetPacked().GetEarlyId()
+	if p.server = reply.GetPacked().GetServer(); p.server == 0 {
 		p.server = server
 	}
 	go func() {
@@ -190,24 +191,55 @@ func (c *Client) askPages(ctx context.Context, r *pb.FeedRequest, last *askedPag
 }
 
 // nextPage brings a run's next page once it is ready. An early page is as good as one that is asked for now, or else has an error.
-func (c *Client) nextPage(run pageRun) <-chan *askedPage {
+// Confirming it takes a round trip, and saving its position another. So it is joined with those that wait behind it, up to about so many events.
+func (c *Client) nextPage(run pageRun, events int) <-chan *askedPage {
 	next := make(chan *askedPage, 1)
 	go func() {
-		p, ok := <-run.pages
-		if !ok {
-			return // the run was stopped
+		var pages []*askedPage
+		var confirms errgroup.Group
+		for p := range run.pages {
+			c.settleEarlyPage(p)
+			if pages, events = append(pages, p), events-p.events; p.early && p.events > 0 {
+				confirms.Go(func() error {
+					_, err := c.call(run.ctx, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: p.earlyID}, PreferServer: p.server}, 0)
+					return err
+				})
+			}
+			if !p.early || !p.isPlain() || p.events > events || len(run.pages) == 0 || len(pages) == maxJoinedPages {
+				break
+			}
 		}
-		c.settleEarlyPage(p)
-		var outdated error
-		if p.early && p.hasEvents {
-			_, outdated = c.call(run.ctx, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: p.earlyID}, PreferServer: p.server}, 0)
+		if len(pages) > 0 { // or else the run was stopped
+			next <- joinPages(pages, confirms.Wait() == nil)
 		}
-		if <-p.ready; p.err == nil && outdated != nil {
-			p.err = errOutdated
-		}
-		next <- p
 	}()
 	return next
+}
+
+// isPlain reports whether the server has sent a page, and has nothing to say of missed events.
+func (p *askedPage) isPlain() bool {
+	return p.reply != nil && len(p.reply.GetMissed())+len(p.reply.GetSkipped()) == 0
+}
+
+// joinPages waits for consecutive pages, and returns the last with the events of all.
+func joinPages(pages []*askedPage, confirmed bool) *askedPage {
+	last := pages[len(pages)-1]
+	var events [][]Event
+	for _, p := range pages {
+		<-p.ready
+		events = append(events, p.page.Events)
+	}
+	switch failed := slices.IndexFunc(pages, func(p *askedPage) bool { return p.err != nil }); {
+	case len(pages) > 1 && !last.isPlain(): // what comes before a failure or a gap must be yielded first
+		last.err = errOutdated
+	case failed >= 0:
+		last.err = pages[failed].err
+	case !confirmed:
+		last.err = errOutdated
+	case len(pages) > 1 && slices.ContainsFunc(pages, func(p *askedPage) bool { return p.events > 0 }):
+		last.page.Events = slices.Concat(events...)
+	}
+	return last
 }
 
 func (c *Client) takeEarlyPage() bool {
@@ -243,7 +275,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			now := c.clock.Now()
 			run = c.askPages(ctx, r, last, quick && now >= aheadFrom, now >= refsFrom)
 		}
-		for next := c.nextPage(run); ; {
+		for next := c.nextPage(run, 0); ; {
 			asked := <-next
 			switch unclaimed := errors.Is(asked.err, errUnclaimed); {
 			case unclaimed || errors.Is(asked.err, errOutdated):
@@ -253,7 +285,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 					aheadFrom = until
 				}
 				askAgain()
-				next = c.nextPage(run)
+				next = c.nextPage(run, 0)
 				continue
 			case asked.err != nil:
 				return asked.err
@@ -267,14 +299,19 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || caughtUp && !follow {
 				return nil
 			}
-			quick, last, r = c.clock.Now().Sub(began) <= quickBody, &askedPage{began: asked.began, server: asked.server}, requestAfter(r, asked.reply)
+			took := c.clock.Now().Sub(began)
+			quick, last, r = took <= quickBody, &askedPage{began: asked.began, server: asked.server}, requestAfter(r, asked.reply)
 			if caughtUp { // no wait may delay the news that the feed has caught up
 				r.WaitMs = uint32(pollWait.Milliseconds())
 			}
 			if !quick || !asked.followed {
 				askAgain()
 			}
-			if next = c.nextPage(run); save != nil {
+			room := 0 // for so many events, the body would still be quick by far
+			if first.GetLimit() == 0 {
+				room = len(asked.page.Events) * int(min(quickBody/2/max(took, 1), 2*maxJoinedPages))
+			}
+			if next = c.nextPage(run, room); save != nil {
 				if err := save(r.Position); err != nil {
 					return err
 				}

@@ -24,7 +24,8 @@ const (
 
 // Feed sends a page of the feed.
 func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
-	if err := a.server.Barrier(a.ctx); err != nil {
+	// An early page gets its barrier when it is confirmed, and never counts as caught up. This server has seen the feed's last page.
+	if err := a.freshen(a.isEarly && a.continues && a.server.KeepingUp()); err != nil {
 		return err
 	}
 	group, authorize, err := a.joinGroup(req)

@@ -100,6 +100,7 @@ type Call struct {
 	packed      bool // a page of the feed is to be compressed
 	refs        bool // and may leave its payloads on the storage nodes
 	isEarly     bool // and will be confirmed
+	continues   bool // the page before came from this server
 	local       bool // only this server's own copy of a set may answer
 	// admitting is nil unless the query needs other nodes. See admittedTo.
 	admitting *turns.Scheduler[flow]
@@ -108,7 +109,7 @@ type Call struct {
 // Call sets up a door's query.
 func (r *Readers) Call(ctx context.Context, door *wire.Outbox, req *pb.Request) Call {
 	return Call{Readers: r, ctx: ctx, key: req.GetKeyId(), caller: req.GetCaller(), door: door, local: req.GetLocal(), packed: req.GetPacked(), refs: req.GetPayloadRefs(),
-		isEarly:   req.GetEarly(),
+		isEarly: req.GetEarly(), continues: req.GetPreferServer() == r.cfg.ID,
 		pageBytes: int(min(cmp.Or(req.GetPageBytes(), PageBytes), PageBytes))}
 }
 
