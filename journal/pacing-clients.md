@@ -25,7 +25,7 @@ to be sent and then P more, and so does every renewal and every packet of the ho
 | **Clients back off when the trip to the door is slow** | It sees the network, the door's sockets and the client's own host, and nothing else | The door must say how long it held each append: 9 bytes in a packet of acks | **Built** |
 
 Swift (Kumar and others, SIGCOMM 2020) also paces below one packet for each round trip. Only a door with 256 connections or more sends the new frame, so a small deployment is never paced.
-Released clients ignore it. A flow with 16 KiB pending is not paced either, which leaves the hot shard free.
+A client whose acks come without it drops its spacing, which no trip would narrow again. Released clients ignore it. A flow with 16 KiB pending is not paced either, which leaves the hot shard free.
 
 ## Finding the rule
 

@@ -32,8 +32,9 @@ type pacing struct {
 	sentAt, nextAt clock.Instant // of the last packet of appends, and the earliest for the next
 
 	// held is what the door has said about the acks that follow, if told is set.
-	held time.Duration
-	told bool
+	held   time.Duration
+	told   bool
+	toldAt clock.Instant
 
 	// A trip is the time of an append and its ack between the client and the door. One is sampled in each round trip.
 	trips     [keptTrips]time.Duration
@@ -45,6 +46,11 @@ type pacing struct {
 // answered takes an ack that has been through the door's queue.
 func (p *pacing) answered(sentAt, now clock.Instant) {
 	told := p.told
+	if told {
+		p.toldAt = now
+	} else if sentAt >= p.toldAt { // the door no longer has a crowd, so no trip will narrow the spacing
+		p.spacing, p.nextAt = 0, 0
+	}
 	if p.told = false; !told || sentAt < p.sampledAt {
 		return
 	}

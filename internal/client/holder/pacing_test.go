@@ -93,3 +93,16 @@ func TestPacingEnds(t *testing.T) {
 	h.core.Connected()
 	h.want("a new door has a way of its own", h.pacedTrip(l, time.Millisecond, 0) == 0)
 }
+
+func TestPacingEndsWhenTheDoorNoLongerHasACrowd(t *testing.T) {
+	h, l := pacedHarness(t)
+	for _, wantPaced := range []bool{true, false, false} {
+		sent := h.send(l, 1)
+		h.want("whether the append waits", len(sent) == 0 == wantPaced, wantPaced)
+		for ; len(sent) == 0; sent = h.copies() {
+			h.pass(time.Millisecond)
+		}
+		h.pass(time.Millisecond)
+		h.ack(wire.Stored, sent...)
+	}
+}
