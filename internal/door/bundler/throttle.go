@@ -88,7 +88,7 @@ func (b *bucket) wait(now clock.Instant) time.Duration {
 	if b.rate == 0 {
 		return 0
 	}
-	b.ahead, b.at = max(b.ahead-b.rate*now.Sub(b.at).Seconds(), -b.rate*throttleSlack.Seconds()), now
+	b.ahead, b.at = max(b.ahead-b.rate*max(now.Sub(b.at), 0).Seconds(), -b.rate*throttleSlack.Seconds()), now
 	return time.Duration(min(max(b.ahead/b.rate, 0), throttleRecheck.Seconds()) * float64(time.Second))
 }
 

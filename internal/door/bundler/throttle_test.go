@@ -105,3 +105,11 @@ func TestThrottledDoorsSendWhatASetMergesAndItsBacklogLevelsOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatStepsBackHoldsUpNoThrottledQueue(t *testing.T) {
+	var b bucket
+	b.setRate(mergeTop, 1, clock.Instant(2*time.Hour))
+	if wait := b.wait(clock.Instant(time.Hour)); wait != 0 {
+		t.Errorf("having sent nothing, it waits for %v", wait)
+	}
+}
