@@ -56,6 +56,9 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 		want("after it", send(), credit)
 	}
 	want("in the end", send(), -1)
+
+	r.door.bundler.SetConnections(1)
+	want("once the others have gone", send(), wire.MaxCredit)
 }
 
 func TestCreditIsCutBeforeAnyAnswerComes(t *testing.T) {

@@ -222,3 +222,16 @@ func TestTheFirstClientLearnsThatItIsInACrowd(t *testing.T) {
 		must(t, wire.ParseMessage(first.expect(wire.TypeWelcome), welcome))
 	}
 }
+
+// The other tests let time pass without beats.
+func TestTheDoorsOwnBeatsDropAClientThatSaysNoHello(t *testing.T) {
+	r := newRig(t)
+	c := r.connect()
+	if _, err := c.Write([]byte{1}); err != nil {
+		t.Fatal(err)
+	}
+	r.until("the door has the client", func() bool { return len(r.conns()) == 1 })
+	r.door.beats.Store(2*helloBeats - 1)
+	r.door.onBeat()
+	r.until("the door drops it", func() bool { return len(r.conns()) == 0 })
+}
