@@ -22,7 +22,8 @@ const (
 	longestSpacing        = time.Second
 	// The quickest of so many trips is taken for the distance, so a lasting change of route ends up as no queue.
 	keptTrips = 32
-	// A flow with so many bytes pending is not paced, since its packets are large already.
+	// A flow with so many bytes pending is not paced, since its packets are large already. Nor is one that has all of
+	// its credit pending, since waiting would add nothing to its next packet, and it would never work off a backlog.
 	largeBacklog = 16 << 10
 )
 
@@ -75,7 +76,7 @@ func (p *pacing) noteTrip(trip time.Duration) {
 // paced reports whether the flow's appends must wait for the next packet, and if so sets the timer for that.
 func (c *Core) paced(f *flow) bool {
 	w, p := &c.window, &c.window.pacing
-	if c.now >= p.nextAt || c.now == p.sentAt || f.pending >= largeBacklog {
+	if c.now >= p.nextAt || c.now == p.sentAt || f.pending >= min(largeBacklog, f.credit) {
 		return false
 	}
 	if !w.nextPacket.isSet() {

@@ -81,6 +81,14 @@ func TestALargeBacklogIsNotPaced(t *testing.T) {
 	h.want("it goes at once", len(h.copies()) == 1)
 }
 
+func TestAFlowThatHasGatheredAllOfItsCreditIsNotPaced(t *testing.T) {
+	const credit = largeBacklog / 8
+	h, l := pacedHarness(t)
+	h.want("the frame", h.core.Frame(wire.TypeCredit, wire.Credit{Bytes: credit}.AppendTo(nil)) == nil)
+	h.want("the append", l.Append(0, nil, [][]byte{make([]byte, credit)}) == nil)
+	h.want("it goes at once", len(h.copies()) == 1)
+}
+
 func TestPacingEnds(t *testing.T) {
 	for name, trip := range map[string]time.Duration{"the queue has gone": time.Millisecond, "the route is longer for good": 60 * time.Millisecond} {
 		h, l := pacedHarness(t)
