@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -121,6 +122,31 @@ func FuzzAnswer(f *testing.F) {
 			})
 		case 7:
 			_ = node.Survey(ctx, 0, 0, func(Holding) {})
+		}
+	})
+}
+
+// FuzzFetched reads a page's items behind their packing. A page that is accepted must give the same when it is coded again.
+func FuzzFetched(f *testing.F) {
+	var seed pageCoder
+	seed.Stretch(1, 9, 5)
+	seed.Gone(1, 2)
+	seed.Event(1, Event{Seq: 2, Data: []byte("scan")})
+	f.Add(seed.items, seed.payloads)
+	fetched := func(items, payloads []byte) *Fetched {
+		return &Fetched{items: wire.Pack(nil, items), Payloads: wire.Pack(nil, payloads)}
+	}
+	f.Fuzz(func(t *testing.T, items, payloads []byte) {
+		var first, again pageCoder
+		p := fetched(items, payloads)
+		if headsErr := p.ReplayHeads(anySink{}); p.Replay(t.Context(), &first) != nil {
+			return
+		} else if headsErr != nil {
+			t.Fatalf("the page is sound, and its heads are not: %v", headsErr)
+		}
+		must(t, fetched(first.items, first.payloads).Replay(t.Context(), &again))
+		if !bytes.Equal(again.items, first.items) || !bytes.Equal(again.payloads, first.payloads) || !bytes.HasPrefix(payloads, first.payloads) {
+			t.Fatalf("%+v came back as %+v", first, again)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -105,4 +106,25 @@ func TestSourceRefusesAnotherKindOfCursor(t *testing.T) {
 			t.Errorf("%q: %v", cursor, err)
 		}
 	}
+}
+
+// An operator can set any cursor. One that is accepted must resume at its count, and be accepted again by the next holder.
+func FuzzSourceCursor(f *testing.F) {
+	f.Add([]byte("2\n"), true)
+	f.Add([]byte("2 af63dc4c8601ec8c af63df4c8601f1a5"), false)
+	f.Fuzz(func(t *testing.T, cursor []byte, fromOne bool) {
+		const items = "abcde"
+		l, origin := letters{cursor: cursor}, uint64(0)
+		if fromOne {
+			origin = 1
+		}
+		if l.read("a", items, origin) != nil {
+			return
+		}
+		var count int
+		_, _ = fmt.Sscanf(strings.TrimSpace(string(cursor)), "%d", &count)
+		if err := l.read("a", items, origin); err != nil || l.stored != items[count:] {
+			t.Fatalf("after the cursor %q, %q was stored: %v", cursor, l.stored, err)
+		}
+	})
 }
