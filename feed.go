@@ -110,6 +110,9 @@ func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, server uint64, 
 	p := &askedPage{began: c.clock.Now(), early: early, ready: make(chan struct{})}
 	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early, PreferServer: server}, r.WaitMs)
 	p.reply, p.events, p.earlyID = reply.GetFeed(), int(reply.GetPacked().GetCount()), reply.GetPacked().GetEarlyId()
+	for _, s := range p.reply.GetStreams() {
+		p.events += len(s.GetEvents())
+	}
 	if p.server = reply.GetPacked().GetServer(); p.server == 0 {
 		p.server = server
 	}
@@ -175,7 +178,8 @@ func (c *Client) askPages(ctx context.Context, r *pb.FeedRequest, last *askedPag
 		}
 		for early := false; ; early = true {
 			p := c.askPage(ctx, r, server, refs, early)
-			p.followed = ahead && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
+			confirmable := len(p.reply.GetStreams()) == 0 // a server that packs no pages confirms none
+			p.followed = ahead && confirmable && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
 			if pages <- p; !p.followed {
 				return
 			}
@@ -201,6 +205,9 @@ func (c *Client) nextPage(run pageRun, events int) <-chan *askedPage {
 			c.settleEarlyPage(p)
 			if pages, events = append(pages, p), events-p.events; p.early && p.events > 0 {
 				confirms.Go(func() error {
+					if p.earlyID == 0 {
+						return errOutdated
+					}
 					_, err := c.call(run.ctx, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: p.earlyID}, PreferServer: p.server}, 0)
 					return err
 				})
@@ -236,7 +243,7 @@ func joinPages(pages []*askedPage, confirmed bool) *askedPage {
 		last.err = pages[failed].err
 	case !confirmed:
 		last.err = errOutdated
-	case len(pages) > 1 && slices.ContainsFunc(pages, func(p *askedPage) bool { return p.events > 0 }):
+	case slices.ContainsFunc(events[:len(events)-1], func(some []Event) bool { return len(some) > 0 }):
 		last.page.Events = slices.Concat(events...)
 	}
 	return last
