@@ -10,13 +10,13 @@ import (
 	"github.com/driftproof/driftproof"
 )
 
-// A backlog fills several pages of a feed.
+// A backlog fills three of the largest pages.
 const (
-	backlogEvents = 96
+	backlogEvents = 192
 	backlogSize   = 64 << 10
 )
 
-// interruptFeeds stops a feed after its first page, long enough for later ones to be fetched ahead. It then trims
+// interruptFeeds stops a feed after its second page, long enough for later ones to be fetched ahead. It then trims
 // the stream or revokes the feed's key. Both take effect at once, so no further event may come.
 func (w *workerCmd) interruptFeeds(ctx context.Context) error {
 	client, err := dial(ctx, w.config)
@@ -24,7 +24,7 @@ func (w *workerCmd) interruptFeeds(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	for turn := 0; sleep(ctx, 2*time.Second); turn++ {
+	for turn := 0; sleep(ctx, 3*time.Second); turn++ {
 		shard := "backlog-" + w.rec.newID()
 		if writeBacklog(ctx, client, shard) == nil { // a fault may cost it the lease
 			err := w.interruptFeed(ctx, client, shard, []string{"trim", "revoke", "skipped trim"}[turn%3])
@@ -59,7 +59,7 @@ func (w *workerCmd) interruptFeed(ctx context.Context, admin *driftproof.Client,
 		return err
 	}
 	defer user.Close()
-	var interrupted, missed bool
+	var interrupted, missed, begun bool
 	for page, err := range user.Feed(ctx, driftproof.FeedOptions{Prefix: shard, SkipTrimmed: how == "skipped trim"}) {
 		var trimmed *driftproof.TrimmedError
 		switch {
@@ -69,10 +69,10 @@ func (w *workerCmd) interruptFeed(ctx context.Context, admin *driftproof.Client,
 			return err
 		case interrupted && len(page.Events) > 0:
 			return errors.New("the feed gave more events after a confirmed " + how)
-		case len(page.Events) == backlogEvents:
-			return errors.New("the whole backlog came in one page")
+		case len(page.Events) > 0 && !begun:
+			begun = true
 		case len(page.Events) > 0:
-			sleep(ctx, 200*time.Millisecond)
+			sleep(ctx, 50*time.Millisecond) // a client drops the pages that a slow reader has waiting
 			if how == "revoke" {
 				err = admin.Admin().RevokeKey(ctx, key.ID)
 			} else {
