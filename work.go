@@ -53,11 +53,11 @@ func (c *Client) work(ctx context.Context, pool string, join joinFunc, handler f
 	if err != nil {
 		return err
 	}
+	w := &worker{client: c, caller: ctx, pool: pool, join: join, handler: handler, backOff: map[string]backOff{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.closing, cancel)()
 
-	w := &worker{client: c, pool: pool, join: join, handler: handler, backOff: map[string]backOff{}}
 	running, stopped := context.WithCancel(context.Background())
 	defer stopped()
 	defer context.AfterFunc(ctx, func() { w.giveUpIfCutOff(running) })()
@@ -82,6 +82,7 @@ func (c *Client) work(ctx context.Context, pool string, join joinFunc, handler f
 
 type worker struct {
 	client   *Client
+	caller   context.Context // a handler that uses it too sees it end before its lease is draining
 	pool     string
 	join     joinFunc
 	handler  func(*Lease) error
@@ -239,7 +240,7 @@ func (w *worker) run(l *Lease, delay time.Duration) {
 	}
 	began := clk.Now()
 	err := w.handler(l)
-	early := draining.Err() == nil
+	early := draining.Err() == nil && w.caller.Err() == nil
 
 	w.mu.Lock()
 	switch {
@@ -253,7 +254,8 @@ func (w *worker) run(l *Lease, delay time.Duration) {
 	w.mu.Unlock()
 
 	log := w.client.config.Logger
-	switch expected := errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(draining)) || errors.Is(err, ErrLost); {
+	stops := []error{context.Canceled, ErrLost, context.Cause(draining), w.caller.Err(), context.Cause(w.caller)}
+	switch expected := slices.ContainsFunc(stops, func(stop error) bool { return errors.Is(err, stop) }); {
 	case err != nil && (early || !expected):
 		log.Warn("driftproof: a handler failed", "shard", l.Shard(), "token", l.Token(), "error", err)
 	case early:

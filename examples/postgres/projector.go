@@ -35,8 +35,9 @@ func (p *projector) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = p.project(ctx, lease)
-		slog.Warn("stopped projecting", "token", lease.Token(), "why", err)
+		if err := p.project(ctx, lease); ctx.Err() == nil {
+			slog.Warn("stopped projecting", "token", lease.Token(), "why", err)
+		}
 		_ = lease.Release(ctx) // it may be lost already
 		select {
 		case <-ctx.Done():

@@ -3,7 +3,10 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,4 +65,22 @@ func TestASlowCloseIsNotTakenForAnOutage(t *testing.T) {
 	eventually(t, "the session has run out", func() bool { return must(observer.Admin().Status(ctx))(t).Sessions == 0 })
 	close(expired)
 	check(t, receive(ctx, t, returned))
+}
+
+func TestAHandlerThatSharesTheWorkersContextStopsWithoutAWarning(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	var logged strings.Builder
+	c := cluster.Client(func(config *driftproof.Config) { config.Logger = slog.New(slog.NewTextHandler(&logged, nil)) })
+	check(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: "scans", Shards: 1}))
+	for _, why := range []func(context.Context) error{context.Context.Err, context.Cause} {
+		working, stop := context.WithCancelCause(ctx)
+		check(t, c.Work(working, "scans", func(*driftproof.Lease) error {
+			stop(errors.New("terminated signal received"))
+			return why(working)
+		}))
+		stop(nil)
+	}
+	if check(t, c.Close()); strings.Contains(logged.String(), "a handler failed") {
+		t.Error(logged.String())
+	}
 }
