@@ -13,6 +13,8 @@ import (
 	"github.com/agnivade/levenshtein"
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // configFile is the path of a node's TOML file. Its keys are the flags of the commands that have
@@ -80,7 +82,7 @@ func (path configFile) load(root *kong.Node) (map[string]any, error) {
 }
 
 func (path configFile) decode(into any) error {
-	text, err := readText(string(path))
+	text, err := disk.ReadText(string(path))
 	if err != nil {
 		return fmt.Errorf("reading the config file: %w", err)
 	}

@@ -53,8 +53,6 @@ func (c connection) config() (config driftproof.Config, err error) {
 	return config, err
 }
 
-func readText(path string) ([]byte, error) { return dial.ReadText(path) }
-
 // transport is for the requests that go over HTTP. It connects by the same rules as the client.
 func transport(config driftproof.Config) (_ *http.Transport, err error) {
 	access := dial.Access{Key: config.Key, TLS: config.TLS, AllowCleartextKey: config.AllowCleartextKey}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/net/security"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 type feedCmd struct {
@@ -100,7 +101,7 @@ func (c feedCmd) loadPosition() ([]byte, error) {
 	if c.PositionFile == "" {
 		return nil, nil
 	}
-	text, err := readText(c.PositionFile)
+	text, err := disk.ReadText(c.PositionFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

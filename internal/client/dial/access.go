@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // Access says how a client connects to a door and proves itself there. Every connection that is to
@@ -120,7 +121,7 @@ func LoadCA(path string) (*CA, error) {
 }
 
 func (ca *CA) read() error {
-	pem, err := ReadText(ca.path)
+	pem, err := disk.ReadText(ca.path)
 	if err != nil {
 		return fmt.Errorf("reading the CA: %w", err)
 	}
@@ -147,7 +148,7 @@ func (ca *CA) pool() *x509.CertPool {
 
 // ReadKey returns the key that a file holds.
 func ReadKey(path string) (string, error) {
-	text, err := ReadText(path)
+	text, err := disk.ReadText(path)
 	if err != nil {
 		return "", fmt.Errorf("reading the key: %w", err)
 	}
@@ -156,10 +157,4 @@ func ReadKey(path string) (string, error) {
 		return "", fmt.Errorf("the key file %s is empty", path)
 	}
 	return key, nil
-}
-
-// ReadText reads a file without the byte order mark that some editors put first.
-func ReadText(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
-	return bytes.TrimPrefix(text, []byte("\uFEFF")), err
 }

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -79,11 +78,11 @@ func newAuthority(dir, name string, older []byte, now time.Time) (*Authority, er
 
 // LoadAuthority reads the CA that NewAuthority made in dir.
 func LoadAuthority(dir string) (*Authority, error) {
-	trusted, err := os.ReadFile(filepath.Join(dir, CAFile))
+	trusted, err := disk.ReadText(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, err
 	}
-	key, err := os.ReadFile(filepath.Join(dir, caKeyFile))
+	key, err := disk.ReadText(filepath.Join(dir, caKeyFile))
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +158,7 @@ func (a *Authority) DropOlder() error {
 
 func certificateIn(dir string) (*x509.Certificate, error) {
 	path := FilesIn(dir).Cert
-	text, err := os.ReadFile(path)
+	text, err := disk.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

@@ -9,12 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // Files names a node's PEM files. CA may hold several certificates, so that two CAs can overlap.
@@ -59,7 +59,7 @@ func Load(files Files, self Identity, c clock.Clock) (*Node, error) {
 func (n *Node) Reload() (changed bool, err error) {
 	next := &credentials{roots: x509.NewCertPool()}
 	for i, path := range []string{n.files.Cert, n.files.Key, n.files.CA} {
-		if next.pem[i], err = os.ReadFile(path); err != nil {
+		if next.pem[i], err = disk.ReadText(path); err != nil {
 			return false, fmt.Errorf("reading a TLS file: %w", err)
 		}
 	}

@@ -139,3 +139,15 @@ func TestBadFilesKeepTheOldCertificate(t *testing.T) {
 		check(t, accepts(n, peer), accepts(peer, n))
 	}
 }
+
+func TestFilesMayComeFromAWindowsEditor(t *testing.T) {
+	dir := t.TempDir()
+	n := start(t, must(NewAuthority(dir, "c", epoch)), one, 0, 0)
+	for _, file := range []string{n.files.Cert, n.files.Key, n.files.CA, FilesIn(dir).CA, dir + "/" + caKeyFile} {
+		check(t, WriteFile(file, []byte("\uFEFF"+strings.ReplaceAll(string(must(os.ReadFile(file))), "\n", "\r\n"))))
+	}
+	ca, err := LoadAuthority(dir)
+	check(t, err)
+	_, err = n.Reload()
+	check(t, err, accepts(n, start(t, ca, two, 0, 0)))
+}
