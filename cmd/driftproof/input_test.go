@@ -42,6 +42,11 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"run s --grace 9s -- true", 2, "a fifth"},
 		{"trim s", 2, "--before"},
 		{"feed --position-file notes", 1, "does not hold a feed position"},
+		{"backup list", 2, "`driftproof backups list`"},
+		{"backup s3://bucket/daily", 2, "after --to"},
+		{"backups list notes", 1, "is a file"},
+		{"backups list .", 0, "holds no backup"},
+		{"restore --check -", 2, "save it to a file"},
 		{"retention set s", 2, "--max-age"},
 		{"member vouch 1", 1, "confirmed events may be lost"},
 		{"clock notes", 1, "not a clock control file"},
@@ -114,4 +119,23 @@ func TestCompletion(t *testing.T) {
 	}
 	const press = `eval "$("$0" completion bash)"; COMP_WORDS=("$0" member re); COMP_CWORD=2; _driftproof "$0"; echo "${COMPREPLY[@]}"`
 	s.startProgram("bash", "-c", press, must(os.Executable())).exits(0, "remove replace\n")
+}
+
+func TestSlipsOfTheHandLeaveNothingBehind(t *testing.T) {
+	s, c := newCluster(t, 1)
+	s.pipe("loaded\n", "append", "dock-17").exits(0)
+	s.pipe("", "read", "dock17").exits(0, `no shard named "dock17"`)
+	s.equal(s.ok("read", "dock-17", "--from", "2"), "")
+
+	s.pipe("", "pool", "create", "scans/", "--shards", "4").exits(2, `did you mean "scans"`)
+	s.pipe("", "group", "create", "billing ", "--shares", "4").exits(2, `did you mean "billing"`)
+	s.equal(s.ok("pool", "list", "--json")+s.ok("group", "list", "--json"), "")
+
+	s.pipe("", "backup", "--to", "backups").exits(0, "held no backup", "1 shard and 1 event ever")
+	s.equal(strings.Contains(s.ok("backup", "--to", "backups"), "held no backup"), false)
+	_, port, _ := net.SplitHostPort(c.Servers[0].Door)
+	s.pipe("", "restore", "backups", "trial", "--port", port).exits(1, "with --port")
+	s.pipe("", "restore", "backups", "trial", "--fetch-events").exits(1, "not a data folder")
+	_, err := os.Stat(filepath.Join(s.dir, "trial"))
+	s.equal(os.IsNotExist(err), true)
 }

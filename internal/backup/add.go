@@ -25,6 +25,8 @@ type Added struct {
 	Manifest
 	// Bytes is how much was stored for it.
 	Bytes int64
+	// First says that the repository held no backup before.
+	First bool
 	// Diverged says that it had to begin a new chain, since the cluster's history does not go on from the last.
 	Diverged bool
 }
@@ -48,7 +50,7 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 		return Added{}, err
 	}
 	latest := l.latest
-	a := &adding{Repository: r, Added: Added{ID: ID{Chain: latest.Chain, Cluster: cluster}}}
+	a := &adding{Repository: r, Added: Added{ID: ID{Chain: latest.Chain, Cluster: cluster}, First: len(l.states) == 0}}
 	if full || latest.Chain == 0 {
 		a.ID.Chain++
 	} else if latest.Cluster != cluster {

@@ -32,7 +32,7 @@ type backupCmd struct {
 }
 
 func (backupCmd) Help() string {
-	return `The backup holds every append that was confirmed before the command began, and all else that a new cluster needs, history in object storage too. Appends go on meanwhile. It takes an admin key with no prefix.
+	return `The backup holds every append that was confirmed before the command began, and all else that a new cluster needs, history in object storage too. Appends go on meanwhile. It takes an admin key with no prefix. To list or prune backups, see 'driftproof backups'.
 
 Examples:
 
@@ -43,9 +43,14 @@ Examples:
 }
 
 func (c backupCmd) Validate() error {
-	if (c.File == "") == (c.To == "") {
+	switch {
+	case (c.File == "") == (c.To == ""):
 		return errors.New("name a new file, or else a folder or a bucket with --to")
-	} else if c.Full && c.To == "" {
+	case !isFolder(c.File):
+		return errors.New("a bucket goes after --to")
+	case c.File == "list" || c.File == "prune":
+		return fmt.Errorf("did you mean `driftproof backups %s`? For a file of that name, write ./%[1]s", c.File)
+	case c.Full && c.To == "":
 		return errors.New("--full goes with --to: a file always holds everything")
 	}
 	return nil
@@ -98,7 +103,9 @@ func (c backupCmd) toRepository(a *app, cluster string, doors []string) error {
 	} else if err != nil {
 		return fmt.Errorf("no backup was added to %s: %w", c.To, err)
 	}
-	if added.Diverged {
+	if added.First { // which shows a mistyped path
+		notef("%q held no backup, so this one is a full backup", c.To)
+	} else if added.Diverged {
 		notef("the cluster's history does not go on from the last backup, as can happen after a vouch, so this one is a full backup")
 	}
 	a.out.printf("Added backup %v, by copying %d bytes from %s: %s.\n", added.ID, added.Bytes, from, describeBackup(added.Manifest))
@@ -157,8 +164,8 @@ func checkRestorable(ctx context.Context, file io.ReaderAt, from string) error {
 }
 
 func describeBackup(m backup.Manifest) string {
-	return fmt.Sprintf("cluster %s at %s (log index %d), with %d shards and %d events ever stored",
-		m.Cluster, m.Time.Format(time.RFC3339), m.Index, m.Shards, m.Events)
+	return fmt.Sprintf("cluster %s at %s (log index %d), with %s and %s ever stored",
+		m.Cluster, m.Time.Format(time.RFC3339), m.Index, counted(uint64(m.Shards), "shard"), counted(m.Events, "event"))
 }
 
 // sources returns the doors to try: followers before the leader, whose network is the busiest.

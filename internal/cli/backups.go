@@ -36,8 +36,10 @@ func isFolder(location string) bool { return !strings.Contains(location, "://") 
 func (a *app) repository(location string) (backup.Repository, error) {
 	var scratchDir string
 	if isFolder(location) {
-		if _, err := os.Stat(location); err != nil {
+		if info, err := os.Stat(location); err != nil {
 			return backup.Repository{}, err
+		} else if !info.IsDir() {
+			return backup.Repository{}, fmt.Errorf("%s is a file, and not a folder of backups", location)
 		}
 		scratchDir = location
 	}
@@ -90,6 +92,9 @@ func (c backupsListCmd) Run(a *app) error {
 	all, err := repository.List(a.ctx)
 	if err != nil {
 		return err
+	}
+	if len(all) == 0 {
+		notef("%q holds no backup that `backup --to` took", c.Repository)
 	}
 	return list(a.out, c.format, "BACKUP CLUSTER TAKEN EVENTS BYTES NOTE", all, func(b backup.Listed) backupView {
 		v := backupView{b.ID.String(), b.ID.Cluster, b.Time, b.Events, b.Bytes, b.Erased, ""}

@@ -37,7 +37,11 @@ type groupCreateCmd struct {
 
 func (c groupCreateCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		err := client.Admin().PutGroup(ctx, driftproof.Group{Name: c.Name, Prefix: c.Prefix, Shares: c.Shares, FromNow: c.FromNow})
+		_, err := client.Admin().Pool(ctx, c.Name)
+		if err := checkNewPool(c.Name, err); err != nil {
+			return err
+		}
+		err = client.Admin().PutGroup(ctx, driftproof.Group{Name: c.Name, Prefix: c.Prefix, Shares: c.Shares, FromNow: c.FromNow})
 		if err == nil {
 			a.out.printf("The group %[1]s has the shares %[1]s/0 to %[1]s/%[2]d.\n", c.Name, c.Shares-1)
 		}

@@ -150,3 +150,11 @@ func orDash[T comparable](v T) any {
 	}
 	return v
 }
+
+// counted gives a number with its noun, such as "1 shard" or "2 shards".
+func counted(n uint64, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -46,12 +47,23 @@ func (c poolCreateCmd) Run(a *app) error {
 		old, err := client.Admin().Pool(ctx, c.Name)
 		if err == nil && old.Shards != c.Shards {
 			return fmt.Errorf("the pool %q exists, with %d shards; `driftproof pool grow` adds more", c.Name, old.Shards)
-		} else if err != nil && !errors.Is(err, driftproof.ErrNotFound) {
+		} else if err := checkNewPool(c.Name, err); err != nil {
 			return err
 		}
 		return putPool(ctx, a, client, driftproof.Pool{Name: c.Name, Shards: c.Shards, Block: c.Block, Partitions: c.Partitions,
 			MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay, Adopt: c.Adopt, StartPaused: c.Paused})
 	})
+}
+
+// checkNewPool takes the error from looking a pool or a group up. Neither can be deleted, so it refuses to let a slip of the hand create one.
+func checkNewPool(name string, lookup error) error {
+	if !errors.Is(lookup, driftproof.ErrNotFound) {
+		return lookup
+	}
+	if meant := strings.TrimRight(strings.TrimSpace(name), "/ "); meant != name && meant != "" {
+		return &exitError{exitUsage, fmt.Errorf("the name %q would give shards such as %q, and could never be deleted: did you mean %q?", name, name+"/0", meant)}
+	}
+	return nil
 }
 
 type poolGrowCmd struct {

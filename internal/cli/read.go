@@ -56,14 +56,29 @@ func (c readCmd) Run(a *app) error {
 			}
 		}
 		printer := eventPrinter{out: a.out, format: c.format}
-		return each(a, c.Follow, func(ctx context.Context) iter.Seq2[driftproof.Event, error] {
+		err := each(a, c.Follow, func(ctx context.Context) iter.Seq2[driftproof.Event, error] {
 			return client.Read(ctx, c.Shard, options)
 		}, printer.print)
+		if err == nil && !printer.printed && !c.Follow && !c.Stale {
+			c.noteUnused(a, client)
+		}
+		return err
 	})
 	if trimmed, ok := errors.AsType[*driftproof.TrimmedError](err); ok {
 		return fmt.Errorf("%w; read on with --from %d", err, trimmed.First)
 	}
 	return err
+}
+
+// noteUnused tells a mistyped name from a stream that has no events to show.
+func (c readCmd) noteUnused(a *app, client *driftproof.Client) {
+	_ = a.within(func(ctx context.Context) error { // the read has succeeded, whatever happens here
+		info, err := client.Describe(ctx, c.Shard)
+		if err == nil && info.Token == 0 && info.Pool == "" {
+			notef("no shard named %q has ever been used", c.Shard)
+		}
+		return err
+	})
 }
 
 func parseSince(text string, now time.Time) (time.Time, error) {
@@ -93,11 +108,12 @@ type eventPrinter struct {
 	format
 	// labelled says that events of many streams are mixed, so each needs its shard and number.
 	labelled bool
+	printed  bool
 	line     []byte
 }
 
 func (p *eventPrinter) print(e driftproof.Event) error {
-	if p.JSON {
+	if p.printed = true; p.JSON {
 		view := eventView{Seq: e.Seq, Token: e.Token, Time: e.Time.UTC().Format(timeLayout), Data: string(e.Data), DataBase64: binaryOnly(e.Data)}
 		if p.labelled {
 			view.Shard = e.Shard

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -57,6 +58,8 @@ func (c restoreCmd) Validate() error {
 	switch {
 	case c.Check != (c.Dir == ""):
 		return errors.New("give a new folder to restore into, or else --check")
+	case c.File == "-":
+		return errors.New("a backup is checked before it is used, so it cannot come from standard input: save it to a file first")
 	case len(c.Gateway)+len(c.StorageSet) > 0 && len(c.Server) == 0:
 		return errors.New("--gateway and --storage-set go with --server")
 	case c.StorageSets < 0 || c.StorageSets > 0 && len(c.Server)+len(c.Member) > 0:
@@ -187,6 +190,10 @@ func (c restoreCmd) check() (err error) {
 		return c.setup().check()
 	case len(c.Member) > 0:
 		_, err = membership(c.Member)
+	default:
+		if err = local.CheckPort(cmp.Or(c.Port, defaultPort)); err != nil {
+			err = fmt.Errorf("%w, with --port", err)
+		}
 	}
 	if entries, _ := os.ReadDir(c.Dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and a restore replaces nothing: name a new folder", c.Dir)

@@ -72,6 +72,9 @@ func ReservePorts(nodes int) (int, io.Closer, error) {
 	return 0, nil, errors.New("no block of ports is free on " + loopback)
 }
 
+// CheckPort fails if Open would find a cluster's first port taken, as it is by another cluster.
+func CheckPort(port int) error { return checkFree(addr(port)) }
+
 // checkFree dials instead of listening. A listener might be held for a moment by a child that
 // another goroutine is starting, and so be in the way itself.
 func checkFree(addrs ...string) error {

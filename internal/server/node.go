@@ -94,7 +94,7 @@ func findMember(members []*pb.Member, id uint64) (*pb.Member, error) {
 			return m, nil
 		}
 	}
-	return nil, fmt.Errorf("server %d is not among the members: name it with --member too", id)
+	return nil, fmt.Errorf("server %d is not among the members: name it with --member too. If it is a storage node, run `driftproof storage`", id)
 }
 
 func (n *Node) complete() error {

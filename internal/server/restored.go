@@ -8,7 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -37,8 +39,12 @@ type inventory struct {
 // FetchEvents completes a restored folder, at dir or else in fs, that was made without its events.
 func FetchEvents(ctx context.Context, dir string, fs disk.FS, from backup.Repository) error {
 	f := &folder{dir: dir, fs: fs}
+	notWaiting := fmt.Errorf("%s is not a data folder that waits for its events: it has them, or `restore --defer-events` did not make it", dir)
 	if fs == nil {
-		if err := f.claim(); err != nil {
+		// A claim would make a mistyped folder, and leave a lock file in a wrong one.
+		if _, err := os.Stat(filepath.Join(dir, backup.OrderFile)); os.IsNotExist(err) {
+			return notWaiting
+		} else if err := f.claim(); err != nil {
 			return err
 		}
 		defer f.close()
@@ -47,7 +53,7 @@ func FetchEvents(ctx context.Context, dir string, fs disk.FS, from backup.Reposi
 	if err != nil {
 		return err
 	} else if !slices.Contains(names, backup.OrderFile) {
-		return fmt.Errorf("%s is no data folder that waits for its events: it has them, or `restore --defer-events` did not make it", dir)
+		return notWaiting
 	}
 	if err := f.checkInventory(names); err != nil {
 		return err
