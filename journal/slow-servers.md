@@ -43,6 +43,10 @@ In the calm, followers answered in about 4 ms and the leader in 9. Delayed by 10
 | Three times the usual extra time | Never: the p50 stayed at 56 ms, against 15 | After 9 s |
 | **The usual extra time** | **After 2.0 s** | **After 3 s** |
 
+**A fault that began in a surge was excused for good.** The judges learned its delay as the cost of leading, and each later period confirmed that, although the load had fallen to a twentieth.
+The whole-node simulation showed it (seed 100500582): a leader that was 142 ms late stayed in 5 of 23 replays. The allowance now shrinks with the load, once that is under a quarter of the usual.
+All of 181 replays then handed over, half of them within 5 s and the last after 15. We have not timed this on real machines. A fault that begins in a surge whose load stays is still excused, since it looks just like the cost of leading.
+
 One handover from a leader with 900 ms of entries in its queue failed, since it was given up after 300 ms. A handover for slowness now gets a second.
 
 ## Answering ahead of the leader's disk

@@ -140,3 +140,4 @@ Searches on many machines then found these.
 | 40900198 | A worker gave up, as if its cluster had been replaced | Two of three addresses had led to a stranger for about a second together. They then hung and the worker was paused, and those old answers counted until 5 s had passed | An address counts only once an attempt that began 5 s after its first such answer has had one too |
 | 50501032 | A worker with no TCP lost its lease | Slow answers had spaced its datagrams so far apart that chance could take them all | [They come closer](renewal-path.md#choices-within-it) as the session's end nears |
 | 71100437 | Under a flood, a lease of 1 s was suspended although no server had a fault | The renewal waited behind the client's own appends, and that delay spaced out the datagrams too | [Not with a large flight](renewal-path.md#choices-within-it). Seed 80700793 was the same: 130 short replays had 49 suspensions and one failure before the fix, and 89 had neither after it |
+| 100500582 | A slow leader never handed over | Its delay began in a burst of load, and was learned as the cost of leading | [The allowance shrinks with the load](slow-servers.md#handovers-must-not-feed-on-themselves) |

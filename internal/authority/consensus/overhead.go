@@ -7,6 +7,8 @@ const (
 	maxOverhead = 9
 	// The log grows this many times as fast as usual in a surge.
 	surgeFactor = 2
+	// Once it grows this many times slower than usual, the time that leading may add shrinks with the load.
+	lullFactor = 4
 	// The usual figures move by these parts of the difference in a period: in a surge, and otherwise.
 	surgeShare, usualShare = 4, 32
 )
@@ -25,7 +27,11 @@ type leaderOverhead struct {
 // leading explains that. In a surge it explains anything, since a leader's fault neither adds load nor slows its peers.
 func (h *leaderOverhead) explains(mean, peers time.Duration, rate float64, slow bool) bool {
 	surge := rate > surgeFactor*h.rate || late(peers, h.peers)
-	explained := surge || !late(mean-min(h.extra, maxOverhead*peers), peers)
+	allowed := min(h.extra, maxOverhead*peers)
+	if lullFactor*rate < h.rate { // or else a fault that began in a surge would pass for usual ever after
+		allowed = time.Duration(float64(allowed) * lullFactor * rate / h.rate)
+	}
+	explained := surge || !late(mean-allowed, peers)
 	share := time.Duration(usualShare)
 	if surge {
 		share = surgeShare

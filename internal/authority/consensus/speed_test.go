@@ -210,3 +210,22 @@ func TestALeadersOwnWorkDoesNotMakeItSlow(t *testing.T) {
 		t.Error("a fault under that load caused no handover")
 	}
 }
+
+func TestADelayThatBeganInASurgeIsNotExcusedOnceTheLoadHasGone(t *testing.T) {
+	const peers, calm, surge = 20 * ms, 10_000, 500_000
+	var h leaderOverhead
+	for range 200 {
+		h.explains(peers, peers, calm, false)
+	}
+	for range 6 {
+		h.explains(9*peers, peers, surge, false)
+	}
+	if loaded := h; !loaded.explains(9*peers, peers, surge/4, false) {
+		t.Error("the delay is not excused while there is load")
+	}
+	for period := range ratingPeriods {
+		if h.explains(9*peers, peers, calm, false) {
+			t.Fatalf("the delay is excused in period %d after the surge", period)
+		}
+	}
+}
