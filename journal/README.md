@@ -79,7 +79,8 @@ The last column marks each entry whose design has been replaced since.
 | [feed-positions](feed-positions.md) | A position that is good on every server | In part, by [truth-for-readers](truth-for-readers.md) and storage sets: the position's format |
 | [truth-for-readers](truth-for-readers.md) | Cases in which a reader got too little, and no error | |
 | [consumer-groups](consumer-groups.md) | Dealing a feed's shares as a pool's shards | |
-| [reading-roofline](reading-roofline.md) | What reading can cost, and compressed pages that are fetched ahead | |
+| [reading-roofline](reading-roofline.md) | What reading can cost, and compressed pages that are fetched ahead | In part, by [readers-between-machines](readers-between-machines.md) |
+| [readers-between-machines](readers-between-machines.md) | Payloads that pass no voter, several pages in flight, and 1,024 shares that keep up | |
 | [page-sizes](page-sizes.md) | Pages that a recalled consumer can finish, and three silent skips | |
 | [moving-positions](moving-positions.md) | Seeing and freeing a stuck share or block, and saves that need no storage set | |
 | [abusive-readers](abusive-readers.md) | Readers that hurt writers | |

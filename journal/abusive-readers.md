@@ -41,9 +41,26 @@ The three changes for feeds were measured only together.
   and each gets a reply.
 - **Refuse or close stuck gRPC readers when the budget is used up.** Then the stuck would stop the healthy. Small pages only slow them.
 
+## On a quiet machine
+
+The same loads, on an 8-core VM with nothing else on it, twice. The last three rows are harder loads, run once. The target is twice the calm p99.
+
+| Load | The probe's p99, ms, and its calm value | Largest server |
+| --- | --- | --- |
+| 1,000 feeds that match nothing | 4.5 (2.8); 3.4 (2.4) | 116 MiB |
+| 100 such feeds that catch up | 5.0 (3.0); 6.0 (2.9) | 419 MiB |
+| 2,000 stuck gRPC follows | 3.0 (2.8); 1.9 (1.4) | 377 MiB |
+| 10,000 watchers | 4.5 (2.8); 2.8 (1.9) | 109 MiB |
+| 30 writers of 8-byte events, 16 million a second | 29 (2.2); 30 (2.8). Reads wait as long, and do not stop | 161 MiB |
+| 100 feeds that each read everything, 4.8 million events/s in all | 9 to 25 (2.8) | 517 MiB |
+| 20,000 abandoned follows a second | 24 to 73 (3.2) | 104 MiB |
+| 200 native connections that ask for 40 pages each and read none | 82 (1.7) while they arrive, and then 1.6 | 537 MiB |
+
+Feeds that match nothing now cost little, since a server turns every feed's prefix into ranges of ids, and asks no node if there are none.
+The stuck native connections took 6.4 GiB on a busy machine, and 0.9 there once a door bounded the unread pages of all connections together.
+
 ## What is still wrong
 
-- Long batches of tiny events are turned back early. With apply waiting for the store, they had raised the probe's p99 from 0.5 to 2.4 s. A door now takes only
-  65,536 such events at a time, which gave 107 ms at the same rate of events. That was measured before events left the Raft log.
-- Abandoned follows at 20,000 a second on two cores leave the probe's p99 at 47 to 111 ms, down from 133 to 293. Taking and withdrawing a query is not done in a turn.
-- A native connection may leave 16 MiB of pages unread, and a door has no bound on their sum.
+- Writers of tiny events fill both cores, and the probe waits with them. A door takes only 65,536 such events at a time.
+- The two loads that keep a core busy for readers miss the target. The cause is the garbage collector: on two cores it marks for 20 to 40 ms, two or three times a second, and appends wait meanwhile.
+  A third thread for Go's scheduler did not help. A larger heap would make it rarer, at a cost in memory for every node, and was not tried.

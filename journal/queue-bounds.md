@@ -9,7 +9,7 @@ can meet. This entry has them all, with what happens when each is reached. "Unav
 | --- | --- | --- |
 | A query | 128 KiB | invalid |
 | A query's wait | 30 s | it is answered then |
-| A page of a read or the feed | about 1 MiB, and under 4 MiB. The Go client gets the feed compressed, in pages of about 2 MiB of events | the rest is on the next page |
+| A page of a read or the feed | about 1 MiB, and under 4 MiB. The Go client gets the feed compressed, in pages of about 2 MiB of events, or 4 from storage nodes | the rest is on the next page |
 | A page of shards | 1,000 by default and 4,096 at most. One page searches at most 16,384 names | the rest is on the next page |
 | A page of a session's changes | 4,096 | the rest is on the next page |
 
@@ -51,6 +51,7 @@ connections that are within the share B, so that one client's flood does not shu
 | A frame | 6 MiB, within 60 s of its start | closed |
 | Unanswered requests other than reads, feeds, watches and lists | 32,768 | unavailable |
 | Replies that the client has not read | 16 MiB | further pages of events are unavailable. At 128 MiB the connection is closed |
+| Pages that all of a door's clients have not read | 128 MiB; 256 MiB, beyond at most about 100 KiB for each connection | at the first limit, pages shrink to 32 KiB, and a connection with any unread gets none; at the second, larger ones are unavailable |
 | A write that the client does not take | 60 s, or over HTTP 2 minutes | closed |
 | The Go client's calls in flight | 98,304 that wait for events or changes, and 16,384 others | the rest wait their turn |
 | The Go client's unanswered appends | For each storage set, 3.5 MiB or twice the door's credit if that is less, and one append more | `Send` waits, and `TrySend` returns `ErrWindowFull` |
@@ -84,9 +85,13 @@ connections that are within the share B, so that one client's flood does not shu
 | Reads, feeds and lists that are building a page | one for every two cores | the rest wait, and connections get equal time |
 | Reads that wait for object storage | 64 | unavailable; other reads go on |
 | A server's reads in progress from a set on other nodes, or from its own while its copy is behind | 128 for each set, and 128 more that need several sets | the rest wait, and connections get equal time |
-| Shard names that a server caches for feeds | 65,536, and the ids under 256 prefixes | they are looked up again |
+| Shard names that a server caches for feeds | 65,536, and the ids under 4,096 prefixes | they are looked up again |
 | Pages that a server has fetched ahead for feeds that are behind | 2 for each feed and 96 in all, each for 1 s | a page is fetched when it is asked for |
-| Recent events that a node keeps unpacked for readers | 32 MiB, and 8 more for each further share of the widest feed, up to 256 | they are unpacked again |
+| Payloads that a node holds until a door claims them | 256 MiB, each for 3 s | they go through the server |
+| Claims under way | 128 at a door, and 8 in a client, each on a connection of its own | the door refuses, and the feed's payloads go through a server for 2 s; in the client they wait |
+| Pages that a client has asked for early | 4 for each feed, and 16 in all | a page is asked for when it is wanted |
+| Early pages that a server remembers, to confirm them | 64 MiB, each for 3 s | the client asks for the page again |
+| Recent events that a node keeps unpacked for readers | 32 MiB, and 32 more for each further share of the widest feed, up to 128 for each core and 768 in all. Above 32 MiB, each is kept only while it is used every second | they are unpacked again |
 | A set's events that are not yet in checked runs | 6 GiB uncompressed, where each event counts as 32 bytes more than its size, and refused bundles count too. 128 MiB for what the servers keep in memory about them | its appends are unavailable |
 | Unfinished handshakes from other nodes | 1,024, each for 5 s | further ones wait |
 | Servers whose incarnation is remembered | 1,024 | the one that left longest ago is forgotten |

@@ -27,7 +27,7 @@ of any size should therefore ask for a bounded number of pages a second.
 The release sent about 250 bytes on each hop, in pages that were half full, and did every step in series. Each share went through every append of every bundle twice.
 Worse, a page ended after 4 MiB of *bundles*, whoever had unpacked them and whoever's events they held. So with 64 shares a page had about 280 events.
 
-These changes have been profiled on one busy machine. The rates that they aim at have not been measured between machines.
+These changes have been profiled on one busy machine. [readers-between-machines](readers-between-machines.md) has the rates, and revises several of them.
 
 ## Decisions
 
@@ -45,7 +45,7 @@ These changes have been profiled on one busy machine. The rates that they aim at
 
 A page that was asked for early never says that it has caught up, since it may lack what was confirmed while the page before was handled.
 
-**Not built: pages that pass no voter.** Only a server knows names, trims, skips and keys. Where a client is connected to a server's door, the two share a process, so
+**Not built at first: pages that pass no voter.** Only a server knows names, trims, skips and keys. Where a client is connected to a server's door, the two share a process, so
 the path has two hops either way. Behind a gateway it has three, and the server's part is the 0.26 µs above. A gateway would need a copy of the names to save that.
 
 Pages over HTTP and gRPC are compressed only between the node and the server, and there each name still counts as the longest possible, so that they fit 4 MiB.
