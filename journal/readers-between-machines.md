@@ -10,7 +10,16 @@ all that a VM's link does. Every figure is one run, and the same load costs up t
 
 ## Where it stands
 
-RESULTS
+Each row is the latest run of its scenario, with every event checked. All are from before the last changes, whose gains are therefore not yet measured.
+
+| Scenario | Target | Result | Commit |
+| --- | --- | --- | --- |
+| `one-feed`, through a gateway | keeps up with 500,000/s | Reads about 490,000/s, and stays 5 s behind after a slow start. Without gateways, 560,000/s at 671a4e2 | bfac302 |
+| `live-group`: 8 shares, 1.5 million/s, three sets | p99 lag under 250 ms | Keeps up. p50 140 ms, p99 369 | bfac302 |
+| `live-group` at 500,000/s: the nodes' cores above those with no reader | 64 shares within 1.5 times one | One share 1.15, and 64 shares 2.95, on different VMs and commits | 64: 4b50144 |
+| The same with 1,024 shares | keeps up | Keeps up. p50 180 ms, p99 512 | after de6f506 |
+| `backlog`: 32 shares, 400 million behind | 5 million/s, with the appends' p99 within 2 times | 3.95 million/s. The appends had no calm period to compare with, since one writer was still behind | 7cc72bf |
+| `backlog`: one event of a small prefix | under 1 s | 224 ms | 7cc72bf |
 
 ## Payloads that pass no voter
 
@@ -38,7 +47,7 @@ Blocks under 256 KiB still go with their page, as does everything from the serve
 | A share that is behind leaves a window for its run once that is sealed (dc749d5). Measured together with 3e82a64 | 32 shares catching up here, 145,000/s | 400,000/s |
 | The cache holds all unsealed bundles for many shares (de6f506) | 1,024 shares, 20 s behind, on 13.8 cores of storage nodes | p99 lag 512 ms, on 9.5 |
 | Pages are compressed in pieces of 64 KiB (d3f7a5f) | 0.95 µs and 72.9 bytes an event | 0.5 to 0.7 µs, 70.5 bytes |
-| All shares read unsealed events from one node (27e60fd); 3 ms of pause for each share, not 1 (549f971); waiting pages are joined, and early ones need no barrier (19ce02b) | | only together, in the first table |
+| All shares read unsealed events from one node (27e60fd); 3 ms of pause for each share, not 1 (549f971); waiting pages are joined, and early ones need no barrier (19ce02b) | | not yet measured |
 
 Commit 96a639a also asks all sets of a round at once, doubles the page, and reads a run from the node that is known to have it. A node without the run had sorted the whole window for each page, which was 22% of its time for pages.
 
@@ -54,6 +63,7 @@ That costs memory: the largest node had 1.9 GiB with 1,024 shares, and 0.9 with 
   So the server remembers where each stream begins in an early page, and the client has the page confirmed just before it yields it. That put a round trip in series with the handler, which joining pages spreads over up to three.
 - **Fetching ahead had hardly ever worked behind a gateway.** A door deals queries to the servers in turn, so the page that one had fetched was asked of another. Nothing failed, and no CPU profile could show it.
   We first blamed the link and the saves. A temporary trace of each page's waits showed the cause in one run on one machine, and should have come first.
+- **Joining pages first lost events against 3835a9c,** whose pages are not packed and so counted as empty. A review found it within minutes (8aa5cdb).
 - **One set cannot take 1.5 million appends a second on these links,** whatever reads it. The scenario has three.
 
 ## What is left
