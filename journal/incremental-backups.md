@@ -79,6 +79,10 @@ Sending that run whole would be quicker, for up to 16 times the bytes. We kept t
 The simulation kills backups and prunes, or cuts their power, two at a time. In its first 300 runs it found one bug. A `--full` backup that was killed in its first upload left a file of a chain that had no whole object.
 Later backups stayed in the earlier chain, every prune took that file for a newer one's, and it kept an erased event. Unfinished uploads now count when a backup picks its chain.
 
+A search on many machines found a second (seed 100600329). A slow backup stored its state after a later one had ended, and after a prune had listed the repository. The prune deleted its runs and not its state.
+That backup was not one to keep, but it stayed listed as damaged, and a prune that kept more refused to run. Listing again afterward would leave the same result if the prune were killed first.
+So before it deletes anything, a prune now stores an empty mark with the id of the oldest backup that stays, and no earlier state counts from then on.
+
 Reading found another. A released server's manifest has no count of sets, so a prune of its backup would have kept no run. Such a stream is refused.
 
 ## What is left

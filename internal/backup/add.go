@@ -201,7 +201,7 @@ func (t *taking) take(ctx context.Context, r record) (err error) {
 	t.runs[r.set], t.tips[r.set] = nil, run.Cut{Index: r.run.Through, Digest: r.run.Digest}
 	t.uploads.Go(func() error {
 		defer d.Close()
-		return t.store(ctx, object{t.ID, r.set, r.run}, d)
+		return t.store(ctx, object{ID: t.ID, set: r.set, Info: r.run}, d)
 	})
 	return nil
 }

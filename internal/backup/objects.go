@@ -18,6 +18,7 @@ import (
 //
 //	v1.CHAIN.CLUSTER.INDEX.SIZEb.state    a backup's stream without its runs
 //	v1.CHAIN.CLUSTER.INDEX.SET.RUN.run    a run, without the events that were trimmed as of the log index INDEX
+//	v1.CHAIN.CLUSTER.INDEX.oldest         a prune's empty mark, before which no state counts as a backup any more
 //
 // A state is stored last, and makes the backup. A backup may use any run of its chain whose INDEX is no higher than its
 // own, since such a run has all the events that the backup keeps. So no object lists others, two backups may store the
@@ -42,25 +43,28 @@ func (id ID) Compare(o ID) int {
 
 func (id ID) sameChain(o ID) bool { return id.Chain == o.Chain && id.Cluster == o.Cluster }
 
-// object is a state, or a run. A state has only its Bytes in Info.
+// object is a state, a run or a mark. A state has only its Bytes in Info.
 type object struct {
 	ID
 	set wire.SetID
 	run.Info
+	isMark bool
 }
 
-func (o object) isState() bool { return o.Through == 0 }
+func (o object) isState() bool { return o.Through == 0 && !o.isMark }
 
 func (o object) name() string {
 	start := fmt.Sprintf("v1.%06d.%s.%012d.", o.Chain, o.Cluster, o.Index)
-	if o.isState() {
+	if o.isMark {
+		return start + "oldest"
+	} else if o.isState() {
 		return fmt.Sprintf("%s%db.state", start, o.Bytes)
 	}
 	return fmt.Sprintf("%s%d.%s.run", start, o.set, o.Name())
 }
 
 var (
-	objectName  = regexp.MustCompile(`^v1\.([0-9]+)\.([\w-]{1,64})\.([0-9]+)\.(?:([0-9]+)b\.state|([0-9]+)\.([^.]+)\.run)`)
+	objectName  = regexp.MustCompile(`^v1\.([0-9]+)\.([\w-]{1,64})\.([0-9]+)\.(?:([0-9]+)b\.state|([0-9]+)\.([^.]+)\.run|(oldest))`)
 	laterFormat = regexp.MustCompile(`^v([2-9]|[1-9][0-9]+)\.[0-9]{6}.*\.(state|run)$`)
 )
 
@@ -74,7 +78,7 @@ func parseObject(name string) (o object, ok bool) {
 		n, _ := strconv.ParseUint(text, 10, 62) // writing the name again shows whether it was read
 		return n
 	}
-	o.ID = ID{number(m[1]), m[2], number(m[3])}
+	o.ID, o.isMark = ID{number(m[1]), m[2], number(m[3])}, m[7] != ""
 	if o.Bytes, ok = int64(number(m[4])), true; m[6] != "" {
 		o.Info, ok = run.ParseName(m[6])
 		o.set, ok = wire.SetID(number(m[5])), ok && number(m[5]) < sets.Max && o.After >= state.Origin && o.Through <= o.Index
@@ -92,6 +96,8 @@ type listing struct {
 	names []string
 	// latest is the highest ID among them. The next backup goes on in its chain, so that no leftover stays ahead of every prune.
 	latest ID
+	// oldest is that of the highest mark.
+	oldest ID
 	// ending has the runs by where they end, the widest first, and of those the one with the fewest trimmed events.
 	ending map[ending][]object
 }
@@ -115,6 +121,8 @@ func newListing(names []string) (*listing, error) {
 		}
 		switch l.names = append(l.names, name); {
 		case name != o.name():
+		case o.isMark:
+			l.oldest = slices.MaxFunc([]ID{l.oldest, o.ID}, ID.Compare)
 		case o.isState():
 			l.states = append(l.states, o)
 		default:
@@ -125,6 +133,7 @@ func newListing(names []string) (*listing, error) {
 	}
 	byID := func(a, b object) int { return a.Compare(b.ID) }
 	slices.SortStableFunc(l.runs, byID)
+	l.states = slices.DeleteFunc(l.states, func(o object) bool { return o.Compare(l.oldest) < 0 })
 	slices.SortStableFunc(l.states, byID)
 	l.states = slices.CompactFunc(l.states, func(a, b object) bool { return a.ID == b.ID })
 	for _, runs := range l.ending {

@@ -75,9 +75,10 @@ func (p *pruning) round(ctx context.Context, step func(context.Context, []object
 	return step(ctx, objects)
 }
 
-// sweep deletes the older backups, and then the runs and unfinished uploads that no other can need.
+// sweep marks and deletes the older backups, and then the runs and unfinished uploads that no other can need.
 func (p *pruning) sweep(ctx context.Context, l *listing) error {
-	used := map[string]bool{}
+	mark := object{ID: p.Oldest, isMark: true}
+	used := map[string]bool{mark.name(): true}
 	for _, o := range l.states[p.Backups:] {
 		m, err := p.manifest(ctx, o)
 		if err != nil {
@@ -95,6 +96,12 @@ func (p *pruning) sweep(ctx context.Context, l *listing) error {
 	}
 	if err := p.Objects.Sync(); err != nil {
 		return err
+	}
+	// An older backup that is still being taken may store its state at any time, and would be left without its runs.
+	if l.oldest != p.Oldest {
+		if err := p.put(ctx, mark, new(draft)); err != nil {
+			return err
+		}
 	}
 	var states, runs []string
 	for _, name := range l.names {

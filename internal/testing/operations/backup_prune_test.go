@@ -249,3 +249,21 @@ func TestAPruneWhoseRewriteIsDamagedHarmsNoBackup(t *testing.T) {
 		})
 	}
 }
+
+// A slow backup may store its state after a later one has ended, and after a prune has listed the repository.
+func TestABackupThatAPruneHasOvertakenIsNotLeftDamaged(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	folder, ids := c.chainOf(3)
+	slow := slices.DeleteFunc(folder.Files(), func(name string) bool { return !strings.HasSuffix(name, ".state") })[1]
+	check(t, folder.Rename(slow, "on-its-way"))
+	_, err := inMemory(folder).Prune(t.Context(), 1)
+	check(t, err)
+	check(t, folder.Rename("on-its-way", slow))
+	if held := restorable(t, folder); len(held) != 1 || held[ids[2]] == "" {
+		t.Errorf("the backups are %v", held)
+	}
+	_, err = inMemory(folder).Prune(t.Context(), 2)
+	if check(t, err); slices.Contains(folder.Files(), slow) {
+		t.Errorf("%s is left", slow)
+	}
+}
