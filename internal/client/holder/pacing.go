@@ -16,9 +16,10 @@ import (
 // would not shorten it. See journal/pacing-clients.md.
 const (
 	// A trip that queued for longer than shortQueue widens the spacing by the excess, up to that of longQueue. It takes two
-	// in a row to begin, so one pause of a process does not. Any other trip narrows it by a share of the time that has passed.
+	// in a row to begin, so one pause of a process does not. Any other trip narrows it by a share of the time that has passed,
+	// and by one more share for each such trip before it. So the spacing goes within a few trips once the queue has gone.
 	shortQueue, longQueue = 10 * time.Millisecond, 250 * time.Millisecond
-	narrowingShare        = 12
+	narrowingShare        = 16
 	longestSpacing        = time.Second
 	// The quickest of so many trips is taken for the distance, so a lasting change of route ends up as no queue.
 	keptTrips = 32
@@ -41,7 +42,7 @@ type pacing struct {
 	trips     [keptTrips]time.Duration
 	samples   int
 	sampledAt clock.Instant
-	queued    time.Duration // in the last trip
+	clear     int // trips in a row that met no queue
 }
 
 // answered takes an ack that has been through the door's queue.
@@ -60,11 +61,14 @@ func (p *pacing) answered(sentAt, now clock.Instant) {
 	queued := trip - slices.Min(p.trips[:min(p.samples, keptTrips)])
 	switch {
 	case queued < shortQueue:
-		p.spacing = max(p.spacing-now.Sub(p.sampledAt)/narrowingShare, 0)
-	case p.spacing > 0 || p.queued >= shortQueue:
-		p.spacing = min(p.spacing+min(queued, longQueue)-shortQueue, longestSpacing)
+		p.clear = min(p.clear+1, narrowingShare)
+		p.spacing = max(p.spacing-now.Sub(p.sampledAt)/narrowingShare*time.Duration(p.clear), 0)
+	case p.spacing == 0 && p.clear > 0:
+		p.clear = 0
+	default:
+		p.spacing, p.clear = min(p.spacing+min(queued, longQueue)-shortQueue, longestSpacing), 0
 	}
-	p.queued, p.sampledAt = queued, now
+	p.sampledAt = now
 }
 
 // noteTrip takes a trip, or the time of a renewal, which is longer. Without renewals, a fleet whose appends all began
