@@ -81,12 +81,12 @@ func (w *world) play() {
 	if s.Restarts {
 		w.restartAll(d)
 	}
-	w.locked(func() { w.readingBack = true })
 	var erased map[string]bounds
 	if s.Deletes {
 		w.within("an erasure", func() { erased = w.eraseAndSearch(d, c) })
 		w.within("the cluster to be healthy after the erasure", w.awaitHealth)
 	}
+	w.locked(func() { w.readingBack = true })
 	w.within("a last append to each shard", func() { w.appendToAll(d, c) })
 	w.within("a last append to each block", func() { w.appendToBlocks(d, c) })
 	w.ledger.judge()
