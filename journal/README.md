@@ -161,5 +161,6 @@ The last column marks each entry whose design has been replaced since.
 | [audit-of-sets](audit-of-sets.md) | Extending the audit to storage sets, blocks, groups, erasure and all clients | |
 | [audit-runs](audit-runs.md) | The results of the audit and of the long scenarios, by commit | |
 | [close-reading](close-reading.md) | Faults that a close reading of the event path found | |
+| [second-close-reading](second-close-reading.md) | Faults that a close reading of backups, feeds and pacing found | |
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
 | [one-word-one-place](one-word-one-place.md) | Removing duplicates, dead code and private words | |
