@@ -28,6 +28,36 @@ Two of the new faults prove less than they were meant to:
 - `unequal-copies` was run three times against `3835a9c`, and never set off that release's deletion at a restart. The `prefixes` check did fail there, as it should.
 - In all nine cases of `cancel-replace` whose outcome was kept, the set ended with the new node. The audit cannot tell whether the replacement had already ended or the cancel had no effect.
 
+### After incremental backups and feeds that fetch ahead
+
+These ran on 3 or 4 cores each. `8e252ca+` is that commit with the audit's new checks, which `ed890e8` added.
+
+| Commit | Seed | Servers, sets | Faults | Events checked | Result |
+| --- | --- | --- | --- | --- | --- |
+| `8e252ca+` | 203 | 3, 2 | 150 s; three clients | 1.2 million | Passed |
+| `8e252ca+` | 204 | 3, 1 | 45 s, after an upgrade from `59b2783` | 0.9 million | Passed |
+| `8e252ca+` | 205 | 3, 1 | 60 s, after an upgrade from `3835a9c` | 1.6 million | Passed |
+| `8e252ca+` | 206 | 5, 0 | 150 s | 1.4 million | Passed |
+| `8e252ca+` | 207 | 3, 1 | 150 s of changes of sets, erasures, vouches and blackouts; three clients | 1.3 million | Passed |
+| `8e252ca+` | 208 | 3, 0 | 150 s, with large events | 1.5 million | Passed |
+| `0265bfa` | 209 | 3, 0 | 120 s, with an archive, which had two files at the end | 21.2 million | Passed |
+| `0265bfa` | 210 | 3, 1 | 180 s, mostly of disks and erasures | 1.5 million | Passed |
+| `0265bfa` | 211 | 3, 2 | 120 s, after an upgrade from `3835a9c`; three clients | 2.5 million | Passed |
+| `0265bfa` | 212 | 3, 0 | 60 s, after an upgrade from `59b2783` | 1.1 million | Passed |
+| `0265bfa` | 213 | 5, 2 | 200 s; three clients | 0.8 million | Passed |
+| `0265bfa` | 214 | 3, 1 | 200 s | 1.8 million | Passed |
+| `7355eff` | 215 | 3, 1 | 120 s; three clients | 0.6 million | Passed |
+
+Seeds 203 and 208 had `--archive` too, but were probably too small to use it. No run found a fault in the product. Three checks were themselves wrong:
+
+- **`keys` asked for more than is promised.** On starved cores, its revoke ended after the first fault had cut a server off. For the next 4 s, four doors answered stale reads with that key, until that server had a leader again.
+  The manual allows a server that is cut off to answer those. Since `55c95f6`, the faults wait until every server has applied that revoke. Keys are also revoked throughout the faults, and no door may then answer a read that needs a majority.
+- **`feed-ahead` at first could not fail.** It passed on the parent of `b46251e`, which is known to yield trimmed events. It paused after the first page and for 200 ms, but the client fetches ahead only from the second page, and only for a quicker reader.
+  Since `0265bfa` it fails on that build in 4 cases of 6. Seeds 203 to 208 had the weak check.
+- **`damaged-backup` damaged the record of earlier restores,** which is no part of a backup, and so failed a trial run.
+
+The new check `cancel` settles the doubt above: with no other fault, a cancel kept the old node every time.
+
 ## On separate machines
 
 These ran at `73ac856`, on virtual machines whose speeds vary. The runs with power loss were **not repeated** on a later commit. They had no Python client, and allowed a skew of 100 ms.
