@@ -9,6 +9,8 @@ const (
 	surgeFactor = 2
 	// Once it grows this many times slower than usual, the time that leading may add shrinks with the load.
 	lullFactor = 4
+	// It also does below this many bytes a second, whatever is usual. Leading such a log is no work, and explains no delay.
+	lightLoad = 64 << 10
 	// The usual figures move by these parts of the difference in a period: in a surge, and otherwise.
 	surgeShare, usualShare = 4, 32
 )
@@ -28,8 +30,8 @@ type leaderOverhead struct {
 func (h *leaderOverhead) explains(mean, peers time.Duration, rate float64, slow bool) bool {
 	surge := rate > surgeFactor*h.rate || late(peers, h.peers)
 	allowed := min(h.extra, maxOverhead*peers)
-	if lullFactor*rate < h.rate { // or else a fault that began in a surge would pass for usual ever after
-		allowed = time.Duration(float64(allowed) * lullFactor * rate / h.rate)
+	if lull := max(h.rate/lullFactor, lightLoad); rate < lull { // or else a fault that began in a surge would pass for usual ever after
+		allowed = time.Duration(float64(allowed) * rate / lull)
 	}
 	explained := surge || !late(mean-allowed, peers)
 	share := time.Duration(usualShare)

@@ -229,3 +229,19 @@ func TestADelayThatBeganInASurgeIsNotExcusedOnceTheLoadHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestALightLoadExcusesNoDelay(t *testing.T) {
+	const peers, before, after = 15 * ms, 500, 16_000
+	var h leaderOverhead
+	for range 200 {
+		h.explains(peers, peers, before, false)
+	}
+	for range 12 { // a few more appends look like a surge, in which the delay begins
+		h.explains(9*peers, peers, after, false)
+	}
+	for period := range ratingPeriods {
+		if h.explains(9*peers, peers, after, false) {
+			t.Fatalf("the delay is excused in period %d", period)
+		}
+	}
+}
