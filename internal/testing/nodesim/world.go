@@ -119,9 +119,7 @@ func newSetup(d dice) setup {
 	if name := pick(d, slices.Sorted(maps.Keys(hardships))...); d.chance(0.4) && s.LargeBytes != floodBytes && (name != "slow door" || !s.Sheltered) {
 		s.Hardship = name
 	}
-	if s.BacksUp = d.chance(0.3); s.LargeBytes == floodBytes {
-		s.Read = 0 // or the disks could not keep up with the flood
-	}
+	s.BacksUp = d.chance(0.3)
 	s.Upgrades = d.chance(0.3) && !s.Sheltered
 	s.Moves = len(s.Sets) > 0 && s.Deletes && !s.ChangesSets && d.chance(0.5)
 	s.Chains = d.chance(0.3)
