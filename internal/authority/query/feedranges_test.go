@@ -1,10 +1,15 @@
 package query
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/prefix"
 )
 
 func TestAPrefixIsNarrowedToItsStreamsAsTheyCome(t *testing.T) {
@@ -25,6 +30,44 @@ func TestAPrefixIsNarrowedToItsStreamsAsTheyCome(t *testing.T) {
 		}
 	}
 	if got := new(narrowed).extend([]wire.ShardID{0, 9}, namesPerTurn, lastOfEachStep); got == nil || len(got) > 0 {
+		t.Errorf("a prefix with no streams has the ranges %#v", got)
+	}
+}
+
+// bareServer is only a state machine.
+type bareServer struct {
+	Server
+	m *state.Machine
+}
+
+func (s bareServer) Peek(f func(*state.Machine))  { f(s.m) }
+func (s bareServer) UnderLeader() context.Context { return context.Background() }
+
+func TestAPrefixIsNarrowedByTheNamesInTheState(t *testing.T) {
+	m := state.New(nil)
+	apply := func(r *pb.Request) *pb.Response {
+		var out state.Outcome
+		if err := m.Apply(m.Stats().Index+1, wire.CommandsEntry(wire.KindCommands, 0, r), &out); err != nil || out.Responses[0].GetError() != nil {
+			t.Fatal(err, out.Responses)
+		}
+		return out.Responses[0]
+	}
+	session := apply(&pb.Request{Body: &pb.Request_OpenSession{OpenSession: &pb.OpenSessionRequest{Secret: 1, LeaseMs: 10_000}}}).GetUpdate().GetSession()
+	r := &Readers{server: bareServer{m: m}}
+	var want []wire.ShardID
+	for round := range uint64(3) {
+		var names []string
+		for i := range 2 * minGap {
+			names = append(names, fmt.Sprintf("few-not/%d/%d", round, i))
+		}
+		apply(&pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Session: session, Counter: round + 1, Shards: append(names, fmt.Sprint("few/", round))}}})
+		end := wire.ShardID(m.Shards())
+		want = append(want, end-1, end)
+		if got := r.narrow(prefix.Parse("few"), []wire.ShardID{0, end}, false); !slices.Equal(got, want) {
+			t.Fatalf("the ranges are %v, want %v", got, want)
+		}
+	}
+	if got := r.narrow(prefix.Parse("none"), []wire.ShardID{0, 9}, false); got == nil || len(got) > 0 {
 		t.Errorf("a prefix with no streams has the ranges %#v", got)
 	}
 }
