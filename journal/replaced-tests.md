@@ -27,3 +27,52 @@ its point unnoticed. So every test that lost a line or its name was read against
 
 The test of the feed's lag failed once on a busy machine. Its helper asked for a cut at every poll, so sixteen runs could pile up and be merged, and a feed inside a merged
 run has reached only the time of that run's start. Forcing five cuts a round gave the same failure. The old test had turned merging off. The helper now cuts once, and the bounds are unchanged.
+
+## A second check
+
+This covers every test, scenario and check that lost or changed a line after 8c0eb19, and some earlier changes that nobody else had read. Those that only follow a move or a new name are not listed.
+
+### Weaker, and now tightened
+
+| Change | What it had lost | Now |
+| --- | --- | --- |
+| The simulation's disks read at once after the load (43ad78d) | Only reading the history back needed that. The last erasure came after the switch too, so no merge or copy could overlap its reads | The switch follows the erasure |
+| The simulation's disks read at once in a flood (c4ec2c9) | Slow reads under a flood | They are back, now that merging slows appends. 60 such seeds passed, and so did the fixed set. The slowest took 7 minutes on one core |
+| The narrowing of a prefix (7bb95af) | Real names in a real state, and the ranges that a server keeps for each prefix | A second test has both again |
+| The ceiling in `TestCreditFallsWithABacklogAndThenDoubles` (59a3292) | Each step was still exact, and the lower ceiling is the design's. But nothing showed that credit ever returns in full | It must, once the other connections have gone |
+| The door's harness lets time pass with no beat (2d02515) | Nothing in the package showed that a beat leads to the work of each second | One test drops a client through the door's own beat |
+
+### Weaker, and left so
+
+| Change | What it has lost | Why it stays |
+| --- | --- | --- |
+| The audit's `unequal-copies` (623918c) | Its paused node is restarted and not resumed, which avoids [a false "ready"](second-close-reading.md#what-is-left) | It is stricter for its own purpose: it now fills a window, and the earlier form passed on the release that had the bug |
+| The lab's machines wake less often, and have one thread on a crowded host (25727b8, bdee2e4) | The events and the limits are the same, and waits still count from when an event was due. But with more than two machines for each core, the doors get up to four times fewer packets | It is a lighter load there, so figures from before and after must not be compared |
+| `live-group` has three sets in place of one (dc749d5) | The load on each set | It measures speed, and has no fault |
+
+### As strict as before, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| Health under every load (3d26e56) | Stricter. It only removes an allowance |
+| The audit's `keys` (55c95f6) | Stricter. The same questions are asked, with a key that every server knew to be revoked, which is what the manual promises for stale reads. Revokes during the faults are new |
+| The audit's `cancel-replace` (4b2cee0, ed890e8) | Stricter. The cancel now comes before the copy ends, and a calm one must keep the old node |
+| The audit's backups and feeds (ed890e8, 0265bfa) | One of the single files became a chain, with the same checks of damage. A feed that is never interrupted still fails its check |
+| The story `prefixes.txt` (d9e7c0c) | Stricter. The old answer is still demanded once the rule has been set again, and the other changed line is a log index |
+| The two stories of 798f04a | As strict as those of the deleted simulation for every answer, lease and time limit. That the deposed leader refuses reads, and does not merely give none, is now left to `consensus` |
+| 75 s for a verification (c4ec2c9) | As strict. It is the limit of one try by the observer. The cluster still has 75 s in all to be healthy |
+| The watch on virtual time | As strict. Every limit in virtual time is unchanged, and a run that spins is stopped sooner |
+| A run is known by its footer (3f12082) | Stricter. Spare files are now decompressed |
+| Chains of faults, and backups in the simulation (a8767bd, 0bf221b, 2a8050b) | Stricter. They add faults, and a removed rule may delete nothing more |
+| The lab's generator (bd80213, 07cf2df) | Stricter. It offers due events sooner |
+| A block's holder that rests (dddd3bd), and readers in several processes (c1abad6) | As strict. Each unanswered batch and each unfinished stream still counts |
+| The harness of `pacing_test.go` (4b5207c) | As strict. No expectation changed, and one case is new |
+| The door's flood test, in two parts (2d02515) | As strict. The bundler's part has the same bounds on what is left |
+| The door's rollback test (2d02515) | Stricter. It asks where a shard's appends go, and not only how many queues there are |
+| The test of a server's own node and its ledger (f7688fe) | As strict. It counts the updates that arrive, in place of those that wait |
+| Readers that wait for a place (f7688fe) | As strict. It asks the same two questions of the same code, and avoids the node through the real call |
+| The hung follower (667e2ab) | Stricter. The server must also not be serving |
+| The windows that a node keeps (c058b59) | It follows the new bound, and its counts are still exact |
+| Rolling upgrades (b3b6eca, 3523a8b, 81fcacf) | As strict. An entry of an unknown kind or version must now stop a server, in `version_test.go`. A node may exit only for a version that was raised, and must name the right release. Storage nodes and gateways that fail now fail the run. One case went with its code: the words in which a node of 59b2783 is refused |
+
+The audit's damage to a repository leaves out a prune's empty mark, which is no part of any backup (323992f). Whoever made this check also wrote that line.
