@@ -82,6 +82,8 @@ Later backups stayed in the earlier chain, every prune took that file for a newe
 A search on many machines found a second (seed 100600329). A slow backup stored its state after a later one had ended, and after a prune had listed the repository. The prune deleted its runs and not its state.
 That backup was not one to keep, but it stayed listed as damaged, and a prune that kept more refused to run. Listing again afterward would leave the same result if the prune were killed first.
 So before it deletes anything, a prune now stores an empty mark with the id of the oldest backup that stays, and no earlier state counts from then on.
+The next search showed that this went too far (seed 131300315): a prune that was to keep four, and found one, hid a slow earlier backup. Before the mark, it could have deleted that backup's runs.
+A prune now does nothing while there are fewer backups than it is to keep. It cannot tell a slow backup from a killed one, so what a killed one left waits until then too, even if it holds erased events.
 
 Reading found another. A released server's manifest has no count of sets, so a prune of its backup would have kept no run. Such a stream is refused.
 

@@ -34,6 +34,9 @@ func (r Repository) Prune(ctx context.Context, keep int) (Pruned, error) {
 	}
 	gone := max(len(l.states)-max(keep, 1), 0)
 	p := &pruning{Repository: r, Pruned: Pruned{Backups: gone, Oldest: l.states[gone].ID}}
+	if len(l.states) < keep && l.oldest != p.Oldest { // an older backup may still be on its way, and would be one to keep
+		return p.Pruned, nil
+	}
 	if p.oldest, err = r.loadState(ctx, l.states[gone]); err != nil {
 		return p.Pruned, brokenKept(p.Oldest, err)
 	}

@@ -267,3 +267,17 @@ func TestABackupThatAPruneHasOvertakenIsNotLeftDamaged(t *testing.T) {
 		t.Errorf("%s is left", slow)
 	}
 }
+
+func TestAPruneSparesASlowBackupThatWillBeOneToKeep(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	folder, ids := c.chainOf(2)
+	want := restorable(t, folder)
+	slow := slices.DeleteFunc(folder.Files(), func(name string) bool { return !strings.HasSuffix(name, ".state") })[0]
+	check(t, folder.Rename(slow, "on-its-way"))
+	_, err := inMemory(folder).Prune(t.Context(), 2)
+	check(t, err)
+	check(t, folder.Rename("on-its-way", slow))
+	if held := restorable(t, folder); held[ids[0]] != want[ids[0]] || held[ids[1]] != want[ids[1]] {
+		t.Errorf("the backups are %v, and should be %v", held, want)
+	}
+}
