@@ -40,6 +40,24 @@ Now a node must show every verdict from before the question. One that is otherwi
 That may not be the only cause. Seed 20600524 failed the same way just before this change, on a server with slow reads that had been emptied 3 s earlier, and passed 15 times after it.
 A bundle counts only once the node has indexed it, so a node whose indexing is more than 1 s behind is still said to be copying events that its disk has.
 
+## A server that the door had not heard of
+
+In one run of about 5,000 (seed 130100036), the status was healthy while one of two voters was down. A door asks the servers on its own list, and the leader leaves
+the servers' problems to the door. So a server that the door's list lacked was judged by nobody. That list comes on the connection for bundles, and the answers on the one for queries,
+so the list can be old while the leader answers at once.
+
+In the story, what the leader sent at 2.02 s could be held up for seconds, the second server joined at 2.42 s, and the false answer came at 5.29 s.
+That the gateway's list was held up is inferred from this and from the code, since the story does not show packets.
+
+| Option | Why or why not |
+| --- | --- |
+| Time the silence of each connection by itself | It shortens the time in which the answer is false, and does not end it |
+| Let the leader give reasons for the servers in set 0 | It misses learners, and the door would still count the wrong voters and say "degraded" for "down" |
+| **The leader lists the members in its answer, and the door judges those** | Chosen. It also covers a promotion or a removal that the door has missed |
+
+A member that the door did not ask is shown as unreachable until the door's list catches up. The list follows the leader's own entry, which is all that a door of the
+last release reads, so it needs no new cluster version. The false answer remains possible while the door or the leader runs that release.
+
 ## The end of a change
 
 A majority is enough for safety. But a removal is followed by deleting three or five disks at once, so it now waits for every server. Until then the old nodes stay

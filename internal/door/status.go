@@ -57,6 +57,7 @@ func (d *Door) status(key uint64, asked *pb.StatusRequest) *pb.Response {
 
 // judge merges the members' views of themselves. A member that did not answer has a nil view.
 func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.ClusterStatus {
+	members, views = leadersMembers(members, views)
 	own := make([]*pb.MemberStatus, len(members))
 	status := new(pb.ClusterStatus)
 	var leader *pb.MemberStatus
@@ -129,6 +130,28 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	}
 	status.Health, status.Reasons = "down", append([]string{down}, status.GetReasons()...)
 	return status
+}
+
+// leadersMembers returns the members that the leader lists after its own entry, and their views. The door's list came
+// on another connection, and may be older: a server that it lacks was not asked, and must not pass for well.
+// The door's list stands if no leader gives one. See journal/fresh-reports.md.
+func leadersMembers(asked []*pb.Member, views []*pb.ClusterStatus) ([]*pb.Member, []*pb.ClusterStatus) {
+	var leader *pb.ClusterStatus
+	byID := map[uint64]*pb.ClusterStatus{}
+	for i, m := range asked {
+		if byID[m.GetId()] = views[i]; views[i].GetLeader() == m.GetId() && views[i].GetTerm() > leader.GetTerm() {
+			leader = views[i]
+		}
+	}
+	if len(leader.GetMembers()) < 2 {
+		return asked, views
+	}
+	var members []*pb.Member
+	var theirs []*pb.ClusterStatus
+	for _, listed := range leader.GetMembers()[1:] {
+		members, theirs = append(members, listed.GetMember()), append(theirs, byID[listed.GetMember().GetId()])
+	}
+	return members, theirs
 }
 
 // problemInSets returns the first problem that the leader has found with a node.

@@ -30,6 +30,37 @@ func TestTotalsComeFromTheBestServerThatAnswers(t *testing.T) {
 	}
 }
 
+func TestStatusJudgesTheServersThatTheLeaderLists(t *testing.T) {
+	view := func(leader, term uint64, listed ...*pb.Member) *pb.ClusterStatus {
+		v := &pb.ClusterStatus{Leader: leader, Term: term, Members: []*pb.MemberStatus{{Term: term}}}
+		for _, m := range listed {
+			v.Members = append(v.Members, &pb.MemberStatus{Member: m})
+		}
+		return v
+	}
+	type members = []*pb.Member
+	type views = []*pb.ClusterStatus
+	a, b, c, learner := &pb.Member{Id: 1}, &pb.Member{Id: 2}, &pb.Member{Id: 3}, &pb.Member{Id: 2, Learner: true}
+	for name, tc := range map[string]struct {
+		asked members
+		views views
+		want  string // the health, and the number of members
+	}{
+		"the lists agree":             {members{a, b}, views{view(1, 4, a, b), view(1, 4)}, "healthy 2"},
+		"the door lacks a voter":      {members{a}, views{view(1, 4, a, b)}, "down 2"},
+		"the door lacks a learner":    {members{a}, views{view(1, 4, a, learner)}, "degraded 2"},
+		"the door missed a promotion": {members{a, learner}, views{view(1, 4, a, b), nil}, "down 2"},
+		"the door missed a removal":   {members{a, b, c}, views{nil, view(3, 4), view(3, 4, b, c)}, "healthy 2"},
+		"a deposed leader answers":    {members{a, b}, views{view(1, 3, a, b), view(2, 4, a, b, c)}, "down 3"},
+		"an older leader gives none":  {members{a, b}, views{view(1, 4), view(1, 4)}, "healthy 2"},
+	} {
+		s := judge(tc.asked, tc.views, false)
+		if got := fmt.Sprint(s.Health, " ", len(s.Members)); got != tc.want {
+			t.Errorf("%s: got %q, want %q: %q", name, got, tc.want, s.Reasons)
+		}
+	}
+}
+
 func TestDoorLearnsTheMembersFromALaggingFollower(t *testing.T) {
 	r := newRig(t)
 	l := must(net.Listen("tcp", "127.0.0.1:0"))

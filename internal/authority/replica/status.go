@@ -17,6 +17,7 @@ import (
 func (r *Replica) Members() []*pb.Member { return r.node.Status().Members }
 
 // status tells a door how this server sees itself. The door merges all the servers' answers.
+// The first of the members is this server. A leader then lists them all, so that the door can tell whom it has not asked.
 func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Response {
 	var health controller.Health
 	if !req.GetDoorsOnly() {
@@ -42,12 +43,18 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	if node.Leading && !health.Judged {
 		health.Reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
+	members := []*pb.MemberStatus{own}
+	if node.Leading {
+		for _, m := range node.Members {
+			members = append(members, &pb.MemberStatus{Member: m})
+		}
+	}
 	slow := r.describeSlow(node.View)
 	programs := slices.Concat([]*pb.NodeProgram{controller.DescribeProgram(r.cfg.ID, true, r.versions().Program)}, health.Programs, r.doors.programs())
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
-		Reasons: health.Reasons, Leader: node.Leader, Term: node.Term, Members: []*pb.MemberStatus{own}, Gateways: r.doors.gatewaysLocked(),
+		Reasons: health.Reasons, Leader: node.Leader, Term: node.Term, Members: members, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
 		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.Sets, Slow: slow,
 		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs,
