@@ -23,7 +23,7 @@ instead of ticking it, and `forgetProgress` applies changes of membership that a
 | `statfs` counts blocks of `f_frsize` | `f_bsize`, which on FUSE can be far larger, so the reserve would never be reached | Fixed |
 | A quota gives `EDQUOT`, not `ENOSPC` | The server stopped for good | It waits for space |
 | `File.Fd` is valid only until `Close` | A sync that raced a close could have synced another file | It holds the descriptor. The race itself has no test |
-| After a failed sync, the pages count as clean | The log stops, and `Open` writes its last write again | Sound |
+| After a failed sync, the pages count as clean | The log stops, and `Open` writes its last write again | Sound in the Raft log. The bundle log [was fixed later](storage-node.md#a-failed-sync-that-a-restart-forgot) |
 | `sync_file_range` makes nothing durable, and takes a write error away from a later sync | It only paces background files. Each is synced at its end, and any error discards it | Sound |
 | `CLOCK_BOOTTIME` counts a suspend, and Go's timers do not | `Held` reads that clock at each call. Only the renewal after a suspend comes late | Sound |
 | `adjtimex` can change a clock's rate by 10.05% | The default bound is 10%. Chrony's default slew is 8.3% | Unchanged |

@@ -45,6 +45,24 @@ a live follower's lag, or tiny events. A start does not depend on the amount sto
 - **A log that loses its end usually stops inside a window,** since heads are small. That window's bundles are long gone, so the set could never seal again.
   They are now made again from the run that is set aside, without their cursors.
 
+### A failed sync that a restart forgot
+
+Seed 130600519 of the simulation lost a committed append, once in about 5,000 runs. A node's sync of the bundle log failed, and the node was restarted before it had stored the bundle again.
+Linux marks such pages clean, so the new process read the bundle, synced the file to no effect, and reported that it had every event. A replacement then ended on its report and one other.
+A power cut took the first copy, a rollback the second, and the third was on the node that had been replaced. The Raft log [had always guarded against this](log-format.md#smaller-decisions), and the bundle log only within one process.
+
+We first suspected the rule that ends a replacement, which had just changed. It had acted rightly on a false report. The seed passed 300 more times, so the cause comes from its story.
+A scripted story, `TestANodeThatRestartsAfterAFailedSyncHasWhatItReports`, gives the same failure without the fix.
+
+| Option | Why or why not |
+| --- | --- |
+| Truncate the segment when a sync fails | The process may be killed first, and the disk is failing |
+| Count nothing found at a start as synced, and let the refill store it again | Each start would double the log, and would take one sync for every 8 bundles |
+| Write only each segment's last batch again | The format does not show where a batch begins |
+| **Write every record again, in place, at a start** | Chosen. If that fails, the node still starts and serves those bundles, but does not count them as synced |
+
+The price is that a start reads and writes the bundle log's records once: for 128 MiB, about 120 ms in place of 9 ms, as a rough figure from a busy machine with a warm cache. Runs need no such care, since a draft whose sync fails is discarded before it has a run's name.
+
 ## What is left
 
 - Events that only lost entries trimmed need an operator: see [runs of a history that was given up](abandoned-runs.md#with-storage-sets).

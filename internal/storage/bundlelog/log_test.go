@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
+	"syscall"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -69,6 +70,45 @@ func TestACrashAtAnyStepKeepsEveryConfirmedBundle(t *testing.T) {
 			if !has(l, n) {
 				t.Fatalf("step %d: bundle %d of %d is lost", step, n, confirmed)
 			}
+		}
+		l.Close()
+	}
+}
+
+// readOnly opens files that take no writes, as on a full disk that copies on write.
+type readOnly struct{ disk.FS }
+
+type readOnlyFile struct{ disk.File }
+
+func (r readOnly) Open(name string) (disk.File, error) {
+	f, err := r.FS.Open(name)
+	return readOnlyFile{f}, err
+}
+
+func (readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, syscall.ENOSPC }
+
+func TestABundleWhoseSyncFailedCountsAfterARestartOnlyIfItIsOnTheDisk(t *testing.T) {
+	for seed := range uint64(20) {
+		fs := disk.NewMem(rand.New(rand.NewPCG(seed, 0)))
+		l := open(t, fs)
+		fs.FailNextSync()
+		if store(l, 7) == nil {
+			t.Fatal("a bundle was confirmed though its sync failed")
+		}
+		l.Close()
+		fs.Restart()
+		name, sum, _ := bundle(7)
+		l = open(t, readOnly{fs})
+		if _, synced := l.Has(name, sum); synced || !has(l, 7) {
+			t.Errorf("seed %d: on a disk that takes no writes, it is synced: %v, and can be read: %v", seed, synced, has(l, 7))
+		}
+		l.Close()
+		l = open(t, fs)
+		_, synced := l.Has(name, sum)
+		l.Close()
+		fs.Crash()
+		if l = open(t, fs); !synced || !has(l, 7) {
+			t.Errorf("seed %d: it counted as synced: %v, and survived a power cut: %v", seed, synced, has(l, 7))
 		}
 		l.Close()
 	}

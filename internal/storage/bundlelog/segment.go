@@ -66,31 +66,49 @@ func parseHeader(b *[headerSize]byte, salt uint64) (h header, ok bool) {
 		le.Uint64(b[:]) == salt && le.Uint32(rest[12:]) == crc32.Checksum(b[:headerSize-4], castagnoli)
 }
 
-// openSegment syncs a segment that a killed process may have left unsynced, and gives found each record.
-// It reads no bodies: each is checked whenever it is used.
+// openSegment gives found each record, and makes them all durable. It checks no bodies: each is checked whenever it is used.
+//
+// A sync is not enough. If an earlier process's sync failed, Linux has marked the pages clean, so they can be read until
+// the next reboot and never reach the disk. So the records are written again. If that fails, as it may on a full disk,
+// they can be read but do not count as synced.
 func openSegment(fsys disk.FS, salt uint64, found func(*segment, header, int64)) (_ *segment, err error) {
 	s := &segment{salt: salt}
 	if s.file, err = fsys.Open(segmentName(salt)); err != nil {
 		return nil, err
 	}
-	if s.size, err = s.file.Size(); err == nil {
-		err = s.file.Sync()
-	}
-	if err != nil {
+	if s.size, err = s.file.Size(); err != nil {
 		return nil, errors.Join(err, s.file.Close())
 	}
-	s.written, s.synced = s.size, s.size
 	var b [headerSize]byte
 	for at := int64(0); at+headerSize <= s.size; {
 		n := s.scan(b[:], at)
 		if h, ok := parseHeader(&b, salt); ok && n == headerSize && at+headerSize+int64(h.size) <= s.size {
 			found(s, h, at+headerSize)
 			at += headerSize + int64(h.size)
+			s.written = at
 		} else {
 			at = s.findSalt(at + 1)
 		}
 	}
+	if s.writeAgain() == nil && s.file.Sync() == nil {
+		s.synced = s.size
+	}
 	return s, nil
+}
+
+// writeAgain writes the same bytes in the same places, so a crash in the middle of it harms nothing.
+func (s *segment) writeAgain() error {
+	buf := make([]byte, min(s.written, 1<<20))
+	for at := int64(0); at < s.written; at += int64(len(buf)) {
+		buf = buf[:min(int64(len(buf)), s.written-at)]
+		if err := s.read(buf, at); err != nil {
+			return err
+		}
+		if _, err := s.file.WriteAt(buf, at); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // scan reads what it can. The bundles that it misses come from a peer. The next start may read them, and

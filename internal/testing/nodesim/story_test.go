@@ -139,6 +139,36 @@ func TestAReceiptDiesWithItsDisk(t *testing.T) {
 	})
 }
 
+func TestANodeThatRestartsAfterAFailedSyncHasWhatItReports(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		admin := operator{w: w, p: w.observer, c: w.cluster.connectTo(w.leader()), dice: d}
+		admin.addSet(3)
+		admin.drain(0)
+		nodes, h := w.cluster.nodesOf(w.cluster.sets[0]), w.nextHolder(time.Minute, 1)
+		w.store(d, h.Lease)
+		w.leader()
+
+		// The first node restarts before it has stored the bundle again, and its machine still has the bytes in memory.
+		w.locked(func() { nodes[0].mayExit = true; nodes[0].data.FailNextSync() })
+		w.store(d, h.Lease)
+		w.sleep(20 * time.Millisecond)
+		w.locked(func() { nodes[0].kill(false) })
+		w.sleep(time.Second)
+		w.leader()
+
+		// The set is healthy, so that node's disk alone must be enough.
+		w.locked(func() {
+			for _, n := range nodes {
+				n.kill(true)
+			}
+			wipe(nodes[1])
+			wipe(nodes[2])
+		})
+		w.sleep(time.Second)
+		w.leader()
+	})
+}
+
 func TestADeposedLeaderServesNothingOld(t *testing.T) {
 	tell(t, func(w *world, d dice) {
 		old := w.leader()
