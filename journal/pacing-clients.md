@@ -42,7 +42,9 @@ A *queued* trip is one that took longer than the quickest of the last 32.
 | Add 3 times the queueing, or else take off 7% (about ed2009f) | 101 | 612 | 158 | 333,000 | 0 |
 | Add the queueing from 10 to 60 ms, or else take off an eighth of the time passed (3a522d2) | 158 | 5,292 | 5,833 | 1.1 million | 0 |
 | That, up to 120 ms, and renewals also measure the distance | 105 | 1,335 | 727 | 782,000 | 0 |
-| **That, up to 250 ms, and a twelfth** | **127** | **1,036** | **417** | **475,000** | **0** |
+| That, up to 250 ms, and a twelfth (193acfd) | 127 | 1,036 | 417 | 475,000 | 0 |
+| Up to 150 ms, and one more sixteenth for each clear trip in a row | 114 | 3,162 | 4,686 | 623,000 | 0 |
+| **That, up to 250 ms** | **124** | **1,081** | **1,360** | **462,000** | **0** |
 
 In the second row one host began 23 s late, by a mistake of ours. Two of the early rows also made clients more patient with a door whose kernel is silent. Row six did as well without that, so we dropped it.
 
@@ -51,14 +53,21 @@ In the second row one host began 23 s late, by a mistake of ours. Two of the ear
 - **So we made a model:** 600 clients, one queue that drops at 55 ms, jitter and short pauses. It showed the same fault, and let us try 36 rules in 16 s.
 - **The model's best rule then failed on the VMs,** with a p99 of 5 s. The model's clients knew their distance from the door. Real ones all began to append at once, never saw an empty queue, and took the full one for distance.
   With that put in, the model gave 4.4 s too. A renewal's time is an upper bound on the distance, and every client has one before its first append, so those now count. In the model that alone took the p99 from 4,437 to 370 ms.
+- **A fixed rate of narrowing was too slow on one full machine.** There one stall raised the spacing for 6 to 12 s. Long runs of clear trips happen only once the queue has gone, so each now narrows more than the last.
 
 | In the model, p99 in ms | Calm, with jitter | 3 to 10 s after an overload | Three times the packets that fit |
 | --- | --- | --- | --- |
 | No pacing | 58 | 62 | 7,446 |
 | The strongest rule | 285 | 780 | 832 |
-| Rules on either side of the one that we kept | 61 | 391 to 532 | 407 to 446 |
+| Up to 250 ms, and a twelfth | 62 | 463 | 401 |
+| **Up to 250 ms, and more for each clear trip** | **60** | **319** | **543** |
 
 ## What it costs
 
-After an overload the spacing falls by a twelfth of the time that passes, so 500 ms takes 6 s to go. A new connection starts with none. If the route to a busy door gets longer for good,
+After an overload, a spacing of 500 ms takes about six trips, or 2 s, to go. A new connection starts with none. If the route to a busy door gets longer for good,
 its clients take that for a queue during their next 32 trips. The Python and TypeScript clients are not paced.
+
+## Through faults
+
+`gateways-lost` ran once at ef224a9, on 34 VMs with 40,000 connections and 500,000 events/s. Every event was confirmed and no lease was lost. With 11 of 15 gateways dead, the fleet was back at its full rate after 4 s,
+and then had a p99 of about 550 ms. The last such run, [with real processes](fleet-on-separate-machines.md), had left the hot shard 41 s behind. This time its longest wait was 3.3 s. The two runs differ in more than pacing.
