@@ -81,6 +81,7 @@ The last column marks each entry whose design has been replaced since.
 | [consumer-groups](consumer-groups.md) | Dealing a feed's shares as a pool's shards | |
 | [reading-roofline](reading-roofline.md) | What reading can cost, and compressed pages that are fetched ahead | In part, by [readers-between-machines](readers-between-machines.md) |
 | [readers-between-machines](readers-between-machines.md) | Payloads that pass no voter, several pages in flight, and 1,024 shares that keep up | |
+| [steady-state-between-machines](steady-state-between-machines.md) | Thirty minutes of the ordinary day, 5 million events/s and 1,000 nodes, on separate machines | |
 | [page-sizes](page-sizes.md) | Pages that a recalled consumer can finish, and three silent skips | |
 | [moving-positions](moving-positions.md) | Seeing and freeing a stuck share or block, and saves that need no storage set | |
 | [abusive-readers](abusive-readers.md) | Readers that hurt writers | |
@@ -113,6 +114,7 @@ The last column marks each entry whose design has been replaced since.
 | [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
+| [spreading-busy-connections](spreading-busy-connections.md) | Moving a large connection from a busy door to an idle one | |
 | [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals and merges | |
 | [queue-bounds](queue-bounds.md) | The bound of every queue, and what happens when it is reached | |
 | [zone-returns](zone-returns.md) | Why a returning zone caused a second outage | |

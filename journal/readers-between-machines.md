@@ -10,16 +10,18 @@ all that a VM's link does. Every figure is one run, and the same load costs up t
 
 ## Where it stands
 
-Each row is the latest run of its scenario, with every event checked. All are from before the last changes, whose gains are therefore not yet measured.
+Every event of every run was checked.
 
 | Scenario | Target | Result | Commit |
 | --- | --- | --- | --- |
-| `one-feed`, through a gateway | keeps up with 500,000/s | Reads about 490,000/s, and stays 5 s behind after a slow start. Without gateways, 560,000/s at 671a4e2 | bfac302 |
-| `live-group`: 8 shares, 1.5 million/s, three sets | p99 lag under 250 ms | Keeps up. p50 140 ms, p99 369 | bfac302 |
-| `live-group` at 500,000/s: the nodes' cores above those with no reader | 64 shares within 1.5 times one | One share 1.15, and 64 shares 2.95, on different VMs and commits | 64: 4b50144 |
-| The same with 1,024 shares | keeps up | Keeps up. p50 180 ms, p99 512 | after de6f506 |
-| `backlog`: 32 shares, 400 million behind | 5 million/s, with the appends' p99 within 2 times | 3.95 million/s. The appends had no calm period to compare with, since one writer was still behind | 7cc72bf |
-| `backlog`: one event of a small prefix | under 1 s | 224 ms | 7cc72bf |
+| `one-feed` | keeps up with 500,000/s | **Missed.** It read about 430,000/s and ended 10 s behind, in a run whose appends were slow too. Earlier runs read 490,000 to 560,000/s | 75d04a3 |
+| `live-group` with one share, at 500,000/s | | Keeps up, with a p99 lag of 214 ms. We do not know why a share does better than a plain feed | 75d04a3 |
+| `live-group`: 8 shares, 1.5 million/s, three sets | p99 lag under 250 ms | **Missed.** Keeps up, with a p50 of 140 ms and a p99 of 369 | bfac302 |
+| The same, with only 4 cores in storage nodes and readers | | Falls 16 s behind | 75d04a3 |
+| `live-group` at 500,000/s: the nodes' cores above the 9.76 with no reader, on the same VMs | 64 shares within 1.5 times one | **Missed:** 0.84 for one share and 1.94 for 64, which is 2.3 times. At 4b50144, 64 took 2.95 | 75d04a3 |
+| The same with 1,024 shares | keeps up | Keeps up, for 7.2 cores. p50 179 ms, p99 366 | 75d04a3 |
+| `backlog`: 32 shares, 400 million behind | 5 million/s, with the appends' p99 within 2 times | **Missed:** 4.2 million/s on average. It read 5 to 10 million/s for the first 40 s, and then slowed, we assume because the smaller shares had finished. The appends had no calm period to compare with, since two writers were still behind | f20a11d |
+| `backlog`: one event of a small prefix | under 1 s | 164 ms | f20a11d |
 
 ## Payloads that pass no voter
 

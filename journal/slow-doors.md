@@ -17,7 +17,7 @@ and draw its share back, so a door that is slow only under load would fill and e
 
 The door sets the pace, since only it knows how many clients it has: 500 a second. Moves to a new door use the same pace. A fixed 3 s was a storm for a large fleet, and a fixed 30 s too slow for a small one.
 
-The same rule spreads load. A door whose busy connections make it slow sheds clients until it no longer stands out. It does not choose the busy ones.
+The same rule spreads load. A door whose busy connections make it slow sheds clients until it no longer stands out. It does not choose the busy ones, which [another rule](spreading-busy-connections.md) now does.
 
 ## Figures
 
