@@ -14,7 +14,7 @@ then read every change to the product since 8c0eb19, other than moves and rename
 | A backward step of a door's clock counted as debt in a throttle, and so stopped that door's appends for as long as the step or the backlog lasted | A queue that had sent nothing waited | Time that runs backward counts as none |
 | Adding a set over HTTP with no stamp was refused after any earlier command about sets, even a refused one | An older test failed on every run | It needs a stamp only while some set of storage nodes is drained or removed, since only then can it undo anything |
 
-A search found one more, in which a prune left a slow backup listed as damaged. It is in [incremental-backups](incremental-backups.md#what-the-tests-found).
+A search found one more, in which a prune left a slow backup listed as damaged, and then a fault in its first fix. Both are in [incremental-backups](incremental-backups.md#what-the-tests-found).
 
 ## The choices
 
