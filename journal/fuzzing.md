@@ -89,6 +89,70 @@ Its count is of the ten minutes after the fix. Two others ran twice without a fa
 
 The frames of receipts and of `blob`'s ranges have no target of their own. They are fields of a fixed size inside frames, which `FuzzFrame` reads.
 
+## After 3835a9c
+
+The runs above were all made before 3835a9c. Twelve targets were then added for parsers that had none, which makes 53. These ran at 7355eff for ten minutes each,
+with one core each. None found a failing input.
+
+| Package | Target | Executions |
+| --- | --- | --- |
+| `authority/consensus` | `FuzzIncarnations` | 2,947,008 |
+| `authority/consensus` | `FuzzMessage` | 2,604,693 |
+| `authority/consensus` | `FuzzWitness` | 3,051,254 |
+| `authority/query` | `FuzzPosition` | 4,320,548 |
+| `authority/replica` | `FuzzPassSecrets` | 1,934,909 |
+| `authority/state` | `FuzzSetEntries` | 1,046,547 |
+| `authority/state` | `FuzzSnapshotAndEntry` | 3,325,501 |
+| `authority/state` | `FuzzSplitName` | 5,204,825 |
+| `authority/state` | `FuzzStart` | 4,641,201 |
+| `authority/wal` | `FuzzSegment` | 2,599,268 |
+| `authority/wal` | `FuzzSnapshot` | 7,940,437 |
+| `authority/wal` | `FuzzSummary` | 13,751,673 |
+| `backup` | `FuzzAdd` | 1,411,889 |
+| `backup` | `FuzzListing` | 2,108,924 |
+| `backup` | `FuzzOrder` | 2,477,214 |
+| `backup` | `FuzzReach` | 2,475,028 |
+| `backup` | `FuzzRestoreRecord` | 2,581,753 |
+| `cli` | `FuzzConfig` | 755,018 |
+| `cli` | `FuzzValues` | 963,715 |
+| `door/upstream` | `FuzzAnswered` | 3,696,083 |
+| `door/web` | `FuzzManyBatchesInJSONParseAsTheLibraryHasThem` | 1,231,714 |
+| `door/web` | `FuzzManyBatchesParseAsTheLibraryHasThem` | 1,384,996 |
+| `net/datagram` | `FuzzDatagram` | 5,304,760 |
+| `net/security` | `FuzzIdentity` | 3,298,013 |
+| `net/transport` | `FuzzStripes` | 2,832,694 |
+| `net/wire` | `FuzzCheckEntry` | 4,982,516 |
+| `net/wire` | `FuzzCodeOf` | 5,239,723 |
+| `net/wire` | `FuzzCodec` | 1,626,929 |
+| `net/wire` | `FuzzFrame` | 5,028,242 |
+| `net/wire` | `FuzzHeads` | 4,055,420 |
+| `net/wire` | `FuzzPackedPage` | 5,300,026 |
+| `net/wire` | `FuzzSave` | 6,019,023 |
+| `net/wire` | `FuzzScanRenewals` | 5,549,052 |
+| `net/wire` | `FuzzSmallBodies` | 5,445,941 |
+| `prefix` | `FuzzPrefix` | 20,400,074 |
+| `server` | `FuzzLabel` | 1,297,065 |
+| `storage` | `FuzzAnswer` | 1,293,550 |
+| `storage` | `FuzzFetched` | 2,313,071 |
+| `storage` | `FuzzRead` | 1,806,796 |
+| `storage/bundlelog` | `FuzzDamagedSegment` | 3,227,536 |
+| `storage/catalog` | `FuzzFileName` | 4,735,987 |
+| `storage/run` | `FuzzRun` | 3,966,611 |
+| `storage/window` | `FuzzClientFrame` | 5,644,016 |
+| `sys/fault` | `FuzzUndoLog` | 1,450,813 |
+| `testing/client` | `FuzzSourceCursor` | 1,572,195 |
+| `testing/lab` | `FuzzJournalAndOutside` | 529,234 |
+| `testing/lab/record` | `FuzzPackedRecord` | 5,931,083 |
+| `testing/lab/record` | `FuzzRecord` | 1,417,311 |
+| `testing/lab/source` | `FuzzCursor` | 6,502,470 |
+
+`FuzzOrder`, `FuzzRestoreRecord` and `FuzzLabel` ended with Go's "context deadline exceeded", as `FuzzClientFrame` once did. Each was still running at its usual
+rate when the time was up, and named no input, so this seems to be a race in Go's fuzzer at its time limit.
+
+The 18 targets that are new since 3835a9c also ran for ten minutes at the same commit, side by side on three cores. All passed, including those three.
+That is the only run on record of `FuzzMountTable`, which made 296,516 executions.
+
 ## What is not covered
 
-These runs were all made before 3835a9c. Parsers that have changed or been added since, such as those of `FuzzPackedPage` and `FuzzScanRenewals`, have no long run on record here.
+No result was kept of the runs of `FuzzBackup`, `FuzzHello` and `FuzzScenario` at 7355eff, so their last long runs on record are from before 3835a9c.
+Changes after 7355eff have had no long run.
