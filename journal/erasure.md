@@ -88,6 +88,18 @@ With spares of any size, so that nearly every removed file became one, 719 runs 
 
 For the last leak, a second purge after the archive's step would have been simpler to reason about. But it adds a round of reports to every erasure, and peers could have copied the run meanwhile.
 
+## A deleted object that a power cut brought back
+
+One run in some 20,000 (seed 130800888) found a trimmed event in a whole object of the archive after `erase` had ended. The first guess was an upload that ended after the last listing.
+But a node's purge waits for its uploads, and the listing waits for every purge. The story shows something else: the leader lost its power 70 ms after the erasure was seen to be at its step in the archive.
+
+Deleting from a folder takes two calls, a removal and a sync. If the leader dies between them, its successor lists the folder, finds it clean, and ends the erasure with the removal still unsynced.
+A failed sync does the same, since the next try finds no file and counts that as success. The search looks at the archive as a power cut would leave it, so the check was right.
+The story does not record single calls, so that this was the seed's cause is an inference. A test that fails the sync after each removal brought an object back every time.
+
+The erasure now syncs the folder after the listing that finds it clean, as pruning a repository of backups already did. That covers every removal that the listing reflects, whoever made it.
+Syncing in `Delete` when the file is missing would not do, since a successor never deletes what it does not list. A bucket needs no sync. 3835a9c has the fault too.
+
 ## A bug on the way
 
 `TestArchivingGoesOnThroughRestartsAndAWipe` failed once in some 40 runs: trimmed events never left the archive. Surveys of runs are cached by name. If a run was

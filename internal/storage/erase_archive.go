@@ -2,7 +2,9 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -50,7 +52,10 @@ func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 		}
 	}
 	if clean && err == nil && ar.set.node.archive != nil {
-		err = ar.set.deleteOldVersions(ctx, index, dirty)
+		// An object that the listing lacks can still come back, if whoever deleted it failed or died before syncing the folder.
+		if err = ar.set.node.archive.Sync(); err == nil || errors.Is(err, fs.ErrNotExist) { // nothing may have been archived yet
+			err = ar.set.deleteOldVersions(ctx, index, dirty)
+		}
 	}
 	if clean && err == nil {
 		ar.set.erasure.archive.Store(index)

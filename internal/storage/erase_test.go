@@ -5,6 +5,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -126,6 +127,49 @@ func TestAnErasureClearsWhatFormerLeadersLeftInTheArchive(t *testing.T) {
 		t.Errorf("the archive holds %v, and the ledger %v", files, r.runs)
 	}
 	n.check()
+}
+
+// unsyncedRemovals fails the sync that follows each removal, which leaves the folder as a process that dies between the two does.
+type unsyncedRemovals struct {
+	*disk.Mem
+	removed atomic.Bool
+}
+
+func (u *unsyncedRemovals) Remove(name string) error {
+	err := u.Mem.Remove(name)
+	u.removed.Store(err == nil)
+	return err
+}
+
+func (u *unsyncedRemovals) SyncDir(dir string) error {
+	if u.removed.Swap(false) {
+		return disk.ErrStopped
+	}
+	return u.Mem.SyncDir(dir)
+}
+
+func TestNoPowerCutBringsErasedObjectsBackToTheArchive(t *testing.T) {
+	t.Parallel()
+	h, objects, r := newHistory(3, 40), &unsyncedRemovals{Mem: newMem(9)}, new(record)
+	n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: objects}))
+	h.grow(500)
+	n.settle()
+	must(t, n.tryArchive(r, true))
+	n.beginErasure()
+	n.eraseDisk()
+	e := n.voter.erasure
+	n.voter.erasure = &pb.ErasureState{Index: e.Index, Cut: e.Cut, Disks: e.Index}
+	n.until("the erasure ends in the archive", func() bool {
+		n.eraseOnce(true)
+		must(t, n.tryArchive(r, true))
+		return n.report().GetArchiveErased() == e.Index
+	})
+	for range 20 {
+		cut := objects.Clone()
+		if cut.Crash(); !slices.Equal(cut.Files(), objects.Files()) {
+			t.Fatalf("the erasure left %v, and a power cut %v", objects.Files(), cut.Files())
+		}
+	}
 }
 
 func TestANodeErasesASetThatItHasLeftOnlyOnAStateThatIsNewEnough(t *testing.T) {

@@ -131,7 +131,7 @@ func (a *Archive) remove(ctx context.Context, name string) error {
 	return err
 }
 
-// Sync makes all that has been listed durable. A process that was killed may have left an object in a folder that is not.
+// Sync makes what a listing has shown durable. A process that was killed may have added or removed an object without syncing the folder.
 func (a *Archive) Sync() error {
 	if f, ok := a.bucket.(Folder); ok {
 		return f.FS.SyncDir(f.path("."))
