@@ -96,6 +96,8 @@ But a node's purge waits for its uploads, and the listing waits for every purge.
 Deleting from a folder takes two calls, a removal and a sync. If the leader dies between them, its successor lists the folder, finds it clean, and ends the erasure with the removal still unsynced.
 A failed sync does the same, since the next try finds no file and counts that as success. The search looks at the archive as a power cut would leave it, so the check was right.
 The story does not record single calls, so that this was the seed's cause is an inference. A test that fails the sync after each removal brought an object back every time.
+So did a throwaway copy of the simulation that cut every node's power whenever a removal in the archive was unsynced: that seed gave the same report in 7 of 89 runs, and in none of 89 after the fix.
+One such cut at a random removal gave none in 169 runs, probably because any later upload or deletion syncs the folder.
 
 The erasure now syncs the folder after the listing that finds it clean, as pruning a repository of backups already did. That covers every removal that the listing reflects, whoever made it.
 Syncing in `Delete` when the file is missing would not do, since a successor never deletes what it does not list. A bucket needs no sync. 3835a9c has the fault too.
