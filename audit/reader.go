@@ -20,6 +20,8 @@ import (
 type readerCmd struct {
 	Target
 	Final bool          `help:"Read every stream whole from every server, and stop. Do this once, after the workers have stopped."`
+	Part  int           `help:"Which part of the final reading this process does, from 0."`
+	Parts int           `default:"1" help:"How many processes share the final reading."`
 	Spare []string      `help:"Doors at which servers may be added later."`
 	Seed  uint64        `default:"1" help:"Draws the shards to read."`
 	For   time.Duration `default:"24h" help:"Stop after this long, as on SIGTERM."`
@@ -172,10 +174,20 @@ func (r *readerCmd) feed(ctx context.Context, servers []*view) {
 // readAll reads every stream from every server, and one of them also through the command line, HTTP and gRPC.
 func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, servers []*view) error {
 	var group errgroup.Group
-	group.SetLimit(max(len(servers), runtime.NumCPU()/2))
+	group.SetLimit(max(len(servers), 2*runtime.NumCPU()))
+	if r.Part == 0 {
+		group.Go(func() error { return r.consumeRest(ctx, client) })
+		group.Go(func() error { return r.readCLI(namedShard(0)) })
+		group.Go(func() error { return r.readAPI(namedShard(0), "http") })
+		group.Go(func() error { return r.readAPI(namedShard(0), "grpc") })
+	}
+	count := 0
 	for info, err := range client.Shards(ctx, prefix) {
 		if err != nil {
 			return err
+		}
+		if count++; count%r.Parts != r.Part {
+			continue
 		}
 		for _, server := range servers {
 			group.Go(func() error {
@@ -183,10 +195,6 @@ func (r *readerCmd) readAll(ctx context.Context, client *driftproof.Client, serv
 			})
 		}
 	}
-	group.Go(func() error { return r.consumeRest(ctx, client) })
-	group.Go(func() error { return r.readCLI(namedShard(0)) })
-	group.Go(func() error { return r.readAPI(namedShard(0), "http") })
-	group.Go(func() error { return r.readAPI(namedShard(0), "grpc") })
 	return group.Wait()
 }
 
