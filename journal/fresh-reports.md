@@ -70,3 +70,6 @@ would stop appends, although the new node could give receipts. So the command wa
 
 If `/readyz` failed whenever a server lacked events, a removal or a loss would take every door out of a load balancer at once. So it waits only until the process has been whole once,
 only for sets of which the server is a full member, and not for a set whose copying is failing.
+
+**Judging only the leader's list opened another gap,** which 3 of the next 22,000 simulated runs found (seeds 140201076, 140801096 and 141100361). A dead server was removed while the leader was
+asking the storage nodes. Its answer then had that server in set 0, and no longer among the members, so again nobody judged it. The door now also keeps each server of its own list that the leader's sets still name.

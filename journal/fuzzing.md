@@ -154,5 +154,5 @@ That is the only run on record of `FuzzMountTable`, which made 296,516 execution
 
 ## What is not covered
 
-No result was kept of the runs of `FuzzBackup`, `FuzzHello` and `FuzzScenario` at 7355eff, so their last long runs on record are from before 3835a9c.
+No result was kept of the runs of `FuzzBackup`, `FuzzHello` and `FuzzScenario` at 7355eff. They passed ten minutes at 716473d, with 1.9, 3.2 and 5.6 million executions.
 Changes after 7355eff have had no long run.

@@ -151,16 +151,33 @@ func leadersMembers(asked []*pb.Member, views []*pb.ClusterStatus) ([]*pb.Member
 	for _, listed := range leader.GetMembers()[1:] {
 		members, theirs = append(members, listed.GetMember()), append(theirs, byID[listed.GetMember().GetId()])
 	}
+	// The leader judged the sets before it listed the members, and left the servers in them to the door.
+	for i, m := range asked {
+		removed := !slices.ContainsFunc(members, func(kept *pb.Member) bool { return kept.GetId() == m.GetId() })
+		if removed && len(inSets(leader.GetSets(), m.GetId())) > 0 {
+			members, theirs = append(members, m), append(theirs, views[i])
+		}
+	}
 	return members, theirs
+}
+
+// inSets returns a node's entry in each set that lists it.
+func inSets(all []*pb.StorageSet, id uint64) (entries []*pb.StorageNodeStatus) {
+	for _, set := range all {
+		for _, n := range set.GetNodes() {
+			if n.GetNode().GetId() == id {
+				entries = append(entries, n)
+			}
+		}
+	}
+	return entries
 }
 
 // problemInSets returns the first problem that the leader has found with a node.
 func problemInSets(all []*pb.StorageSet, id uint64) string {
-	for _, set := range all {
-		for _, n := range set.GetNodes() {
-			if n.GetNode().GetId() == id && n.GetProblem() != "" {
-				return n.GetProblem()
-			}
+	for _, n := range inSets(all, id) {
+		if n.GetProblem() != "" {
+			return n.GetProblem()
 		}
 	}
 	return ""

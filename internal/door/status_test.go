@@ -41,6 +41,8 @@ func TestStatusJudgesTheServersThatTheLeaderLists(t *testing.T) {
 	type members = []*pb.Member
 	type views = []*pb.ClusterStatus
 	a, b, c, learner := &pb.Member{Id: 1}, &pb.Member{Id: 2}, &pb.Member{Id: 3}, &pb.Member{Id: 2, Learner: true}
+	removing := view(3, 4, b, c)
+	removing.Sets = []*pb.StorageSet{{Nodes: []*pb.StorageNodeStatus{{Node: &pb.StorageNode{Id: a.Id}}}}}
 	for name, tc := range map[string]struct {
 		asked members
 		views views
@@ -51,6 +53,7 @@ func TestStatusJudgesTheServersThatTheLeaderLists(t *testing.T) {
 		"the door lacks a learner":    {members{a}, views{view(1, 4, a, learner)}, "degraded 2"},
 		"the door missed a promotion": {members{a, learner}, views{view(1, 4, a, b), nil}, "down 2"},
 		"the door missed a removal":   {members{a, b, c}, views{nil, view(3, 4), view(3, 4, b, c)}, "healthy 2"},
+		"a set has a removed server":  {members{a, b, c}, views{nil, view(3, 4), removing}, "degraded 3"},
 		"a deposed leader answers":    {members{a, b}, views{view(1, 3, a, b), view(2, 4, a, b, c)}, "down 3"},
 		"an older leader gives none":  {members{a, b}, views{view(1, 4), view(1, 4)}, "healthy 2"},
 	} {
