@@ -73,3 +73,5 @@ That costs memory: the largest node had 1.9 GiB with 1,024 shares, and 0.9 with 
 - A reader of the servers' own set has no pages fetched ahead at the server, and its payloads are compressed in the server's turn.
 - A feed that has caught up asks for its next page only after it has handled the last, because only such a page can say that it has caught up. So a busy share's lag is about two of those cycles.
 - Shares of streams that lie in no pool each unpack every block of a run.
+
+A lag is measured between two machines' wall clocks. We later found some of these VMs up to 250 ms apart, so lags of that size are uncertain. Rates, and the waits of appends, use one clock.

@@ -80,12 +80,12 @@ Each of these demanded something in a case that the manual excludes, or while a 
 Reads that take time were too much in three places: under the flood of 64 MiB, in reading a whole history back, and for a verification that had only 3 s.
 Each was still moving when it failed. The first two now have disks that read at once, and the third has 75 s once the faults have ended.
 
-## What still fails
+## What failed in the first long searches
 
-An hour of seeds has **not** passed. Of 5,726 runs between ed453f5 and 73ac856, 7 failed: one for the census, three for the cancelled removal, and three that are still open.
+Of 5,726 runs between ed453f5 and 73ac856, 7 failed: one for the census, three for the cancelled removal, and three that are still open.
 None lost an event or gave a wrong answer. At 685da56, 429 runs that change the servers passed, and a general search met the first case below once more. These checks were left as they are.
 
-| Still fails | Seeds | Likely cause, inferred from the stacks |
+| Failure | Seeds | Likely cause, inferred from the stacks |
 | --- | --- | --- |
 | With no fault, the status says that a server is copying | 21900659, 22300246 | Copies of tiny runs queue for the catalog, which syncs its folder for one at a time. So the status is true |
 | The same | 22100075 | A copy waited on a connection that a power cut had left silent, which takes up to 2 s to find out |
@@ -141,3 +141,28 @@ Searches on many machines then found these.
 | 50501032 | A worker with no TCP lost its lease | Slow answers had spaced its datagrams so far apart that chance could take them all | [They come closer](renewal-path.md#choices-within-it) as the session's end nears |
 | 71100437 | Under a flood, a lease of 1 s was suspended although no server had a fault | The renewal waited behind the client's own appends, and that delay spaced out the datagrams too | [Not with a large flight](renewal-path.md#choices-within-it). Seed 80700793 was the same: 130 short replays had 49 suspensions and one failure before the fix, and 89 had neither after it |
 | 100500582 | A slow leader never handed over | Its delay began in a burst of load, and was learned as the cost of leading | [The allowance shrinks with the load](slow-servers.md#handovers-must-not-feed-on-themselves) |
+| 111400655 | The same, under a load that was always light | A few more appends passed for a surge | A light load excuses no delay |
+| 40600328, 41000265 | The status stayed degraded | Two retries of an archived object raced | [copying-and-cancelling](copying-and-cancelling.md) |
+| 80800782 | A set never sealed again | A deposed leader's late list of members | The same entry |
+| 71, 70300199, 70800274 | A feed gave events after their trim was confirmed | Pages were fetched ahead | [An early page is confirmed first](readers-between-machines.md) |
+| 100600329, 131300315 and two more | A slow backup was listed as damaged, or not at all | A prune overtook it | [incremental-backups](incremental-backups.md) |
+| 130600519 | **A committed append was lost** | After a failed sync and a restart, the bundle log took cached bytes for synced. 3835a9c has this too | [It writes them again](storage-node.md) |
+| 130800888 | An erased event came back in the archive | A power cut undid a removal that nobody had synced. 3835a9c has this too | [erasure](erasure.md) |
+| 130100036, 140201076 and three more | "Healthy" with a server down | The door and the leader each left that server to the other | [fresh-reports](fresh-reports.md) |
+
+Most of these came once in 20,000 to 100,000 runs, and several passed hundreds of replays, so their causes are inferred from the stories. Each has a test that fails without its fix.
+
+| Commit | Runs | Failed |
+| --- | --- | --- |
+| 8c0eb19 | 17,700 | 7 |
+| 53fd70a | 26,655, in 30 core-hours | 0 |
+| 75d04a3 | about 22,000 | 7 |
+| f7eeb34 | 22,143 | 3 |
+
+**So one clean hour proves little.** The round at 53fd70a was clean, although the lost append and the erased event were both there to be found.
+
+## What still fails
+
+**Seed 131500484 fails about one replay in three:** a consumer group that was moved to the start does not catch up in 75 s. It is slow, and not stuck or wrong. That run has one core, reads of up to 10 ms, and hundreds of tiny runs.
+The server then has one turn for readers, and a read of the local disk holds it. One page of history took 40 s, while two other shares and the inspectors had their even shares of the turn.
+Our first guess, that pages had been sized down to one event, was wrong: they held 951 and 3,527. The cure is to give up the turn while a read waits for the disk, as reads of the archive do. It is not built, and the check is unchanged.
