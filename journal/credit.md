@@ -56,6 +56,7 @@ We kept it for the leases, though it may cost some 5% at the lowest offer.
 
 It also costs the hot shard in the calm. In `harborline` at 200,000 events/s, in three pairs of 6 s, all appends had a p99 of 25, 51 and 27 ms before, and 26, 66 and 26 after.
 The hot shard's went from 24, 64 and 29 to 27, 184 and 48. A later run of `thousand-nodes` on separate machines had waits of seconds before any fault. We have not ruled this change out as their cause.
+The measure of use was wrong, and [has been replaced](forty-thousand-connections.md#what-each-change-gained).
 
 ## Left
 
