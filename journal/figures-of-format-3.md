@@ -43,7 +43,7 @@ One run each. None broke a promise, lost a healthy lease or left an event unconf
 | `doors-short` | 32 | Longest wait 4.2 s. Two seconds under 80% of the calm rate | Passed |
 | `surge` | 32 | 857,000 events/s under overload, and no election. The backlog is gone after 19 s, but the p99 stays near 1 s | Recovery missed |
 | `zone-returns` | 32 | Takeover 12.0 s, and no election. A healthy shard waits 2.0 s, and the feed lags by 43 s | Those two missed |
-| `thousand-nodes` | 32 | **It collapsed** once the gateway was killed: about 65,000 of 200,000 events/s for the last 35 s, takeover 50 s, 6 elections for 3 killed leaders, and 139,601 suspensions of up to 34 s | Missed, and so is the 80% floor |
+| `thousand-nodes` | 32 | **It collapsed** once the gateway was killed: about 59,000 of 200,000 events/s for the last 35 s, takeover 50 s, 6 elections for 3 killed leaders, and 139,601 suspensions of up to 34 s | Missed, and so is the 80% floor |
 | `doors-short` | 16 | Keeps up, with no election. Longest wait 8.0 s | The wait missed |
 | `zone-returns` | 16 | 493,000 events/s, and no election. Takeover 16.9 s. Three seconds in a row under 400,000 | Four missed, and the 80% floor |
 
