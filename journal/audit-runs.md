@@ -47,8 +47,19 @@ These ran on 3 or 4 cores each. `8e252ca+` is that commit with the audit's new c
 | `0265bfa` | 213 | 5, 2 | 200 s; three clients | 0.8 million | Passed |
 | `0265bfa` | 214 | 3, 1 | 200 s | 1.8 million | Passed |
 | `7355eff` | 215 | 3, 1 | 120 s; three clients | 0.6 million | Passed |
+| `75d04a3` | 216 | 3, 2 | 90 s, after an upgrade from `3835a9c`; three clients | 1.8 million | Passed |
+| `75d04a3` | 217 | 3, 1 | 60 s, after an upgrade from `59b2783` | 0.9 million | Passed |
+| `75d04a3` | 218 | 3, 1 | 120 s, with an archive, which had one file at the end | 12.5 million | Passed |
+| `75d04a3` | 219 | 3, 0 | 200 s; three clients | 1.8 million | Passed |
+| `0fe6bff` | 220 | 3, 2 | 90 s, after an upgrade from `3835a9c`; three clients | 1.9 million | Passed |
+| `0fe6bff` | 221 | 3, 1 | 75 s, after an upgrade from `59b2783` | 1.2 million | Passed |
+| `f4c0ba3` | 222 | 3, 1 | 90 s of wipes, blackouts, vouches and changes of members | 1.1 million | Passed |
+| `f4c0ba3` | 223 | 3, 0 | 75 s; three clients | 0.7 million | Passed |
 
-Seeds 203 and 208 had `--archive` too, but were probably too small to use it. No run found a fault in the product. Three checks were themselves wrong:
+Seeds 203, 208 and 220 had `--archive` too, but were probably too small to use it. No run found a fault in the product.
+That is weak evidence about rare faults: the simulation found several in these same commits, among them a lost append after a failed sync, which the audit cannot cause.
+
+Three checks were themselves wrong:
 
 - **`keys` asked for more than is promised.** On starved cores, its revoke ended after the first fault had cut a server off. For the next 4 s, four doors answered stale reads with that key, until that server had a leader again.
   The manual allows a server that is cut off to answer those. Since `55c95f6`, the faults wait until every server has applied that revoke. Keys are also revoked throughout the faults, and no door may then answer a read that needs a majority.
@@ -56,11 +67,31 @@ Seeds 203 and 208 had `--archive` too, but were probably too small to use it. No
   Since `0265bfa` it fails on that build in 4 cases of 6. Seeds 203 to 208 had the weak check.
 - **`damaged-backup` damaged the record of earlier restores,** which is no part of a backup, and so failed a trial run.
 
-The new check `cancel` settles the doubt above: with no other fault, a cancel kept the old node every time.
+The new check `cancel` settles the doubt above: with no other fault, a cancel kept the old node in all 13 runs that tried it.
 
 ## On separate machines
 
-These ran at `73ac856`, on virtual machines whose speeds vary. The runs with power loss were **not repeated** on a later commit. They had no Python client, and allowed a skew of 100 ms.
+These ran on virtual machines of 8 cores, whose speeds vary. Each run had three servers, two gateways, and four machines of clients in all three languages.
+The nodes' clocks ran 10% fast and the workers' 10% slow. A power loss dropped unsynced writes and the witness.
+
+| Commit | Sets, seconds | Power losses | Partitions, pauses | Events checked | Events/s | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `f7eeb34` | 2, 105 | All servers and storage nodes at once, twice; six single nodes, of which one came back empty | 2, 2 | 94.9 million | 887,000 | Passed once the records' clocks were corrected |
+| `0fe6bff` | 2, 105 | All at once, three times; six single nodes, of which two came back empty | 3, 3 | 88.3 million | 833,000 | Passed |
+| `0fe6bff` | 0, 72 | All at once, three times; two single servers, of which one came back empty | 2, 2 | 47.8 million | 646,000 | Passed |
+
+`0fe6bff` has the product code of `c478e92`. The later fix `c6a2a4e` changes how a door judges the status, and was audited **only on one machine**, with seeds 222 and 223.
+These runs do not check backups, erasure, vouching, upgrades or changes of members.
+
+The first run's record at first failed `fresh`, `held`, `revoke` and `tokens`, with a skew of 100 ms. Those checks compare times from different machines.
+Measured over UDP, the clients' wall clocks were up to 249 ms apart, and drifted by up to 2 ms a minute. With each machine's offset taken off its records, the run passes at 100 ms and at 20 ms.
+At 5 ms it fails `held` seven times, which fits the drift, since the offsets were measured ten minutes late. For the other two runs they were measured before and after the load, and both passed at 5 ms.
+
+Reading single streams back was slow. One process with four reads at a time got under 500,000 events/s from the cluster with sets, and was given up. Eleven processes with 16 reads each took 89 s for three copies of 95 million events.
+
+### Earlier runs
+
+These ran at `73ac856`. They had no Python client, and allowed a skew of 100 ms.
 
 | Cluster | Power losses | Events checked | Events/s | Result |
 | --- | --- | --- | --- | --- |
