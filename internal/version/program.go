@@ -8,7 +8,7 @@ const (
 	// First is the version that a cluster of an earlier release takes by itself. Every later one is the operator's choice.
 	First = 3
 	// Newest is the highest version that this program supports.
-	Newest = 3
+	Newest = 4
 	// Oldest is the lowest version at which this program takes part in a cluster. It opens data of any earlier one.
 	Oldest = max(First, Newest-1)
 )

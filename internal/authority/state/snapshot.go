@@ -9,15 +9,16 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A snapshot is its magic and version, then blocks: length u32, CRC-32C u32, whole items. The items
 // are the head; the keys, retention rules, archived runs and stamps; the sets and their verdicts; the shards by id, a chunk to an
 // item; and the sessions by id. records.go has their layouts. Version 1 has no stamps, no sets and no indexes of trims.
-// Version 2 does not record the cluster's version.
+// Version 2 does not record the cluster's version. Version 4 is written only once the cluster has that version.
 const (
 	snapshotMagic   = "DPSTATE"
-	snapshotVersion = 3
+	snapshotVersion = 4
 	blockHeader     = 8
 	// blockTarget is about 100 µs of work.
 	blockTarget = 24 << 10
@@ -33,6 +34,7 @@ type Snapshot struct {
 	OnShard func(token wire.Token, first wire.Seq)
 
 	m        *Machine // nil once it is finished
+	format   uint8
 	index    uint64
 	head     []byte
 	messages []proto.Message
@@ -61,7 +63,7 @@ func (m *Machine) BeginSnapshot() *Snapshot { return m.beginSnapshot(false) }
 func (m *Machine) BeginBackup() *Snapshot { return m.beginSnapshot(true) }
 
 func (m *Machine) beginSnapshot(backup bool) *Snapshot {
-	s := &Snapshot{m: m, index: m.index, head: m.appendHead(nil), extents: m.extents,
+	s := &Snapshot{m: m, format: min(max(m.version, version.First), snapshotVersion), index: m.index, head: m.appendHead(nil), extents: m.extents,
 		shards: m.shardCount,
 		slots:  sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}}
 	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys), m.rules), m.archive), m.stamps.latest)
@@ -84,7 +86,7 @@ func (s *Snapshot) Next(buf []byte) (chunk []byte, done bool) {
 		return b, true
 	}
 	if s.head != nil {
-		b = append(append(b, snapshotMagic...), snapshotVersion)
+		b = append(append(b, snapshotMagic...), s.format)
 	}
 	start := len(b)
 	b = append(b, make([]byte, blockHeader)...)

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"slices"
@@ -14,8 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
 )
-
-var update = flag.Bool("update", false, "rewrite the list of the fields of version 3, which is allowed only until that is released")
 
 func TestALaterFieldIsUnknownUntilTheClusterHasItsVersion(t *testing.T) {
 	for name, request := range map[protoreflect.FullName]*pb.Request{
@@ -63,11 +60,6 @@ func TestEveryFieldOfARequestHasAVersion(t *testing.T) {
 		}
 	}
 	walk((&pb.Commands{}).ProtoReflect().Descriptor())
-	if slices.Sort(lines); *update {
-		if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
@@ -75,7 +67,7 @@ func TestEveryFieldOfARequestHasAVersion(t *testing.T) {
 	kept := strings.Split(strings.TrimSpace(string(text)), "\n")
 	for _, line := range lines {
 		if !slices.Contains(kept, line) {
-			t.Errorf("%s is new: give it a version in addedIn, or run with -update if version 3 is not yet released", line)
+			t.Errorf("%s is new: give it a version in addedIn", line)
 		}
 	}
 	for _, line := range kept {

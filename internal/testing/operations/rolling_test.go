@@ -1,3 +1,5 @@
+//go:build integration
+
 package operations
 
 import (
@@ -37,7 +39,7 @@ type rollout struct {
 	stages []string
 }
 
-// follow runs the manual's commands, for a node that is to run a program. An empty one is this release.
+// follow runs the manual's commands, for a node that is to run a program. An empty one is the earlier release.
 func (r *rollout) follow(steps []string, n *local.Node, program string) (output string) {
 	for _, line := range steps {
 		line, _, _ = strings.Cut(line, "#")
@@ -95,7 +97,7 @@ func (r *rollout) refill(n *local.Node) {
 	r.settle("empty " + n.Name)
 }
 
-// refusesOldRelease requires that the node stops on this release and names the next, and that it then runs on that one.
+// refusesOldRelease requires that the node stops on the earlier release and names the next, and that it then runs on that one.
 func (r *rollout) refusesOldRelease(n *local.Node, what string, emptied bool) {
 	next := n.Program
 	check(r.t, n.Stop())
@@ -122,13 +124,10 @@ func (r *rollout) refusesOldRelease(n *local.Node, what string, emptied bool) {
 
 // A lost lease or a wrong number fails the load. With -v the test prints the longest wait of an append in each stage.
 func TestRollingUpgrade(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds a second program")
-	}
 	t.Parallel()
-	next := buildNextRelease(t)
+	earlier, next := buildEarlierRelease(t), buildNextRelease(t)
 	eachNode, atEnd := upgradeSteps(t)
-	r := &rollout{cluster: start(t, local.Config{Servers: 3, StorageSets: 1, Gateways: 2, Secure: true})}
+	r := &rollout{cluster: startWithProgram(t, earlier, local.Config{Servers: 3, StorageSets: 1, Gateways: 2, Secure: true})}
 	r.admin = r.client().Admin()
 	var nodes []driftproof.StorageNode
 	for _, n := range r.Storage {
