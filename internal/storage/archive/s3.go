@@ -36,9 +36,13 @@ func openS3(u *url.URL, cluster string) (Bucket, error) {
 	if strings.Trim(endpoint.Path, "/") != "" { // the client takes only a host, and would drop it without a word
 		return nil, fmt.Errorf("the archive's endpoint %q must have no path: the bucket and prefix go after s3://", query.Get("endpoint"))
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https", Region: query.Get("region"),
+		Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: checkedListings{transport},
 		MaxRetries: 1, // our callers try again, by our own clock
 	})
 	if err != nil {
@@ -98,13 +102,16 @@ func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error
 	if err := opts.SetRange(offset, offset+int64(len(b))-1); err != nil {
 		return err
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, opts)
+	body, _, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, opts)
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return fs.ErrNotExist
 	} else if err != nil {
 		return err
 	}
 	defer body.Close()
+	if err := checkRange(header, offset); err != nil {
+		return err
+	}
 	if _, err := io.ReadFull(body, b); err != nil {
 		return fmt.Errorf("the reply was cut short: %v", err) //nolint:errorlint // an EOF would pass for the object's end
 	}
