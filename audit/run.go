@@ -137,9 +137,6 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 	c.plantSecret()
 	clients := slices.Concat(c.workers, c.bystanders)
 	start(slices.DeleteFunc(slices.Clone(clients), (*process).isRunning)...)
-	if err := c.awaitKnocks(); err != nil {
-		return err
-	}
 	err := r.strike(ctx, c)
 	c.rec.probe("recovery", err == nil, "%v", err)
 	if err != nil {

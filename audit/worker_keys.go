@@ -4,16 +4,14 @@ package main
 
 import (
 	"context"
-	"errors"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof"
 )
 
-// tryKeys knocks at every door with a key that was never made, and with one that every server knew to be revoked
-// before the first fault. A door that is starting, or whose disk is old, must not let either in.
+// tryKeys knocks at every door with a key that was never made, and with one that it revoked at its start.
+// A door that is starting, or whose disk is old, must not let either in.
 func (w *workerCmd) tryKeys(ctx context.Context) error {
 	client, err := dial(ctx, w.config)
 	if err != nil {
@@ -27,15 +25,12 @@ func (w *workerCmd) tryKeys(ctx context.Context) error {
 	if err := client.Admin().RevokeKey(ctx, key.ID); err != nil {
 		return err
 	}
-	if err := w.awaitServers(ctx, client); err != nil {
-		return err
-	}
 	var group sync.WaitGroup
 	for _, door := range w.Addr {
 		for what, secret := range map[string]string{"wrong": "wrong", "revoked": revoked} {
 			group.Go(func() {
 				for sleep(ctx, 50*time.Millisecond) {
-					w.knock(ctx, door, what, secret, true)
+					w.knock(ctx, door, what, secret)
 				}
 			})
 		}
@@ -47,34 +42,8 @@ func (w *workerCmd) tryKeys(ctx context.Context) error {
 	return nil
 }
 
-// awaitServers returns once every server has applied all that was confirmed before the call.
-func (w *workerCmd) awaitServers(ctx context.Context, client *driftproof.Client) error {
-	status, err := client.Admin().Status(ctx)
-	if err != nil {
-		return err
-	}
-	for _, member := range status.Members {
-		err = errors.Join(err, serverView(w.config, member.DoorAddr).use(ctx, func(c *driftproof.Client) error {
-			defer c.Close()
-			return readLast(ctx, c, false)
-		}))
-	}
-	return err
-}
-
-// awaitKnocks holds the faults back until tryKeys has begun to knock.
-func (c *cluster) awaitKnocks() error {
-	return retry(func() error {
-		files, _ := filepath.Glob(filepath.Join(c.records, "keys@*"))
-		if entries, err := load(files...); err != nil || len(entries) > 0 {
-			return err
-		}
-		return errors.New("with no fault, a key was not revoked on every server: see logs/keys.log")
-	})
-}
-
-// revokeInUse revokes a key during the faults. A server that is cut off may then answer stale reads with it, but no
-// door may answer a read that needs a majority, on an open connection or a new one.
+// revokeInUse revokes a key during the faults. Once that is confirmed, no door may answer even a stale read with it,
+// on an open connection or a new one.
 func (w *workerCmd) revokeInUse(ctx context.Context, admin *driftproof.Client) {
 	key, secret, err := admin.Admin().CreateKey(ctx, driftproof.Key{Name: w.rec.newID(), Role: driftproof.RoleRead})
 	if err != nil {
@@ -92,16 +61,16 @@ func (w *workerCmd) revokeInUse(ctx context.Context, admin *driftproof.Client) {
 	}
 	var group sync.WaitGroup
 	for _, door := range w.Addr {
-		group.Go(func() { w.knock(ctx, door, "newly revoked", secret, false) })
+		group.Go(func() { w.knock(ctx, door, "newly revoked", secret) })
 	}
 	call, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	w.rec.probe("keys", readLast(call, user, false) != nil, "%s answered a read on an open connection after its key was revoked", user.Door())
+	w.rec.probe("keys", readLast(call, user) != nil, "%s answered a read on an open connection after its key was revoked", user.Door())
 	group.Wait()
 }
 
 // knock requires that a door serves no read with this key.
-func (w *workerCmd) knock(ctx context.Context, door, what, secret string, stale bool) {
+func (w *workerCmd) knock(ctx context.Context, door, what, secret string) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	began, config := now(), w.config
@@ -109,13 +78,13 @@ func (w *workerCmd) knock(ctx context.Context, door, what, secret string, stale 
 	client, err := driftproof.Dial(ctx, config)
 	if err == nil {
 		defer client.Close()
-		err = readLast(ctx, client, stale)
+		err = readLast(ctx, client)
 	}
 	w.rec.probe("keys", err != nil, "%s answered a read with a %s key, asked at %s", door, what, clockTime(began))
 }
 
-func readLast(ctx context.Context, client *driftproof.Client, stale bool) (err error) {
-	for _, err = range client.Read(ctx, poolShard(0), driftproof.ReadOptions{Last: 1, Stale: stale}) {
+func readLast(ctx context.Context, client *driftproof.Client) (err error) {
+	for _, err = range client.Read(ctx, poolShard(0), driftproof.ReadOptions{Last: 1, Stale: true}) {
 		break
 	}
 	return err

@@ -169,7 +169,7 @@ func (c *conn) handleFrame(t wire.Type, body []byte) error {
 }
 
 func (c *conn) onAppends(body []byte) error {
-	if err := mayAppend(c.key); err != nil {
+	if err := c.door.mayAppend(c.key); err != nil {
 		return err
 	}
 	size, binding := len(body), wire.BindingOf(c.key)

@@ -21,7 +21,7 @@ const (
 )
 
 // keys remembers which key a secret belongs to, so that a fleet that connects at once asks once.
-// Remembering a revoked key is harmless: the servers check the key's id on every request.
+// It may remember a revoked key: checkNotBarred and the servers refuse that on every request.
 type keys struct {
 	door   *Door
 	asking singleflight.Group

@@ -57,8 +57,11 @@ type Appends struct {
 
 // NewAppendStream begins a stream as if a client with this key had. It needs no closing.
 func (d *Door) NewAppendStream(key *pb.Key) (*AppendStream, error) {
-	return &AppendStream{door: d, key: key, senders: map[wire.SetID]*bundler.Sender{}, unanswered: map[uint32]*Appends{}}, mayAppend(key)
+	return &AppendStream{door: d, key: key, senders: map[wire.SetID]*bundler.Sender{}, unanswered: map[uint32]*Appends{}}, d.mayAppend(key)
 }
+
+// Refusal says why the stream's key may no longer append.
+func (s *AppendStream) Refusal() error { return s.door.mayAppend(s.key) }
 
 // codedRequest is scratch space for a request's batches, by set.
 type codedRequest struct {

@@ -17,7 +17,8 @@ func (d *Door) compare(ctx context.Context, key *pb.Key, a *wire.Append, events 
 	for i, e := range events {
 		question.Sums[i] = xxhash.Sum64(e)
 	}
-	req := &pb.Request{KeyId: key.GetId(), Body: &pb.Request_Compare{Compare: question}}
+	req := &pb.Request{Body: &pb.Request_Compare{Compare: question}}
+	d.sign(req, key)
 	// It counts as one of its connection's reads, so it takes none of the room that is kept for sessions.
 	from := d.callerOf(ctx)
 	resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.Read(from.conn, from.call, req, reply) })

@@ -15,11 +15,17 @@ import (
 
 // handle takes a client's request.
 func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply upstream.Reply) {
+	req.KeyBinding = 0 // it is the door's to set
 	if refusal := d.refuseUnknown(req); refusal != nil {
 		reply(refusal)
 		return
 	}
-	if req.KeyId = key.GetId(); req.GetStamp() == 0 && wire.IsStamped(req) {
+	if err := d.checkNotBarred(key); err != nil && !barsItsSender(key, req) {
+		reply(wire.AppendMessage(nil, pb.Failure(err)))
+		return
+	}
+	reply = d.onceServersKnow(key, req, reply)
+	if d.sign(req, key); req.GetStamp() == 0 && wire.IsStamped(req) {
 		d.stampFor(from, req, reply)
 		return
 	}
@@ -51,7 +57,7 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply upstream.Reply) {
 	case *pb.Request_Claim:
 		d.claim(req.GetClaim(), reply)
 	case *pb.Request_Status:
-		go func() { reply(wire.AppendMessage(nil, d.status(req.GetKeyId(), req.GetStatus()))) }()
+		go func() { reply(wire.AppendMessage(nil, d.status(req))) }()
 	default:
 		d.upstream.Queries.Add(req, reply)
 	}
@@ -83,7 +89,7 @@ func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Resp
 // Append sends one append as if a client with this key had, and waits for the answer. After an
 // error of CODE_UNAVAILABLE it may still be stored.
 func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, error) {
-	if err := mayAppend(key); err != nil {
+	if err := d.mayAppend(key); err != nil {
 		return 0, err
 	}
 	if err := b.check(); err != nil {
@@ -110,14 +116,6 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, 
 // A bundle that the leader refused, or a repeat that cannot be compared now, gives Busy or SetStopped. The door then asks
 // again, ever more slowly, since the caller might not wait at all.
 const firstRepeatPause, lastRepeatPause = 200 * time.Millisecond, 2 * time.Second
-
-// mayAppend keeps a reader's appends out of the log. The state machine would fence them in any case.
-func mayAppend(key *pb.Key) error {
-	if key.GetRole() < pb.Role_ROLE_WRITE {
-		return pb.Errorf(pb.Code_CODE_DENIED, "the key %q can only read", key.GetName())
-	}
-	return nil
-}
 
 func (d *Door) await(ctx context.Context, start func(upstream.Reply)) (*pb.Response, error) {
 	replied := make(chan []byte, 1)

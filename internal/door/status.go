@@ -20,10 +20,10 @@ const (
 
 // status asks every server how it sees itself, so it works with no leader too. Any key may ask,
 // unless a server knows that it was revoked.
-func (d *Door) status(key uint64, asked *pb.StatusRequest) *pb.Response {
-	known := d.upstream.View()
+func (d *Door) status(of *pb.Request) *pb.Response {
+	asked, known := of.GetStatus(), d.upstream.View()
 	members := known.Members
-	req := &pb.Request{KeyId: key, Body: &pb.Request_MemberStatus{MemberStatus: asked}}
+	req := &pb.Request{KeyId: of.GetKeyId(), KeyBinding: of.GetKeyBinding(), Body: &pb.Request_MemberStatus{MemberStatus: asked}}
 	views := make([]*pb.ClusterStatus, len(members))
 	errs := make([]error, len(members))
 	var asking sync.WaitGroup

@@ -255,6 +255,10 @@ type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key that the door authenticated. The door overwrites what a client sends.
 	KeyId uint64 `protobuf:"varint,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// That key's wire.Binding, or 0 if it is not to be checked. After a vouch, the id may have passed to another key.
+	KeyBinding uint64 `protobuf:"fixed64,200,opt,name=key_binding,json=keyBinding,proto3" json:"key_binding,omitempty"`
+	// With member_status: the server refuses a revoked key only once a restart cannot make it forget the revoke.
+	RefuseDurably bool `protobuf:"varint,201,opt,name=refuse_durably,json=refuseDurably,proto3" json:"refuse_durably,omitempty"`
 	// Only the door's own server may answer this query.
 	Local bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
 	// An administrative command's place in their order, from take_stamp; for a vouch, the server's incarnation.
@@ -366,6 +370,20 @@ func (x *Request) GetKeyId() uint64 {
 		return x.KeyId
 	}
 	return 0
+}
+
+func (x *Request) GetKeyBinding() uint64 {
+	if x != nil {
+		return x.KeyBinding
+	}
+	return 0
+}
+
+func (x *Request) GetRefuseDurably() bool {
+	if x != nil {
+		return x.RefuseDurably
+	}
+	return false
 }
 
 func (x *Request) GetLocal() bool {
@@ -2770,10 +2788,13 @@ type Topology struct {
 	// The servers' secrets that the sender has kept on its disk. Clients may still have passes from them.
 	KeptPassSecrets [][]byte `protobuf:"bytes,71,rep,name=kept_pass_secrets,json=keptPassSecrets,proto3" json:"kept_pass_secrets,omitempty"`
 	// Only a leader sends this: the client addresses of the doors that are much slower than the others.
-	SlowDoors     []string        `protobuf:"bytes,72,rep,name=slow_doors,json=slowDoors,proto3" json:"slow_doors,omitempty"`
-	Version       *ClusterVersion `protobuf:"bytes,80,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowDoors []string        `protobuf:"bytes,72,rep,name=slow_doors,json=slowDoors,proto3" json:"slow_doors,omitempty"`
+	Version   *ClusterVersion `protobuf:"bytes,80,opt,name=version,proto3" json:"version,omitempty"`
+	// Only a leader sends these: the version of its state, and the ids of the keys that will never be good again.
+	AppliedVersion uint32   `protobuf:"varint,90,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
+	BarredKeys     []uint64 `protobuf:"varint,91,rep,packed,name=barred_keys,json=barredKeys,proto3" json:"barred_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -2918,6 +2939,20 @@ func (x *Topology) GetVersion() *ClusterVersion {
 	return nil
 }
 
+func (x *Topology) GetAppliedVersion() uint32 {
+	if x != nil {
+		return x.AppliedVersion
+	}
+	return 0
+}
+
+func (x *Topology) GetBarredKeys() []uint64 {
+	if x != nil {
+		return x.BarredKeys
+	}
+	return nil
+}
+
 // Membership is the whole list of members, as one log entry set it.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3056,9 +3091,12 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xed\x19\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xb7\x1a\n" +
 	"\aRequest\x12\x15\n" +
-	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12\x14\n" +
+	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
+	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
+	"keyBinding\x12&\n" +
+	"\x0erefuse_durably\x18\xc9\x01 \x01(\bR\rrefuseDurably\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x14\n" +
 	"\x05stamp\x18< \x01(\x04R\x05stamp\x12&\n" +
 	"\x0fstamped_by_door\x18x \x01(\bR\rstampedByDoor\x12\x1f\n" +
@@ -3232,7 +3270,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\"d\n" +
 	"\tLinkHello\x12!\n" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
-	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\"\xc8\x04\n" +
+	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\"\x92\x05\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -3251,7 +3289,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x11kept_pass_secrets\x18G \x03(\fR\x0fkeptPassSecrets\x12\x1d\n" +
 	"\n" +
 	"slow_doors\x18H \x03(\tR\tslowDoors\x12=\n" +
-	"\aversion\x18P \x01(\v2#.driftproof.internal.ClusterVersionR\aversionJ\x04\b\x01\x10\x02\"g\n" +
+	"\aversion\x18P \x01(\v2#.driftproof.internal.ClusterVersionR\aversion\x12'\n" +
+	"\x0fapplied_version\x18Z \x01(\rR\x0eappliedVersion\x12\x1f\n" +
+	"\vbarred_keys\x18[ \x03(\x04R\n" +
+	"barredKeysJ\x04\b\x01\x10\x02\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

@@ -52,6 +52,8 @@ type Status struct {
 	// Role is leader, follower, candidate, learner or unsure.
 	Role                  string
 	Last, Commit, Applied uint64
+	// SavedCommit is the commit index on the disk, which a restart replays the log to.
+	SavedCommit uint64
 	// Problem says what is wrong or what the server waits for. It is empty if all is well.
 	Problem string
 	// Match holds, on the leader, the last index that each member is known to have synced.

@@ -35,7 +35,8 @@ func (c *Core) publishView() {
 
 // Status describes the server.
 func (c *Core) Status() Status {
-	s := Status{View: c.View(), Role: "follower", Last: c.log.last().index, Commit: c.state.Commit, Applied: c.applier.applied, Problem: c.problem()}
+	s := Status{View: c.View(), Role: "follower", Last: c.log.last().index, Commit: c.state.Commit, Applied: c.applier.applied,
+		SavedCommit: c.writer.saved.Commit, Problem: c.problem()}
 	switch self := find(c.members.GetMembers(), c.id); {
 	case c.leading():
 		s.Role, s.Match = "leader", map[uint64]uint64{}

@@ -25,10 +25,7 @@ func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 	if err := checkRead(req); err != nil {
 		return err
 	}
-	// A reader who tails a stream takes events as they come, so it needs the majority's word only for "there are
-	// none", and now and then to leave a server that has fallen behind.
-	tailing := req.GetWaitMs() > 0 && req.GetFrom() > 0 && a.server.KeepingUp()
-	if err := a.freshen(req.GetStale() || tailing); err != nil {
+	if err := a.freshen(req.GetStale()); err != nil {
 		return err
 	}
 	s, err := a.lookUp(req.GetShard())

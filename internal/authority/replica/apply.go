@@ -87,14 +87,17 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		r.layout.Store(r.machine.Layout())
 		r.logNeededAfter.Store(r.machine.LogNeededAfter())
 	}
-	clusterVersion, raised := r.machine.Version(), outcomes[0].Raised // a command is a batch by itself
+	clusterVersion, raised, barred := r.machine.Version(), outcomes[0].Raised, outcomes[0].Barred // a command is a batch by itself
+	if barred {
+		r.barredKeys.Store(&barredKeys{r.machine.BarredKeys(), r.index})
+	}
 	r.mu.Unlock()
 
 	if err := r.noteVersion(clusterVersion, raised.GetRelease()); err != nil {
 		r.fail(err)
 		return false
 	}
-	if raised != nil || setsChanged && r.raft.Load().Leading {
+	if raised != nil || (setsChanged || barred) && r.raft.Load().Leading {
 		r.announce()
 		r.controller.Wake()
 	}
@@ -125,6 +128,7 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	}
 	a.mu.Lock()
 	a.machine, a.index = machine, index
+	a.barredKeys.Store(&barredKeys{ids: machine.BarredKeys()})
 	a.lastTrim.Store(machine.LastTrim())
 	a.layout.Store(machine.Layout())
 	a.logNeededAfter.Store(machine.LogNeededAfter())

@@ -139,6 +139,7 @@ func (r *Replica) announce() {
 		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
 	if s.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
+		t.AppliedVersion, t.BarredKeys = r.version.Load(), r.barredKeys.Load().list()
 	}
 	if health := r.controller.LatestHealth(); health != nil {
 		t.FullSets, t.StoppedSets, t.MergeBacklogs = health.Full, health.Stopped, health.MergeBacklogs

@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"net"
 	"sync"
@@ -26,6 +24,8 @@ type asked struct {
 	*Replica
 	ctx context.Context // ends when the door withdraws the query, or its connection ends
 	key uint64
+	// binding is the request's, for another server that judges the key.
+	binding uint64
 }
 
 // serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
@@ -56,14 +56,16 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 		go func() {
 			defer withdraw()
 			defer running.CompareAndDelete(id, &withdraw)
-			asked{Replica: r, ctx: wanted, key: req.GetKeyId()}.reply(out, id, req)
+			asked{Replica: r, ctx: wanted, key: req.GetKeyId(), binding: req.GetKeyBinding()}.reply(out, id, req)
 		}()
 	}
 }
 
 func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	var resp *pb.Response
-	call, err := a.readers.Call(a.ctx, door, req), a.knowKey(req)
+	err := a.settleKey(req)
+	a.key = req.GetKeyId()
+	call := a.readers.Call(a.ctx, door, req)
 	switch {
 	case err != nil:
 	case req.GetRead() != nil:
@@ -100,6 +102,9 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Digest:
 		return a.digest(body.Digest.GetIndex())
 	case *pb.Request_MemberStatus:
+		if req.GetRefuseDurably() {
+			return &pb.Response{}, a.barredDurably()
+		}
 		return a.status(a.ctx, body.MemberStatus), a.barred()
 	case *pb.Request_Incarnation:
 		return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: a.incarnation}}}, nil
@@ -133,45 +138,6 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return call.Describe(req)
 	}
 	return call.List(req)
-}
-
-// knowKey catches up if the state machine does not know the request's key. Clients take the refusal
-// of a key as final, so it must never come from a server that is only behind.
-func (a asked) knowKey(req *pb.Request) error {
-	if req.GetAuthenticate() != nil || req.GetMemberStatus() != nil || req.GetIncarnation() != nil || req.GetCheckAdmin() != nil || wire.IsVouch(req) ||
-		a.authorize(pb.Role_ROLE_UNSPECIFIED, "") == nil {
-		return nil
-	}
-	return a.barrier(a.ctx)
-}
-
-// barred says why the key will never be good again, even while the state is not fit to answer from.
-func (a asked) barred() error {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	if a.machine == nil {
-		return nil
-	}
-	return a.machine.Barred(a.key)
-}
-
-var noSecret = sha256.Sum256(nil)
-
-// authenticate answers from the present state if it can. With no leader it accepts the keys that
-// it knows, so that status, vouching and stale reads work then, and refuses none. A state with no keys may date from
-// before the first key was made, so it must not treat a caller who shows a key as anonymous.
-func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
-	if a.raft.Load().Leader == 0 {
-		resp, err := a.readers.LookUp(req)
-		keyless := resp.GetKey() != nil && bytes.Equal(req.GetAuthenticate().GetHash(), noSecret[:])
-		if err != nil || resp.GetKey().GetId() != 0 || keyless {
-			return resp, err
-		}
-	}
-	if err := a.barrier(a.ctx); err != nil {
-		return nil, err
-	}
-	return a.readers.LookUp(req)
 }
 
 func (a asked) authorize(role pb.Role, name string) error {

@@ -89,11 +89,12 @@ type Replica struct {
 	whole    atomic.Bool
 	lastLoss atomic.Pointer[lossAnswer]
 
-	batch             state.Batch   // the apply goroutine's
-	applying          atomic.Bool   // the apply goroutine is at work, and fires applied when it is done
-	version           atomic.Uint32 // the machine's
-	lastTrim          atomic.Uint64 // the machine's
-	logNeededAfter    atomic.Uint64 // the machine's, as of the last snapshot or change of the sets
+	batch             state.Batch                // the apply goroutine's
+	applying          atomic.Bool                // the apply goroutine is at work, and fires applied when it is done
+	version           atomic.Uint32              // the machine's
+	lastTrim          atomic.Uint64              // the machine's
+	logNeededAfter    atomic.Uint64              // the machine's, as of the last snapshot or change of the sets
+	barredKeys        atomic.Pointer[barredKeys] // the machine's
 	verifying         atomic.Pointer[verification]
 	snapshots         snapshots
 	space             space

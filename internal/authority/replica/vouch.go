@@ -72,7 +72,7 @@ func (a asked) askKeyCheck(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
 		return nil
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	req := &pb.Request{KeyId: a.key, Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}
+	req := &pb.Request{KeyId: a.key, KeyBinding: a.binding, Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}
 	if _, err := conn.Write(wire.AppendFrame(nil, wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, 1), req))); err != nil {
 		return nil
 	}

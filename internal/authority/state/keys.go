@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
 )
@@ -98,6 +99,34 @@ func (kr *keyring) Barred(keyID uint64) error {
 		return nil
 	}
 	return kr.Authorize(keyID, pb.Role_ROLE_UNSPECIFIED, "")
+}
+
+// BarredKeys returns the ids that Barred refuses. Among them is 0, which callers with no key have, once there are keys.
+func (kr *keyring) BarredKeys() (ids []uint64) {
+	for id := range uint64(len(kr.keys) + 1) {
+		if !kr.keyIsValid(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// BarredSecret is Barred for the hash of a key's secret.
+func (kr *keyring) BarredSecret(hash []byte) error {
+	if id, known := kr.keyIDs[string(hash)]; known {
+		return kr.Barred(id)
+	}
+	return nil
+}
+
+// KeyOf returns the id of the key that a request was sent with. A vouch can lose a key, and its id then goes to the
+// next one that is created. A door may still hold the lost key, whose requests count as having none.
+func (kr *keyring) KeyOf(r *pb.Request) uint64 {
+	id, binding := r.GetKeyId(), wire.Binding(r.GetKeyBinding())
+	if binding != 0 && id != 0 && id <= uint64(len(kr.keys)) && wire.BindingOf(kr.keys[id-1]) != binding {
+		return 0
+	}
+	return id
 }
 
 // checkAccess is Authorize for a name that must also be well formed.

@@ -204,6 +204,7 @@ func (m *Machine) finishEntry() {
 func (m *Machine) applyCommands(commands []*pb.Request) {
 	m.pageRoom = maxChangesPerEntry
 	for _, r := range commands {
+		r.KeyId = m.KeyOf(r)
 		response, err := m.command(r)
 		m.reindex()
 		if !m.out.Quiet {

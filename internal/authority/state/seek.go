@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -75,6 +76,9 @@ func (m *Machine) sought(key uint64, name string) (ids []wire.ShardID, whole *Gr
 		if p.group == nil {
 			return nil, nil, invalid("%q is a pool, whose cursors move one at a time: name one, such as %q", name, p.dealt().nameOf(0))
 		}
+		if err := m.checkMoving(key, p); err != nil {
+			return nil, nil, err
+		}
 		for share := range p.size {
 			ids = append(ids, p.id(share))
 		}
@@ -86,8 +90,20 @@ func (m *Machine) sought(key uint64, name string) (ids []wire.ShardID, whole *Gr
 		err = pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no consumer group, share, block or shard %q", name)
 	case err == nil && m.LeaseOf(id) != id:
 		err = invalid("%q has no cursor of its own: name its block, %q", name, m.name(m.LeaseOf(id)))
+	case err == nil:
+		p, _ := m.poolOf(id)
+		err = m.checkMoving(key, p)
 	}
 	return []wire.ShardID{id}, nil, err
+}
+
+// checkMoving says why a key may not move the cursors of p, which may be nil. A seek also revokes, and it decides
+// what is read or stored in streams of other names, so it takes the reach that holding the lease does.
+func (m *Machine) checkMoving(key uint64, p *pool) error {
+	if m.version < 4 || p == nil {
+		return nil
+	}
+	return cmp.Or(m.checkBlockAccess(key, pb.Role_ROLE_ADMIN, p), m.checkLending(key, p))
 }
 
 // cursorFor returns the cursor that a seek gives a shard.

@@ -66,6 +66,9 @@ type Upstream struct {
 	numbers  atomic.Uint64
 	diskFull atomic.Bool
 	load     atomic.Uint64
+	// appliedVersion is the highest that a leader's state has had, and barredKeys are those of the latest leader.
+	appliedVersion atomic.Uint32
+	barredKeys     atomic.Pointer[[]uint64]
 
 	mu      priority.Mutex
 	links   []*link
@@ -157,6 +160,8 @@ func (u *Upstream) onTopology(l *link, t *pb.Topology) {
 	l.topology = t
 	switch {
 	case t.GetLeading() && t.GetTerm() >= u.term:
+		u.appliedVersion.Store(max(u.appliedVersion.Load(), t.GetAppliedVersion()))
+		u.barredKeys.Store(&t.BarredKeys)
 		if u.leader != l || u.term != t.GetTerm() {
 			u.leader, u.sentTo, u.term = l, l, t.GetTerm()
 			for _, s := range u.inFlight {

@@ -131,6 +131,9 @@ func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb
 		} else if err != nil {
 			return err
 		}
+		if err := to.Refusal(); err != nil {
+			return connectError(err)
+		}
 		a, err := startAppends(to, req)
 		if err != nil {
 			return err

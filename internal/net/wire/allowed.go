@@ -14,7 +14,10 @@ import (
 
 // addedIn gives the version of each field and enum value of a command that came after version.First.
 // Until the cluster has that version, they count as unknown.
-var addedIn = map[protoreflect.FullName]uint8{}
+var addedIn = map[protoreflect.FullName]uint8{
+	"driftproof.internal.Request.key_binding":    4,
+	"driftproof.internal.Request.refuse_durably": 4,
+}
 
 // lastKind is the highest kind of entry that a version of the cluster has.
 var lastKind = [version.Newest + 1]Kind{3: KindHeads, 4: KindHeads}

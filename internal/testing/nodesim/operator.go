@@ -136,9 +136,15 @@ func (o operator) revokeKey() {
 	defer c.Close()
 	for i := 0; i < 3 && o.p.rest(w.stormy, o.outage()/4); i++ {
 		ctx, cancel := clock.WithTimeout(w.stormy, o.p, 3*time.Second)
-		if o.chance(0.5) {
+		switch o.IntN(3) {
+		case 0:
 			_, err = c.Describe(ctx, allShards[0])
-		} else {
+		case 1:
+			err = nil
+			for _, err = range c.Read(ctx, allShards[0], driftproof.ReadOptions{Last: 1, Stale: true}) {
+				break
+			}
+		default:
 			err = c.Admin().TransferLeadership(ctx, pick(o.dice, w.cluster.serversNow()...).id)
 		}
 		if w.expect(ctx, err, "using a revoked key", driftproof.ErrUnauthenticated, driftproof.ErrDenied) {

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// savedEvery is how often a server looks whether its disk has a revoke as committed.
+const savedEvery = 10 * time.Millisecond
+
+// barredKeys are the keys that the machine refuses for good.
+type barredKeys struct {
+	ids []uint64
+	// index is an entry by which all of them were barred, or 0 if a snapshot on the disk has that.
+	index uint64
+}
+
+func (b *barredKeys) list() []uint64 {
+	if b == nil {
+		return nil
+	}
+	return b.ids
+}
+
+// settleKey gives a query the id of the key that it was really sent with. It catches up first if the state machine does
+// not know that key. Clients take the refusal of a key as final, so it must never come from a server that is only behind.
+func (a asked) settleKey(req *pb.Request) error {
+	needsLeader := req.GetAuthenticate() == nil && req.GetMemberStatus() == nil && req.GetIncarnation() == nil && req.GetCheckAdmin() == nil && !wire.IsVouch(req)
+	settle := func(m *state.Machine) error {
+		req.KeyId = m.KeyOf(req)
+		return m.Authorize(req.GetKeyId(), pb.Role_ROLE_UNSPECIFIED, "")
+	}
+	if !needsLeader {
+		_ = a.peek(settle) // each of these judges the key in its own way
+		return nil
+	}
+	if _, err := a.view(settle); err == nil {
+		return nil
+	}
+	if err := a.barred(); err != nil {
+		return err
+	}
+	if err := a.barrier(a.ctx); err != nil {
+		return err
+	}
+	return a.peek(settle)
+}
+
+// peek runs f on the state machine, if there is one, even while that is not fit to answer from.
+func (r *Replica) peek(f func(*state.Machine) error) error {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.machine == nil {
+		return nil
+	}
+	return f(r.machine)
+}
+
+// barred says why the key will never be good again.
+func (a asked) barred() error {
+	return a.peek(func(m *state.Machine) error { return m.Barred(a.key) })
+}
+
+// barredDurably is barred, but it gives a refusal only once a restart would replay the log past the revoke.
+func (a asked) barredDurably() error {
+	refusal := a.barred()
+	if refusal == nil {
+		return nil
+	}
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, catchUpTimeout)
+	defer cancel()
+	for index := a.barredKeys.Load().index; a.node.Status().SavedCommit < index; {
+		if clock.Sleep(ctx, a.cfg.Clock, savedEvery) != nil {
+			return a.unavailable("has not yet saved the revoke on its disk")
+		}
+	}
+	return refusal
+}
+
+var noSecret = sha256.Sum256(nil)
+
+// authenticate answers from the present state if it can. With no leader it accepts the keys that it knows, so that
+// status, vouching and stale reads work then, and refuses only those that it knows to be revoked. A state with no keys
+// may date from before the first key was made, so it must not treat a caller who shows a key as anonymous.
+func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
+	hash := req.GetAuthenticate().GetHash()
+	if err := a.peek(func(m *state.Machine) error { return m.BarredSecret(hash) }); err != nil {
+		return nil, err
+	}
+	if a.raft.Load().Leader == 0 {
+		resp, err := a.readers.LookUp(req)
+		keyless := resp.GetKey() != nil && bytes.Equal(hash, noSecret[:])
+		if err != nil || resp.GetKey().GetId() != 0 || keyless {
+			return resp, err
+		}
+	}
+	if err := a.barrier(a.ctx); err != nil {
+		return nil, err
+	}
+	return a.readers.LookUp(req)
+}
