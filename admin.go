@@ -269,7 +269,7 @@ func (a Admin) firstKey(ctx context.Context, secret string) (Key, bool) {
 	return keys[0], true
 }
 
-// RevokeKey ends a key at once.
+// RevokeKey ends a key at once. It returns nil only when every server has saved that, so it waits for one that is down.
 func (a Admin) RevokeKey(ctx context.Context, id uint64) error {
 	return a.do(ctx, &pb.Request{Body: &pb.Request_RevokeKey{RevokeKey: &pb.RevokeKeyRequest{Id: id}}})
 }

@@ -14,7 +14,7 @@ type keyCmd struct {
 }
 
 func (keyCmd) Help() string {
-	return `A monitor key sees only the status and the metrics. A read key can also read and describe, a write key can also hold leases and append, and an admin key can do everything. The cluster keeps only a hash of each secret. From its first key on, a cluster lets in no client without one.
+	return `A monitor key sees only the status and the metrics. A read key can also read and describe, a write key can also hold leases and append, and an admin key can do everything. The cluster keeps only a hash of each secret. From its first key on, a cluster lets in no client without one. A revoke takes effect at once, but succeeds only when every server has saved it.
 
 Examples:
 
