@@ -81,8 +81,8 @@ func (c *cluster) damageFolder(folder string, rng *rand.Rand) {
 	c.rec.probe("prune", err == nil, "%v", err)
 	var files []string
 	must(filepath.WalkDir(folder, func(path string, d fs.DirEntry, err error) error {
-		// The record of restores and a prune's empty mark are no part of a backup.
-		if err == nil && !d.IsDir() && !strings.HasPrefix(d.Name(), "driftproof-last-restore") && filepath.Ext(path) != ".oldest" {
+		// The record of restores and the empty marks are no part of a backup.
+		if err == nil && !d.IsDir() && !strings.HasPrefix(d.Name(), "driftproof-last-restore") && !strings.Contains(d.Name(), ".oldest") {
 			files = append(files, path)
 		}
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -29,6 +30,8 @@ type Added struct {
 	First bool
 	// Diverged says that it had to begin a new chain, since the cluster's history does not go on from the last.
 	Diverged bool
+	// Damage, unless nil, is what it found in the last chain, and why it began a new one.
+	Damage error
 }
 
 const (
@@ -44,18 +47,18 @@ const inheritedErasure = state.Origin
 
 // Add takes a backup of a cluster, from the first source that gives it. It copies only the runs that the newest
 // chain lacks, or with full begins a new chain. The runs that it stores count for the next call even if it fails.
+// It succeeds only once it has read all that the backup needs from the repository.
 func (r Repository) Add(ctx context.Context, cluster string, full bool, sources []Source) (Added, error) {
 	l, err := r.list(ctx)
 	if err != nil {
 		return Added{}, err
 	}
 	latest := l.latest
-	a := &adding{Repository: r, Added: Added{ID: ID{Chain: latest.Chain, Cluster: cluster}, First: len(l.states) == 0}}
+	a := &adding{inspector: r.inspector(), Added: Added{ID: ID{Chain: latest.Chain, Cluster: cluster}, First: len(l.states) == 0}}
 	if full || latest.Chain == 0 {
 		a.ID.Chain++
 	} else if latest.Cluster != cluster {
-		return Added{}, fmt.Errorf("its backups are of cluster %s, not %s: name another place. If this cluster has replaced that one, add --full, "+
-			"and a prune will count that one's backups as older", latest.Cluster, cluster)
+		return Added{}, otherCluster(latest, cluster)
 	}
 	if n := len(l.states); n > 0 {
 		// If its manifest cannot be read, there may have been one.
@@ -70,9 +73,13 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 			return a.Added, err
 		case errors.Is(err, errDiverged) && !a.Diverged:
 			a.ID.Chain, a.Diverged = a.ID.Chain+1, true
+		case errors.Is(err, errDamagedRun) && a.Damage == nil:
+			a.ID.Chain, a.Damage = a.ID.Chain+1, err
+		case errors.Is(err, errDamagedRun) || errors.Is(err, ErrUnchecked):
+			return a.Added, err
 		case a.Bytes-before >= goodProgress:
 			failures, restarts = 0, 0
-		case errors.Is(err, errOvertaken):
+		case errors.Is(err, errOvertaken) || errors.Is(err, errSuperseded):
 			restarts++
 		default:
 			failures++
@@ -83,8 +90,25 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 		if l, err = r.list(ctx); err != nil {
 			return a.Added, err
 		}
+		if l.latest.Chain > a.ID.Chain {
+			if l.latest.Cluster != cluster {
+				return a.Added, otherCluster(l.latest, cluster)
+			}
+			a.ID.Chain = l.latest.Chain
+		}
 	}
 }
+
+func otherCluster(latest ID, cluster string) error {
+	return fmt.Errorf("its backups are of cluster %s, not %s: name another place. If this cluster has replaced that one, add --full, "+
+		"and a prune will count that one's backups as older", latest.Cluster, cluster)
+}
+
+// errSuperseded ends a try whose backup would be listed in the wrong place, or not at all.
+var errSuperseded = errors.New("other backups and prunes keep overtaking it")
+
+// ErrUnchecked says that a backup has been stored and may be listed, but is not known to be sound.
+var ErrUnchecked = errors.New("the files that it needs could not all be read")
 
 // errOvertaken refuses a run that lacks events which were trimmed only after the backup's index. Any backup may come to
 // use a run, so it must have all that its name says. A new try has a later index, and keeps what this one has stored.
@@ -92,7 +116,7 @@ var errOvertaken = errors.New("trims keep freeing events before they have been c
 
 // adding is a backup on its way into a repository.
 type adding struct {
-	Repository
+	*inspector
 	mu sync.Mutex // guards Bytes and overtaken while runs are stored
 	Added
 	// overtaken is the trimmed span that ended the last try, if one did.
@@ -102,6 +126,12 @@ type adding struct {
 }
 
 func (a *adding) try(ctx context.Context, l *listing, source Source) error {
+	// A chain counts as newer than all of the last. So it shows itself before its first cut, and each try looks for a later chain after its own.
+	if l.latest.Chain > 0 && l.latest.Chain < a.ID.Chain {
+		if err := a.putMark(ctx, ID{Chain: a.ID.Chain, Cluster: a.ID.Cluster}, begunSuffix); err != nil {
+			return err
+		}
+	}
 	t := &taking{adding: a, tips: l.tips(a.ID), latest: l.latest}
 	var has Reach
 	for _, tip := range t.tips {
@@ -111,14 +141,46 @@ func (a *adding) try(ctx context.Context, l *listing, source Source) error {
 	if err := source(ctx, has, func(stream io.Reader) error { return t.receive(ctx, stream) }); err != nil {
 		return err
 	}
-	if err := t.checkNew(ctx); err != nil {
+	if err := a.withListing(ctx, func(l *listing) error { return t.checkNew(ctx, l) }); err != nil {
 		return err
 	}
-	if err := cmp.Or(a.Objects.Sync(), a.put(ctx, object{ID: a.ID, Info: run.Info{Bytes: t.state.size}}, t.state)); err != nil {
+	if err := cmp.Or(a.Objects.Sync(), a.putChecked(ctx, object{ID: a.ID, Info: run.Info{Bytes: t.state.size}}, t.state)); err != nil {
 		return err
 	}
 	a.Bytes += t.state.size
-	return nil
+	return a.checkAll(ctx)
+}
+
+// withListing calls check again if a prune has replaced a run since the listing. It fails if a prune has passed the backup.
+func (a *adding) withListing(ctx context.Context, check func(*listing) error) (err error) {
+	for range maxRestarts {
+		var l *listing
+		if l, err = a.list(ctx); err != nil {
+			return err
+		} else if l.oldest.Compare(a.ID) > 0 {
+			return errSuperseded
+		} else if err = check(l); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return err
+}
+
+// checkAll reads the runs that the backup shares with earlier ones. That may take long, so it comes after the state has
+// been stored, and the new events can be restored meanwhile. Any damage that it finds is in the last backup too.
+func (a *adding) checkAll(ctx context.Context) error {
+	check := func(l *listing) error {
+		_, err := a.soundPaths(ctx, l, a.ID, a.Sets, everyRun)
+		return err
+	}
+	err := a.withListing(ctx, check)
+	if err == nil { // for what has changed meanwhile
+		err = a.withListing(ctx, check)
+	}
+	if err == nil || errors.Is(err, errSuperseded) || errors.Is(err, errDamagedRun) {
+		return err
+	}
+	return fmt.Errorf("backup %v was stored, but %w: %w", a.ID, ErrUnchecked, err)
 }
 
 // taking is one try.
@@ -167,10 +229,20 @@ func (t *taking) receive(ctx context.Context, stream io.Reader) error {
 	if t.writer, err = NewWriter(t.state, s.Manifest); err != nil {
 		return err
 	}
+	t.uploads.Go(func() error { return t.checkChain(ctx) })
 	if err = s.scan(func(r record) error { return t.take(ctx, r) }); err == nil {
 		err = t.endState(ctx)
 	}
 	return cmp.Or(t.uploads.Wait(), err)
+}
+
+// checkChain requires that no later chain had begun when the cut was taken.
+func (t *taking) checkChain(ctx context.Context) error {
+	l, err := t.list(ctx)
+	if err == nil && l.latest.Chain > t.ID.Chain {
+		return errSuperseded
+	}
+	return err
 }
 
 func (t *taking) take(ctx context.Context, r record) (err error) {
@@ -213,7 +285,7 @@ func (t *taking) endState(ctx context.Context) (err error) {
 	if err = t.writer.Finish(); err != nil {
 		return err
 	}
-	if t.backup, _, err = load(ctx, io.NewSectionReader(t.state, 0, t.state.size)); err != nil {
+	if t.backup, err = load(ctx, io.NewSectionReader(t.state, 0, t.state.size)); err != nil {
 		return err
 	}
 	// This state is later than the last try's runs. So if it lacks their trim, that was among the entries that a vouch gave up.
@@ -242,7 +314,7 @@ func (t *taking) store(ctx context.Context, o object, d *draft) error {
 		err = r.Verify(ctx, d)
 	}
 	if err == nil {
-		err = t.put(ctx, o, d)
+		err = t.putChecked(ctx, o, d)
 	}
 	if err == nil {
 		t.mu.Lock()
@@ -252,25 +324,23 @@ func (t *taking) store(ctx context.Context, o object, d *draft) error {
 	return err
 }
 
-// checkNew requires that the repository has a path of runs for each set, and that those have every event
-// that came after the last backup. It reads no earlier run.
-func (t *taking) checkNew(ctx context.Context) error {
-	l, err := t.list(ctx)
-	if err != nil {
-		return err
-	}
-	b := t.backup
-	if _, err := t.findRuns(ctx, l, t.ID, b); err != nil {
-		return err
-	}
+// checkNew requires that the repository has a path of runs for each set, and that those which came after the last backup
+// are sound, and have every event since.
+func (t *taking) checkNew(ctx context.Context, l *listing) error {
+	b, after := t.backup, uint64(0)
+	b.earlier, b.Holes = nil, nil
 	for _, o := range slices.Backward(l.states) {
 		if o.sameChain(t.ID) && o.Index < b.Index {
 			if last, err := t.loadState(ctx, o); err == nil { // or else all runs are checked
-				b.earlier, b.runs = last.nexts(), slices.DeleteFunc(b.runs, func(r storedRun) bool { return r.Through <= o.Index })
+				b.earlier, after = last.nexts(), o.Index
 			}
 			break
 		}
 	}
+	if _, err := t.findRuns(ctx, l, t.ID, b, func(o object) bool { return o.Through > after }); err != nil {
+		return err
+	}
+	b.runs = slices.DeleteFunc(b.runs, func(r storedRun) bool { return r.Through <= after })
 	if err := b.checkEvents(); err != nil {
 		return err
 	} else if err := b.Whole(); err != nil {

@@ -40,7 +40,7 @@ func parseOrder(text []byte) (o order, _ error) {
 
 // OpenDeferred is Open for a restore whose nodes will each call Fetch. It reads only the runs' indexes.
 func (r Repository) OpenDeferred(ctx context.Context, id string) (*Backup, error) {
-	return r.open(ctx, id, func(id ID, b *Backup) error {
+	return r.open(ctx, id, noRun, func(id ID, b *Backup) error {
 		b.deferred = id.String()
 		return b.checkEvents()
 	})
@@ -65,21 +65,19 @@ func (r Repository) Fetch(ctx context.Context, folder disk.FS) error {
 		return err
 	}
 	var held []wire.SetID
-	b, err := r.open(ctx, o.Backup, func(_ ID, b *Backup) error {
+	for _, set := range o.Sets {
+		held = append(held, wire.SetID(set))
+	}
+	needed := func(run object) bool { return o.AcceptLoss || slices.Contains(held, run.set) }
+	b, err := r.open(ctx, o.Backup, needed, func(_ ID, b *Backup) error {
 		if b.Cluster != o.Cluster {
 			return fmt.Errorf("it is not the backup of cluster %q that the folder was restored from", o.Cluster)
 		}
-		for _, set := range o.Sets {
-			held = append(held, wire.SetID(set))
-		}
 		if o.AcceptLoss { // only all the sets' runs show where the holes are
 			defer b.AcceptLoss()
-			return b.check(ctx)
+			return b.checkEvents()
 		}
 		b.runs = slices.DeleteFunc(b.runs, func(r storedRun) bool { return !slices.Contains(held, r.set) })
-		if err := b.verifyRuns(ctx); err != nil {
-			return err
-		}
 		return b.trimAsRuns()
 	})
 	if err != nil {

@@ -16,32 +16,29 @@ import (
 
 // Open checks a file's checksum, loads its state, checks every run, and looks for holes. It writes nothing.
 func Open(ctx context.Context, src io.ReaderAt) (*Backup, error) {
-	b, v, err := load(ctx, src)
+	b, err := load(ctx, src)
 	if err != nil {
 		return nil, err
 	}
 	if err := b.check(ctx); err != nil {
 		return nil, err
 	}
-	if v < 3 { // its holes are events that were trimmed while it was taken
-		b.AcceptLoss()
-	}
 	return b, nil
 }
 
-// load checks a file's checksum, loads its state and finds its runs. It also returns the format's version.
-func load(ctx context.Context, src io.ReaderAt) (*Backup, byte, error) {
+// load checks a file's checksum, loads its state and finds its runs.
+func load(ctx context.Context, src io.ReaderAt) (*Backup, error) {
 	s, err := newScanner(interruptible{ctx, io.NewSectionReader(src, 0, math.MaxInt64)})
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	c := contents{src: src}
 	if err := s.scan(c.add); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	b := &Backup{Manifest: s.Manifest, runs: c.runs}
 	if err := b.loadState(io.MultiReader(c.state...)); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	for i := 1; i < len(b.runs) && s.version < 3; i++ {
 		if b.runs[i].set = b.runs[i-1].set; b.runs[i].After == state.Origin {
@@ -49,7 +46,7 @@ func load(ctx context.Context, src io.ReaderAt) (*Backup, byte, error) {
 		}
 	}
 	slices.SortStableFunc(b.runs, func(x, y storedRun) int { return cmp.Compare(x.set, y.set) })
-	return b, s.version, nil
+	return b, nil
 }
 
 func (b *Backup) loadState(src io.Reader) (err error) {

@@ -65,6 +65,8 @@ const (
 // ErrDamaged is wrapped by every error about a backup's bytes.
 var ErrDamaged = errors.New("the backup is damaged")
 
+var errNotABackup = errors.New("this is not a Driftproof backup")
+
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
@@ -206,7 +208,7 @@ func newScanner(src io.Reader) (*scanner, error) {
 		return nil, err
 	}
 	if s.version = start[len(magic)]; string(start[:len(magic)]) != magic {
-		return nil, errors.New("this is not a Driftproof backup")
+		return nil, errNotABackup
 	} else if s.version < 1 || s.version > version {
 		return nil, fmt.Errorf("%w %d: this program reads versions 1 to %d of the backup format", wire.ErrVersion, s.version, version)
 	}

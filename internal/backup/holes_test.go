@@ -119,7 +119,7 @@ func TestARestoreFitsTheRunsToEachOtherAndToTheState(t *testing.T) {
 		"a trim of later events alone": {version, []string{"(1-4) 5-40", "(41-55)"}, []string{"(1-4) 5-40", ""}, 5, 0, false},
 		"overlapping runs":             {2, []string{"(1-20)", "(1-30) 31-40"}, []string{"", "(1-30) 31-40"}, 31, 0, false},
 		"a change of node":             {version, []string{"(1-35)", "(1-35)", "21-40"}, []string{"", "(1-20)", "(21-35) 36-40"}, 36, 0, false},
-		"a released backup's hole":     {2, []string{"(1-4) 5-20", ""}, []string{"(1-20)", "(21-40)"}, 41, 1, false},
+		"a released backup's hole":     {2, []string{"(1-4) 5-20", ""}, []string{"(1-20)", "(21-40)"}, 41, 1, true},
 		"a hole at the end":            {version, []string{"(1-4) 5-20", ""}, []string{"(1-20)", "(21-40)"}, 41, 1, true},
 		"holes in the middle":          {version, []string{"(1-4) 7-20", "31-40", ""}, []string{"(1-4) (7-20)", "(21-30) 31-40", ""}, 31, 1, true},
 	} {

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,6 +21,11 @@ import (
 //	v1.CHAIN.CLUSTER.INDEX.SET.RUN.run    a run, without the events that were trimmed as of the log index INDEX
 //	v1.CHAIN.CLUSTER.INDEX.oldest         a prune's empty mark, before which no state counts as a backup any more
 //
+// Two more empty marks are named as unfinished uploads are, so that every release counts and prunes them alike:
+//
+//	v1.CHAIN.CLUSTER.0.oldest.begun       stored before a later chain's first cut
+//	v1.CHAIN.CLUSTER.INDEX.oldest.clean   stored once a prune has removed all that was erased before INDEX
+//
 // A state is stored last, and makes the backup. A backup may use any run of its chain whose INDEX is no higher than its
 // own, since such a run has all the events that the backup keeps. So no object lists others, two backups may store the
 // same events, and a run can be replaced while a backup that builds on it is being taken.
@@ -36,7 +42,7 @@ type ID struct {
 // String returns the ID as an operator writes it.
 func (id ID) String() string { return fmt.Sprintf("%d-%d", id.Chain, id.Index) }
 
-// Compare puts older backups first. It uses no clock.
+// Compare puts older backups first. It uses no clock: Add sees to it that no backup is cut after one of a later chain.
 func (id ID) Compare(o ID) int {
 	return cmp.Or(cmp.Compare(id.Chain, o.Chain), cmp.Compare(id.Cluster, o.Cluster), cmp.Compare(id.Index, o.Index))
 }
@@ -62,6 +68,10 @@ func (o object) name() string {
 	}
 	return fmt.Sprintf("%s%d.%s.run", start, o.set, o.Name())
 }
+
+const begunSuffix, cleanSuffix = ".begun", ".clean"
+
+func markName(id ID, suffix string) string { return object{ID: id, isMark: true}.name() + suffix }
 
 var (
 	objectName  = regexp.MustCompile(`^v1\.([0-9]+)\.([\w-]{1,64})\.([0-9]+)\.(?:([0-9]+)b\.state|([0-9]+)\.([^.]+)\.run|(oldest))`)
@@ -96,8 +106,8 @@ type listing struct {
 	names []string
 	// latest is the highest ID among them. The next backup goes on in its chain, so that no leftover stays ahead of every prune.
 	latest ID
-	// oldest is that of the highest mark.
-	oldest ID
+	// oldest is that of the highest prune's mark, and clean that of the highest with cleanSuffix.
+	oldest, clean ID
 	// ending has the runs by where they end, the widest first, and of those the one with the fewest trimmed events.
 	ending map[ending][]object
 }
@@ -105,6 +115,28 @@ type listing struct {
 type ending struct {
 	at  ID
 	set wire.SetID
+}
+
+func (o object) end() ending { return ending{ID{o.Chain, o.Cluster, o.Through}, o.set} }
+
+// hasRival reports whether another run ends where this one does.
+func (l *listing) hasRival(o object) bool { return len(l.ending[o.end()]) > 1 }
+
+// displaces reports whether a run has a rival that was trimmed later, as the merged run of an overtaken prune has.
+func (l *listing) displaces(o object) bool {
+	return slices.ContainsFunc(l.ending[o.end()], func(rival object) bool { return rival.After > o.After && rival.Index > o.Index })
+}
+
+// clone returns a listing on which passOver may be called.
+func (l *listing) clone() *listing {
+	c := *l
+	c.ending = maps.Clone(l.ending)
+	return &c
+}
+
+// passOver keeps a run out of every path.
+func (l *listing) passOver(o object) {
+	l.ending[o.end()] = slices.DeleteFunc(slices.Clone(l.ending[o.end()]), func(other object) bool { return other == o })
 }
 
 func newListing(names []string) (*listing, error) {
@@ -120,6 +152,8 @@ func newListing(names []string) (*listing, error) {
 			l.latest = o.ID
 		}
 		switch l.names = append(l.names, name); {
+		case name == markName(o.ID, cleanSuffix):
+			l.clean = slices.MaxFunc([]ID{l.clean, o.ID}, ID.Compare)
 		case name != o.name():
 		case o.isMark:
 			l.oldest = slices.MaxFunc([]ID{l.oldest, o.ID}, ID.Compare)
@@ -127,8 +161,7 @@ func newListing(names []string) (*listing, error) {
 			l.states = append(l.states, o)
 		default:
 			l.runs = append(l.runs, o)
-			end := ending{ID{o.Chain, o.Cluster, o.Through}, o.set}
-			l.ending[end] = append(l.ending[end], o)
+			l.ending[o.end()] = append(l.ending[o.end()], o)
 		}
 	}
 	byID := func(a, b object) int { return a.Compare(b.ID) }

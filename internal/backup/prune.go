@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -25,19 +26,32 @@ type Pruned struct {
 //
 // It takes no lock. It deletes a run only if its index is no higher than that backup's, and that backup uses a wider or later
 // one in its place. Every later backup prefers that one too, even one that is still being taken, and so does any other prune.
-func (r Repository) Prune(ctx context.Context, keep int) (Pruned, error) {
-	l, err := r.list(ctx)
+// A damaged run is the exception, for which see withoutRepaired.
+func (r Repository) Prune(ctx context.Context, keep int) (all Pruned, err error) {
+	for range maxRestarts {
+		var p Pruned
+		p, err = r.inspector().prune(ctx, keep)
+		all = Pruned{Backups: all.Backups + p.Backups, Oldest: p.Oldest, Bytes: all.Bytes + p.Bytes}
+		if !errors.Is(err, errSuperseded) {
+			break
+		}
+	}
+	return all, err
+}
+
+func (in *inspector) prune(ctx context.Context, keep int) (Pruned, error) {
+	l, err := in.list(ctx)
 	if err != nil {
 		return Pruned{}, err
 	} else if len(l.states) == 0 {
 		return Pruned{}, errEmpty
 	}
 	gone := max(len(l.states)-max(keep, 1), 0)
-	p := &pruning{Repository: r, Pruned: Pruned{Backups: gone, Oldest: l.states[gone].ID}}
+	p := &pruning{inspector: in, Pruned: Pruned{Backups: gone, Oldest: l.states[gone].ID}}
 	if len(l.states) < keep && l.oldest != p.Oldest { // an older backup may still be on its way, and would be one to keep
 		return p.Pruned, nil
 	}
-	if p.oldest, err = r.loadState(ctx, l.states[gone]); err != nil {
+	if p.oldest, err = in.loadState(ctx, l.states[gone]); err != nil {
 		return p.Pruned, brokenKept(p.Oldest, err)
 	}
 	if err := p.sweep(ctx, l); err != nil {
@@ -51,7 +65,10 @@ func (r Repository) Prune(ctx context.Context, keep int) (Pruned, error) {
 			return p.Pruned, err
 		}
 	}
-	return p.Pruned, p.sweepVersions(ctx)
+	if err := p.sweepVersions(ctx); err != nil || p.oldest.Erasure <= inheritedErasure || l.clean == p.Oldest {
+		return p.Pruned, err
+	}
+	return p.Pruned, p.putMark(ctx, p.Oldest, cleanSuffix)
 }
 
 func brokenKept(id ID, err error) error {
@@ -59,7 +76,7 @@ func brokenKept(id ID, err error) error {
 }
 
 type pruning struct {
-	Repository
+	*inspector
 	mu sync.Mutex // guards Bytes
 	Pruned
 	oldest *Backup
@@ -67,42 +84,64 @@ type pruning struct {
 
 // round gives the runs that the oldest backup now uses to one step.
 func (p *pruning) round(ctx context.Context, step func(context.Context, []object) error) error {
-	l, err := p.list(ctx)
+	l, err := p.listAgain(ctx)
 	if err != nil {
 		return err
 	}
-	objects, err := p.findRuns(ctx, l, p.Oldest, p.oldest)
+	objects, err := p.findRuns(ctx, l, p.Oldest, p.oldest, noRun)
 	if err != nil {
 		return err
 	}
 	return step(ctx, objects)
 }
 
-// sweep marks and deletes the older backups, and then the runs and unfinished uploads that no other can need.
-func (p *pruning) sweep(ctx context.Context, l *listing) error {
-	mark := object{ID: p.Oldest, isMark: true}
-	used := map[string]bool{mark.name(): true}
+// listAgain fails if another prune has kept fewer backups. This one must then go on from there, since a run that it has
+// stored may hold events that the other has removed.
+func (p *pruning) listAgain(ctx context.Context) (*listing, error) {
+	l, err := p.list(ctx)
+	if err == nil && l.oldest.Compare(p.Oldest) > 0 {
+		return nil, errSuperseded
+	}
+	return l, err
+}
+
+// checkKept requires that the backups that stay are sound, and returns the names that they need. It does not read a run
+// that every backup in the repository needs, since damage there leaves no better one to delete.
+func (p *pruning) checkKept(ctx context.Context, l *listing) (used map[string]bool, _ error) {
+	used = map[string]bool{markName(p.Oldest, ""): true}
+	first := l.states[0]
+	doubts := func(o object) bool { return p.Backups > 0 && (!o.sameChain(first.ID) || o.Through > first.Index) }
 	for _, o := range l.states[p.Backups:] {
 		m, err := p.manifest(ctx, o)
-		if err != nil {
-			return brokenKept(o.ID, err)
+		if err == nil {
+			err = p.verify(ctx, o)
 		}
-		runs, err := l.paths(o.ID, m.Sets)
+		var runs []object
+		if err == nil {
+			runs, err = p.soundPaths(ctx, l, o.ID, m.Sets, doubts)
+		}
 		if err != nil {
-			return brokenKept(o.ID, err)
+			return nil, brokenKept(o.ID, err)
 		}
 		for _, run := range runs {
-			if run.Compare(p.Oldest) <= 0 {
-				used[run.name()] = true
-			}
+			used[run.name()] = true
 		}
+	}
+	return used, nil
+}
+
+// sweep marks and deletes the older backups, and then the runs and unfinished uploads that no other can need.
+func (p *pruning) sweep(ctx context.Context, l *listing) error {
+	used, err := p.checkKept(ctx, l)
+	if err != nil {
+		return err
 	}
 	if err := p.Objects.Sync(); err != nil {
 		return err
 	}
 	// An older backup that is still being taken may store its state at any time, and would be left without its runs.
 	if l.oldest != p.Oldest {
-		if err := p.put(ctx, mark, new(draft)); err != nil {
+		if err := p.putMark(ctx, p.Oldest, ""); err != nil {
 			return err
 		}
 	}
@@ -119,7 +158,30 @@ func (p *pruning) sweep(ctx context.Context, l *listing) error {
 	if err := p.delete(ctx, states); err != nil {
 		return err
 	}
+	if runs, err = p.withoutRepaired(ctx, runs); err != nil {
+		return err
+	}
 	return p.delete(ctx, runs)
+}
+
+// withoutRepaired leaves out each run that was found damaged, if another prune may store it again and then delete its
+// stand-ins. One with the same oldest backup may do that at any time. One with an earlier may only until it sees this one's
+// mark, so a run that is still damaged after the mark can go.
+func (p *pruning) withoutRepaired(ctx context.Context, names []string) (rest []string, _ error) {
+	for _, name := range names {
+		if verdict, _ := p.verdicts.Load(name); verdict != nil {
+			o, _ := parseObject(name)
+			if o.ID == p.Oldest {
+				continue
+			} else if err := p.verifyAgain(ctx, o); err == nil || errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if !isDamage(err) {
+				return nil, err
+			}
+		}
+		rest = append(rest, name)
+	}
+	return rest, nil
 }
 
 func (p *pruning) delete(ctx context.Context, names []string) error {
@@ -242,31 +304,20 @@ func (p *pruning) replace(ctx context.Context, old []object, write func(*draft) 
 	if o.Info, err = write(d); err != nil {
 		return err
 	}
-	// Every backup prefers the new run as soon as it is stored, and the next prune deletes the old ones unread.
 	if err := (storedRun{o.Info, o.set, d}).verify(ctx); err != nil {
 		return err
 	}
-	if err := p.put(ctx, o, d); err != nil {
+	// If it stays damaged, every backup passes over it for the old ones.
+	if err := p.putChecked(ctx, o, d); err != nil {
 		return err
 	}
 	p.freed(-o.Bytes)
+	if _, err := p.listAgain(ctx); err != nil {
+		return err
+	}
 	var names []string
 	for _, o := range old {
 		names = append(names, o.name())
 	}
-	if err := (storedRun{o.Info, o.set, p.reader(ctx, o, true)}).verify(ctx); errors.Is(err, run.ErrDamaged) {
-		return errors.Join(err, p.takeBack(ctx, o, names))
-	} else if err != nil {
-		return err
-	}
 	return p.delete(ctx, names)
-}
-
-// takeBack deletes a run that was stored damaged, unless another prune has deleted any of those that it was to replace.
-func (p *pruning) takeBack(ctx context.Context, o object, replaced []string) error {
-	names, err := p.Objects.List(ctx)
-	if err != nil || slices.ContainsFunc(replaced, func(name string) bool { return !slices.Contains(names, name) }) {
-		return err
-	}
-	return p.delete(ctx, []string{o.name()})
 }

@@ -61,6 +61,10 @@ func (r Repository) put(ctx context.Context, o object, d *draft) error {
 	return r.Objects.Put(ctx, o.name(), io.NewSectionReader(d, 0, d.size))
 }
 
+func (r Repository) putMark(ctx context.Context, id ID, suffix string) error {
+	return r.Objects.Put(ctx, markName(id, suffix), io.NewSectionReader(new(draft), 0, 0))
+}
+
 // Listed describes a backup in a repository.
 type Listed struct {
 	ID ID
@@ -93,9 +97,25 @@ func (r Repository) List(ctx context.Context) ([]Listed, error) {
 		if erasure.Index == 0 && b.Erasure > inheritedErasure {
 			erasure = ID{o.Chain, o.Cluster, b.Erasure}
 		}
+		if i == 0 && !b.Erased {
+			b.Erased = l.mayHoldErased(erasure, runs)
+		}
 		all[i] = b
 	}
 	return all, ctx.Err()
+}
+
+// mayHoldErased reports whether objects from before an erasure may still have its events, though no backup is that old.
+// A backup that was killed or took a new cut leaves such objects, and so does an interrupted prune. used has the oldest backup's runs.
+func (l *listing) mayHoldErased(erasure ID, used []object) bool {
+	cleaned := map[string]bool{}
+	for _, o := range used {
+		cleaned[o.name()] = l.clean.Compare(erasure) >= 0 && !l.displaces(o)
+	}
+	return slices.ContainsFunc(l.names, func(name string) bool {
+		o, _ := parseObject(name)
+		return o.Through > 0 && o.Compare(erasure) < 0 && !cleaned[name]
+	})
 }
 
 func (r Repository) manifest(ctx context.Context, o object) (Manifest, error) {
@@ -108,10 +128,11 @@ func (r Repository) manifest(ctx context.Context, o object) (Manifest, error) {
 
 // Open is the function Open for the backup with an ID, or for the newest if that is "".
 func (r Repository) Open(ctx context.Context, id string) (*Backup, error) {
-	return r.open(ctx, id, func(_ ID, b *Backup) error { return b.check(ctx) })
+	return r.open(ctx, id, everyRun, func(_ ID, b *Backup) error { return b.checkEvents() })
 }
 
-func (r Repository) open(ctx context.Context, id string, check func(ID, *Backup) error) (*Backup, error) {
+// open reads in full the runs that doubts names.
+func (r Repository) open(ctx context.Context, id string, doubts func(object) bool, check func(ID, *Backup) error) (*Backup, error) {
 	l, err := r.list(ctx)
 	if err != nil {
 		return nil, err
@@ -122,7 +143,7 @@ func (r Repository) open(ctx context.Context, id string, check func(ID, *Backup)
 		}
 		b, err := r.loadState(ctx, o)
 		if err == nil {
-			_, err = r.findRuns(ctx, l, o.ID, b)
+			_, err = r.inspector().findRuns(ctx, l, o.ID, b, doubts)
 		}
 		if err == nil {
 			err = check(o.ID, b)
@@ -139,22 +160,9 @@ func (r Repository) open(ctx context.Context, id string, check func(ID, *Backup)
 }
 
 func (r Repository) loadState(ctx context.Context, o object) (*Backup, error) {
-	b, _, err := load(ctx, r.reader(ctx, o, true))
+	b, err := load(ctx, r.reader(ctx, o, true))
 	if err == nil && (b.Index != o.Index || b.Cluster != o.Cluster || b.Sets == 0) {
 		return nil, damaged("its state does not match its name")
 	}
 	return b, err
-}
-
-// findRuns gives a backup its runs, and returns their objects.
-func (r Repository) findRuns(ctx context.Context, l *listing, id ID, b *Backup) ([]object, error) {
-	objects, err := l.paths(id, b.State.SetCount())
-	b.runs = nil
-	for _, o := range objects {
-		if o.Through == b.Index && o.Digest != b.State.Latest(o.set).Digest {
-			return nil, damaged("the runs of set %d are of another history than its state", o.set)
-		}
-		b.runs = append(b.runs, storedRun{o.Info, o.set, r.reader(ctx, o, true)})
-	}
-	return objects, err
 }

@@ -79,17 +79,10 @@ func (b *Backup) check(ctx context.Context) error {
 	if reach != b.Index || int(set)+1 < b.State.SetCount() {
 		return damaged("the history of set %d ends at log index %d, and its state is at %d", set, reach, b.Index)
 	}
-	if err := b.verifyRuns(ctx); err != nil {
-		return err
-	}
-	return b.checkEvents()
-}
-
-func (b *Backup) verifyRuns(ctx context.Context) error {
 	if err := each(b.runs, runsAtOnce, func(_ int, r storedRun) error { return r.verify(ctx) }); err != nil {
 		return fmt.Errorf("reading the backup's history: %w", err)
 	}
-	return nil
+	return b.checkEvents()
 }
 
 // checkEvents reads only the runs' indexes.
@@ -220,7 +213,19 @@ func install(folder disk.FS, stored storedRun, f *fitted) error {
 	if err != nil {
 		return err
 	}
+	// These bytes come from another read than the one that was checked.
+	if err := verifyFile(folder, draft, info); err != nil {
+		return errors.Join(fmt.Errorf("checking the copy of a run: %w", err), folder.Remove(draft))
+	}
 	return errors.Join(folder.Rename(draft, filepath.Join(dir, catalog.Run{Info: info}.File())), syncUp(folder, dir))
+}
+
+func verifyFile(folder disk.FS, name string, info run.Info) error {
+	file, err := folder.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(storedRun{Info: info, file: file}.verify(context.Background()), file.Close())
 }
 
 // syncUp syncs a folder and all above it.

@@ -100,11 +100,15 @@ func (c backupCmd) toRepository(a *app, cluster string, doors []string) error {
 	added, err := repository.Add(a.ctx, cluster, c.Full, sources)
 	if err != nil && a.ctx.Err() != nil {
 		return errInterrupted
+	} else if errors.Is(err, backup.ErrUnchecked) {
+		return fmt.Errorf("%s: %w. If that lasts, add --full", c.To, err)
 	} else if err != nil {
 		return fmt.Errorf("no backup was added to %s: %w", c.To, err)
 	}
 	if added.First { // which shows a mistyped path
 		notef("%q held no backup, so this one is a full backup", c.To)
+	} else if added.Damage != nil {
+		notef("the last chain of backups is damaged, so this one is a full backup: %v", added.Damage)
 	} else if added.Diverged {
 		notef("the cluster's history does not go on from the last backup, as can happen after a vouch, so this one is a full backup")
 	}

@@ -38,9 +38,13 @@ func inMemory(folder *disk.Mem) backup.Repository {
 		Scratch: func() (backup.Scratch, error) { return disk.NewMem(nil).Create("scratch") }}
 }
 
-// addTo calls meanwhile, if it is not nil, once the server has begun to answer.
 func (c cluster) addTo(folder *disk.Mem, meanwhile func()) (backup.Added, error) {
-	return inMemory(folder).Add(deadline(c.t), c.ID, false, []backup.Source{func(_ context.Context, has backup.Reach, read func(io.Reader) error) error {
+	return inMemory(folder).Add(deadline(c.t), c.ID, false, []backup.Source{c.source(meanwhile)})
+}
+
+// source calls meanwhile, if it is not nil, once the server has begun to answer.
+func (c cluster) source(meanwhile func()) backup.Source {
+	return func(_ context.Context, has backup.Reach, read func(io.Reader) error) error {
 		var stream []byte
 		eventually(c.t, func() error { // the last call may still be ending
 			resp, err := http.Post("http://"+c.Servers[0].Door+has.Target(), "", nil)
@@ -52,7 +56,7 @@ func (c cluster) addTo(folder *disk.Mem, meanwhile func()) (backup.Added, error)
 			meanwhile()
 		}
 		return read(bytes.NewReader(stream))
-	}})
+	}
 }
 
 // restorable checks every backup in full, and returns the bounds of each one's streams.

@@ -1,0 +1,78 @@
+package operations
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// erasedIn reports whether a repository holds an event, and whether it marks any backup as one that may hold erased events.
+func erasedIn(t *testing.T, folder *disk.Mem, event []byte) (held, marked bool) {
+	t.Helper()
+	for _, name := range folder.Files() {
+		data, err := disk.ReadFile(folder, name)
+		check(t, err)
+		held = held || bytes.Contains(data, event[8:40])
+	}
+	all, err := inMemory(folder).List(t.Context())
+	check(t, err)
+	return held, slices.ContainsFunc(all, func(b backup.Listed) bool { return b.Erased })
+}
+
+func (c cluster) eraseSecret() {
+	succeeds(c.t, c.command("trim", "secret", "--all"))
+	succeeds(c.t, c.command("erase"))
+}
+
+func TestErasedEventsOfAnUnfinishedBackupAreMarkedUntilTheyAreGone(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	secret := putNoise(t, c.client(), "secret", 1, 4<<10)
+	putNoise(t, c.client(), "kept", 10, 4<<10)
+	whole := disk.NewMem(rand.New(rand.NewPCG(1, 1)))
+	unfinished := meddling{put: func(name string, _ []byte, store func() error) error {
+		if strings.HasSuffix(name, ".state") {
+			return errors.New("the command was killed")
+		}
+		return store()
+	}}
+	if _, err := unfinished.in(whole).Add(deadline(t), c.ID, false, []backup.Source{c.source(nil)}); err == nil {
+		t.Fatal("the backup ended")
+	}
+	c.eraseSecret()
+	c.mustAdd(inMemory(whole), false)
+	mustPrune(t, inMemory(whole), 7)
+	for changes, stopped := 0, true; stopped; changes++ {
+		folder := whole.Clone()
+		folder.StopAfter(changes)
+		_, _ = inMemory(folder).Prune(t.Context(), 1)
+		stopped = folder.Stopped()
+		folder.Crash()
+		if held, marked := erasedIn(t, folder, secret); held && !marked || !stopped && (held || marked) {
+			t.Fatalf("after %d changes of a prune, the event is held: %v, and a backup is marked: %v", changes, held, marked)
+		}
+	}
+}
+
+func TestASlowPruneBringsNoErasedEventBack(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	secret := putNoise(t, c.client(), "secret", 1, 1<<10)
+	folder, _ := c.chainOf(2)
+	c.eraseSecret()
+	c.mustAdd(inMemory(folder), false)
+	overtaken := false
+	mustPrune(t, before(".run", func() {
+		mustPrune(t, inMemory(folder), 1)
+		overtaken = true
+	}).in(folder), 2)
+	if held, marked := erasedIn(t, folder, secret); held || marked || !overtaken {
+		t.Errorf("the event is held: %v, a backup is marked: %v, and the prune was overtaken: %v", held, marked, overtaken)
+	}
+	restorable(t, folder)
+}
