@@ -87,7 +87,7 @@ func (c *cluster) damageBackup(name string, rng *rand.Rand) {
 
 func (c *cluster) requireRefused(name, damage string, at int64) {
 	_, checkErr := c.driftproof("restore", "--check", name)
-	_, restoreErr := c.driftproof("restore", name, name+".damaged", "--above", "1")
+	_, restoreErr := c.driftproof("restore", name, name+".damaged", "--above", "1", "--retention", "keep")
 	left, _ := os.ReadDir(name + ".damaged")
 	c.rec.probe("damaged-backup", checkErr != nil && restoreErr != nil && len(left) == 0,
 		"%s, %s at %d: the check gave %v, and the restore gave %v and left %d files", name, damage, at, checkErr, restoreErr, len(left))
@@ -107,7 +107,7 @@ func (c *cluster) restore(file string) (err error) {
 	if err := n.plan(len(c.servers), 0); err != nil {
 		return err
 	}
-	args := []string{"restore", file, n.path("setup"), "--server", doors(n.servers), "--keep-keys", "2,3"}
+	args := []string{"restore", file, n.path("setup"), "--server", doors(n.servers), "--keep-keys", "2,3", "--retention", "keep"}
 	intoSet := filepath.Base(file) == backupFolder
 	if intoSet {
 		if err := n.planStores(1); err != nil {

@@ -27,7 +27,7 @@ The restore goes through a set's runs from the last to the first, and leaves tri
 The cost is that a span can be in each of up to 30 parts, and only for a run that was merged during the backup.
 
 That alone fixes both repros. The second change is for faults that we have not thought of: opening a backup now counts each stream's events against the state, which takes one more pass over the indexes and 8 bytes for each stream.
-`backup FILE` does that too, so a cluster with a hole fails its backup today and not its restore next month. Released backups are repaired with no flag, since every known cause of a hole in them is a trim. That is why backups have version 3.
+`backup FILE` does that too, so a cluster with a hole fails its backup today and not its restore next month. Backups have version 3 because released ones were at first repaired with no flag, which [was wrong](bugs/old-backup-hides-lost-events.md).
 
 ## After a vouch
 

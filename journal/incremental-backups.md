@@ -91,5 +91,4 @@ Reading found another. A released server's manifest has no count of sets, so a p
 
 - A backup and a prune each list the whole repository, which has about 100,000 objects for a week of Harborline's. That part does follow the history, and has not been measured at that size.
 - All of a backup passes through one server, and through scratch files on the command's machine.
-- A backup does not notice damage in old runs. Only `restore --check` does.
-- A prune that is killed just after the repository has stored a rewritten run wrongly leaves that run in use. Only `restore --check` finds it.
+- Each backup reads its whole chain, so its time follows the history. See [the bug that made it so](bugs/backup-succeeds-on-a-damaged-chain.md).

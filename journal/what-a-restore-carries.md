@@ -49,7 +49,7 @@ Nothing in a backup can know of that revocation.
 | **Revoke all, with `--keep-keys`** | Chosen. Forgetting gives clients a clear refusal, and the restore lists each key's fate |
 
 Revoked keys keep their places, so the new admin key takes the last one's place when all 65,536 are used.
-Retention rules do come back as they were, like the rest of the data: dropping them would keep events that must expire.
+Retention rules have no safe default, so [the restore asks](bugs/restore-revives-a-removed-retention-rule.md).
 
 ## Consumer groups' positions
 

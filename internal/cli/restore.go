@@ -22,16 +22,17 @@ import (
 const restoredData = "data"
 
 type restoreCmd struct {
-	File     string       `arg:"" help:"The backup: a file, or a folder or a bucket of backups."`
-	Dir      string       `arg:"" optional:"" help:"A new folder for the new cluster."`
-	Backup   string       `placeholder:"ID" help:"Which backup of a folder or a bucket, as 'backups list' names it. The default is the newest."`
-	Check    bool         `help:"Only check the backup, as a restore would."`
-	Server   []doorSpec   `placeholder:"HOST[:PORT]" help:"The new servers' doors, as for 'init'. Without this or --member, the folder is one for 'dev'."`
-	Gateway  []doorSpec   `placeholder:"HOST[:PORT]" help:"The new gateways, with --server."`
-	Member   []memberSpec `sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"Make only the data folders, for these servers: no certificates, keys or config files."`
-	Port     int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
-	Above    uint64       `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. The restore asks for it when it cannot tell."`
-	KeepKeys []string     `placeholder:"ID" help:"The backup's keys that stay valid, or 'all'. The others are revoked, as they may have been since the backup."`
+	File      string       `arg:"" help:"The backup: a file, or a folder or a bucket of backups."`
+	Dir       string       `arg:"" optional:"" help:"A new folder for the new cluster."`
+	Backup    string       `placeholder:"ID" help:"Which backup of a folder or a bucket, as 'backups list' names it. The default is the newest."`
+	Check     bool         `help:"Only check the backup, as a restore would."`
+	Server    []doorSpec   `placeholder:"HOST[:PORT]" help:"The new servers' doors, as for 'init'. Without this or --member, the folder is one for 'dev'."`
+	Gateway   []doorSpec   `placeholder:"HOST[:PORT]" help:"The new gateways, with --server."`
+	Member    []memberSpec `sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"Make only the data folders, for these servers: no certificates, keys or config files."`
+	Port      int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
+	Above     uint64       `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. The restore asks for it when it cannot tell."`
+	KeepKeys  []string     `placeholder:"ID" help:"The backup's keys that stay valid, or 'all'. The others are revoked, as they may have been since the backup."`
+	Retention string       `placeholder:"keep|drop" help:"What becomes of the backup's retention rules, which may have been lifted since. The restore asks for it if there are any."`
 
 	StorageSet  []setSpec `sep:"none" placeholder:"HOST[:PORT],..." help:"The 3 or 5 nodes of one new storage set, with --server. Repeat it for more sets. Without any, the servers hold all events."`
 	StorageSets int       `placeholder:"N" help:"How many storage sets of 3 nodes, for 'dev'."`
@@ -50,7 +51,7 @@ Examples:
 
     driftproof restore --check monday.backup
     driftproof restore monday.backup trial && driftproof dev --dir trial
-    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2 --keep-keys 2,5
+    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2 --keep-keys 2,5 --retention keep
     driftproof restore /mnt/backups large2 --backup 1-16798 --server db1,db2,db3 --storage-set st1,st2,st3 --storage-set st4,st5,st6`
 }
 
@@ -60,6 +61,8 @@ func (c restoreCmd) Validate() error {
 		return errors.New("give a new folder to restore into, or else --check")
 	case c.File == "-":
 		return errors.New("a backup is checked before it is used, so it cannot come from standard input: save it to a file first")
+	case c.Retention != "" && c.Retention != keepRules && c.Retention != dropRules:
+		return fmt.Errorf("--retention takes %s or %s", keepRules, dropRules)
 	case len(c.Gateway)+len(c.StorageSet) > 0 && len(c.Server) == 0:
 		return errors.New("--gateway and --storage-set go with --server")
 	case c.StorageSets < 0 || c.StorageSets > 0 && len(c.Server)+len(c.Member) > 0:
@@ -135,8 +138,9 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 	if err != nil {
 		return err
 	}
-	if showKeys(a, b.State.ValidKeys(), kept); c.Check {
-		return nil
+	showKeys(a, b.State.ValidKeys(), kept)
+	if err := c.decideRules(a, b); err != nil || c.Check {
+		return err
 	}
 	if err := c.renew(a, b, beside); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 //
 // The version is the highest that the node has known its cluster to have, and the release is the one that
 // recorded it, with underscores for dots. Releases before version.First wrote only "v1".
+// In a restored folder the release begins with restoredMark, until its node has first started.
 type label struct {
 	version uint8
 	release string
@@ -28,7 +29,10 @@ var (
 	notForLabel = regexp.MustCompile(`[^A-Za-z0-9+-]`)
 )
 
-const maxReleaseInLabel = 100
+const (
+	maxReleaseInLabel = 100
+	restoredMark      = "restored+"
+)
 
 func (l label) name() string {
 	release := notForLabel.ReplaceAllString(strings.Trim(l.release, "()"), "_")
@@ -44,10 +48,9 @@ func parseLabel(name string) (label, bool) {
 	return label{uint8(v), strings.ReplaceAll(parts[2], "_", "."), parts[3], parts[4]}, true
 }
 
-// checkLabel requires that the folder has our label and no other, and a version that the program supports.
-func (f *folder) checkLabel(names []string) error {
+// findLabel requires that the folder has exactly one label. It also says in words whose that is.
+func (f *folder) findLabel(names []string) (found label, owner string, _ error) {
 	var owners []string
-	var found label
 	kind := "node"
 	if slices.Contains(names, "snapshot") {
 		kind = "server"
@@ -57,15 +60,33 @@ func (f *folder) checkLabel(names []string) error {
 			found, f.labelFile, owners = l, name, append(owners, fmt.Sprintf("%s %s of cluster %s", kind, l.id, l.cluster))
 		}
 	}
+	if len(owners) == 0 {
+		return found, "", fmt.Errorf("%s is neither empty nor a Driftproof data folder (it holds %q): choose another folder", f.dir, names[0])
+	} else if len(slices.Compact(slices.Clone(owners))) < len(owners) && slices.Contains(names, checkedInventoryFile) {
+		return found, "", f.copiedAgain()
+	} else if len(owners) > 1 {
+		return found, "", fmt.Errorf("the data folder %s mixes the files of %s: one folder was copied over another, and neither is sound now. %s",
+			f.dir, strings.Join(owners, " and "), copyAgain)
+	}
+	return found, owners[0], nil
+}
+
+// isRestored reports whether the label is that of a restored folder on which no node has started.
+func (f *folder) isRestored() bool {
+	l, _ := parseLabel(f.labelFile)
+	return strings.HasPrefix(l.release, restoredMark)
+}
+
+// checkLabel requires that the folder has our label and no other, and a version that the program supports.
+func (f *folder) checkLabel(names []string) error {
+	found, owner, err := f.findLabel(names)
 	switch what := "the data folder " + f.dir; {
-	case len(owners) == 0:
-		return fmt.Errorf("%s is neither empty nor a Driftproof data folder (it holds %q): choose another folder", f.dir, names[0])
-	case len(owners) > 1:
-		return fmt.Errorf("%s mixes the files of %s: one folder was copied over another, and neither is sound now. %s", what, strings.Join(owners, " and "), copyAgain)
+	case err != nil:
+		return err
 	case found.cluster != f.label.cluster || found.id != f.label.id:
-		return fmt.Errorf("%s belongs to %s: check --dir, --cluster and --id", what, owners[0])
+		return fmt.Errorf("%s belongs to %s: check --dir, --cluster and --id", what, owner)
 	case found.version > f.program.Newest:
-		return &version.TooNew{What: what, Version: found.version, Needs: found.release, Runs: f.program}
+		return &version.TooNew{What: what, Version: found.version, Needs: strings.TrimPrefix(found.release, restoredMark), Runs: f.program}
 	default:
 		f.label.version = found.version
 		return f.program.CheckNotPast(what, max(found.version, version.First))

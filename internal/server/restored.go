@@ -16,12 +16,14 @@ import (
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // A restored folder is copied to its server by hand, so it carries an inventory of its files. The first
 // start compares the two, and renames the inventory. A folder with both names was copied a second time.
+// A copy may stop before the inventory, so the label too says that the folder is a restored one.
 const (
 	inventoryFile        = "restored.json"
 	checkedInventoryFile = "restored.checked.json"
@@ -34,6 +36,8 @@ type inventory struct {
 	Version int `json:"version"`
 	// Sizes has every file in the subfolders. Their own checksums cover their bytes.
 	Sizes map[string]int64 `json:"sizes"`
+	// Top has the names in the folder itself. Earlier releases left it out.
+	Top []string `json:"top,omitempty"`
 }
 
 // FetchEvents completes a restored folder, at dir or else in fs, that was made without its events.
@@ -55,7 +59,13 @@ func FetchEvents(ctx context.Context, dir string, fs disk.FS, from backup.Reposi
 	} else if !slices.Contains(names, backup.OrderFile) {
 		return notWaiting
 	}
-	if err := f.checkInventory(names); err != nil {
+	// A fetch empties the folders of runs, so nothing in them may be another's.
+	if f.label, _, err = f.findLabel(names); err != nil {
+		return err
+	} else if !f.isRestored() && !slices.Contains(names, inventoryFile) {
+		return f.notWhole(inventoryFile)
+	}
+	if err := f.passInventory(names); err != nil {
 		return err
 	}
 	return from.Fetch(ctx, f.fs)
@@ -84,20 +94,21 @@ func (f *folder) sizesIn(sub string, sizes map[string]int64) error {
 	return err
 }
 
-func (f *folder) writeInventory(sets int) error {
+// writeInventory also marks the label, which is written next.
+func (f *folder) writeInventory(setCount int) error {
 	names, err := f.fs.List(".")
 	if err != nil {
 		return err
 	}
-	for set := 1; set < sets; set++ {
+	f.label.release = restoredMark + f.label.release
+	names = slices.DeleteFunc(names, func(name string) bool { return name == lockFile || name == lostAndFound })
+	list := inventory{Version: inventoryVersion, Sizes: map[string]int64{}, Top: slices.Clone(names)}
+	for set := 1; set < setCount; set++ {
 		names = append(names, storage.RunsDir(wire.SetID(set)))
 	}
-	list := inventory{Version: inventoryVersion, Sizes: map[string]int64{}}
 	for _, name := range names {
-		if name != lostAndFound {
-			if err := f.sizesIn(name, list.Sizes); err != nil {
-				return err
-			}
+		if err := f.sizesIn(name, list.Sizes); err != nil {
+			return err
 		}
 	}
 	return disk.Replace(f.fs, inventoryFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(list) })
@@ -105,12 +116,30 @@ func (f *folder) writeInventory(sets int) error {
 
 // checkInventory refuses a restored folder, at its first start, unless it is as the restore made it.
 func (f *folder) checkInventory(names []string) error {
-	if !slices.Contains(names, inventoryFile) {
-		return nil
+	if err := f.passInventory(names); err != nil || !f.isRestored() {
+		return err
 	}
-	if slices.Contains(names, checkedInventoryFile) {
-		return fmt.Errorf("a restored folder was copied over the data folder %s after that had been used, so its tokens would repeat. "+
-			"Empty it, and the other servers will fill it again. To start the whole cluster over, restore again", f.dir)
+	return f.writeLabel(f.label.version)
+}
+
+func (f *folder) copiedAgain() error {
+	return fmt.Errorf("a restored folder was copied over the data folder %s after that had been used, so its tokens would repeat. "+
+		"Empty it, and the other servers will fill it again. To start the whole cluster over, restore again", f.dir)
+}
+
+func (f *folder) notWhole(name string) error {
+	return fmt.Errorf("the data folder %s is not a whole copy of the restored one: %s is missing or has another size. %s", f.dir, name, copyAgain)
+}
+
+// passInventory compares the folder with its inventory, unless that has been done.
+func (f *folder) passInventory(names []string) error {
+	switch unchecked, checked := slices.Contains(names, inventoryFile), slices.Contains(names, checkedInventoryFile); {
+	case unchecked && checked:
+		return f.copiedAgain()
+	case !unchecked && !checked && f.isRestored():
+		return f.notWhole(inventoryFile)
+	case !unchecked:
+		return nil
 	}
 	text, err := disk.ReadFile(f.fs, inventoryFile)
 	if err != nil {
@@ -120,16 +149,28 @@ func (f *folder) checkInventory(names []string) error {
 	if json.Unmarshal(text, &list) != nil || list.Version != inventoryVersion {
 		return fmt.Errorf("%s in the data folder %s is damaged, or not from this version of Driftproof. %s", inventoryFile, f.dir, copyAgain)
 	}
-	found, listed := map[string]int64{}, map[string]bool{}
-	for _, name := range slices.Sorted(maps.Keys(list.Sizes)) {
-		if sub := path.Dir(name); !listed[sub] {
-			listed[sub] = true
-			if err := f.sizesIn(sub, found); err != nil {
-				return err
-			}
+	for _, name := range list.Top {
+		if !slices.Contains(names, name) {
+			return f.notWhole(name)
 		}
+	}
+	// The restore may have put nothing where the runs go, and nothing may be there then.
+	subs := map[string]bool{}
+	for set := range wire.SetID(sets.Max) {
+		subs[storage.RunsDir(set)] = true
+	}
+	for name := range list.Sizes {
+		subs[path.Dir(name)] = true
+	}
+	found := map[string]int64{}
+	for _, sub := range slices.Sorted(maps.Keys(subs)) {
+		if err := f.sizesIn(sub, found); err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(list.Sizes)) {
 		if size, ok := found[name]; !ok || size != list.Sizes[name] {
-			return fmt.Errorf("the data folder %s is not a whole copy of the restored one: %s is missing or has another size. %s", f.dir, name, copyAgain)
+			return f.notWhole(name)
 		}
 		delete(found, name)
 	}

@@ -103,6 +103,9 @@ func (m *Machine) RestorePositions(move func(cursor []byte) []byte) {
 // RestoreTrim deletes a stream's events below a number.
 func (m *Machine) RestoreTrim(id wire.ShardID, before wire.Seq) { m.trim(id, before) }
 
+// DropRules removes every retention rule.
+func (rb *ruleBook) DropRules() { rb.rules = nil }
+
 // ValidKeys returns the keys that are not revoked, by id. The caller must not change them.
 func (kr *keyring) ValidKeys() []*pb.Key {
 	return slices.DeleteFunc(slices.Clone(kr.keys), func(k *pb.Key) bool { return !kr.keyIsValid(k.GetId()) })

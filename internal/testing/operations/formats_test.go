@@ -87,7 +87,7 @@ func TestKeptFormats(t *testing.T) {
 	data, err := os.ReadFile(keptBackup)
 	file := filepath.Join(t.TempDir(), "kept.backup")
 	check(t, errors.Join(err, os.WriteFile(file, data, 0o600)))
-	holds(restore(t, file, freePort(t), nil).client(), 41)
+	holds(restore(t, file, freePort(t), nil, "--retention", "keep").client(), 41)
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

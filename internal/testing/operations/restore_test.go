@@ -56,6 +56,10 @@ func TestARestoredFolderRunsOnlyAsTheRestoreMadeIt(t *testing.T) {
 
 	dir := t.TempDir()
 	copyOver(t, restored, dir)
+	check(t, errors.Join(os.Remove(filepath.Join(dir, "restored.json")), os.Remove(only(t, dir, "runs/*.run"))))
+	refused(dir, newLabel, "not a whole copy")
+
+	copyOver(t, restored, dir)
 	check(t, os.Truncate(only(t, dir, "runs/*.run"), 10))
 	refused(dir, newLabel, "not a whole copy")
 
@@ -145,7 +149,7 @@ func TestKeptBackupsGiveEachServerItsOwnFilesWithNoTrimmedEvent(t *testing.T) {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		file := filepath.Join(t.TempDir(), name)
 		check(t, errors.Join(err, os.WriteFile(file, data, 0o600)))
-		c := restore(t, file, freePort(t), nil, "--above", "1") // this machine's clock may be behind the backup's date
+		c := restore(t, file, freePort(t), nil, "--retention", "keep", "--above", "1") // this machine's clock may be behind the backup's date
 		if info := readAll(t, c.client(), "kept"); info.First != 5 || info.Next != 41 {
 			t.Errorf("%s: the stream is %+v", name, info)
 		}
