@@ -20,7 +20,7 @@ Sizes in listings, or a checksum sent with each upload, would be cheaper, but ne
 
 ## Cost
 
-A backup copies no more than before, but it reads the whole chain, so its time follows the history again. A bucket may charge for those reads. COST1
+A backup copies no more than before, but it reads the whole chain, so its time follows the history again. A bucket may charge for those reads.
 
 ## Test
 
