@@ -23,8 +23,7 @@ func (r *rig) as(id uint64, key *pb.Key, body proto.Message) pb.Code {
 }
 
 func TestASeekNeedsTheReachOfTheLeaseThatItMoves(t *testing.T) {
-	r, root := newRig(t), adminKey("root", "")
-	r.must(&pb.ClusterVersion{Version: 4})
+	r, root := newRigOfVersion4(t), adminKey("root", "")
 	r.must(root)
 	blocks, pool, group := adminKey("blocks", "scans/block"), adminKey("pool", "scans"), adminKey("group", "audit")
 	for _, body := range []proto.Message{blocks, pool, group, &pb.PoolSpec{Name: "scans", Shards: 4, Partitions: 2},
@@ -49,8 +48,7 @@ func TestASeekNeedsTheReachOfTheLeaseThatItMoves(t *testing.T) {
 }
 
 func TestALostKeyDoesNotPassForTheOneThatHasItsID(t *testing.T) {
-	r, root := newRig(t), adminKey("root", "")
-	r.must(&pb.ClusterVersion{Version: 4})
+	r, root := newRigOfVersion4(t), adminKey("root", "")
 	r.must(root)
 	pool := &pb.PoolSpec{Name: "scans", Shards: 1}
 	if code := r.as(1, adminKey("lost", ""), pool); code != pb.Code_CODE_UNAUTHENTICATED {

@@ -81,7 +81,8 @@ func (m *Machine) checkRule(key uint64, r *pb.RetentionRule) error {
 	return checkName(r.GetName())
 }
 
-// putRule is told whether the command may be a late copy from before the rule's last change. Deleting cannot be undone, so such a command may only keep more.
+// putRule is told whether the command may be a late copy from before the rule's last change. Such a command may change nothing.
+// Before version 4, it could still keep more.
 func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate bool) error {
 	if err := m.checkRule(key, rule); err != nil {
 		return err
@@ -97,6 +98,8 @@ func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate b
 	switch remove := isRemoval(rule); {
 	case remove && !found, proto.Equal(rule, old):
 		return nil
+	case mayBeLate && m.version >= 4:
+		return needsStamp(fmt.Sprintf("this would override the last command about %q", rule.GetName()))
 	case mayBeLate && m.deletesMore(old, rule):
 		return needsStamp(fmt.Sprintf("this would delete more than the last command about %q does", rule.GetName()))
 	case remove:

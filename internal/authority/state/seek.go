@@ -106,6 +106,26 @@ func (m *Machine) checkMoving(key uint64, p *pool) error {
 	return cmp.Or(m.checkBlockAccess(key, pb.Role_ROLE_ADMIN, p), m.checkLending(key, p))
 }
 
+// orderInGroup returns what the seek of a name follows and marks. A group's seek moves every share and forgets the
+// skips, so it takes turns with the commands about those parts, which do not affect each other.
+func (m *Machine) orderInGroup(name string) (follows, marks *subject) {
+	if p := m.poolsBy[name]; p != nil {
+		return &subject{groupPart, name}, nil
+	}
+	if id, ok := m.Lookup(name); ok {
+		if p, _ := m.poolOf(id); p != nil && p.group != nil {
+			return orderAsPartOf(p.name)
+		}
+	}
+	return nil, nil
+}
+
+const groupPart = "group-part"
+
+func orderAsPartOf(group string) (follows, marks *subject) {
+	return &subject{"seek", group}, &subject{groupPart, group}
+}
+
 // cursorFor returns the cursor that a seek gives a shard.
 func (m *Machine) cursorFor(id wire.ShardID, r *pb.SeekRequest) ([]byte, error) {
 	_, byTime := r.GetTo().(*pb.SeekRequest_SinceUnixMs)

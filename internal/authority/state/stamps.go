@@ -90,6 +90,35 @@ type adminCommand struct {
 	repeatable bool
 	// overrides, if set, says whether the command would replace what an earlier one about its subject has decided.
 	overrides func() bool
+
+	// The rest counts from version 4 on.
+
+	// follows, if set, is another subject whose commands this one could undo. marks is one that it also decides.
+	follows, marks *subject
+	// content, if set, stands for the command's exact words. It is remembered if the command is refused, since a
+	// copy with no stamp can be told by nothing else.
+	content *subject
+}
+
+type subject struct {
+	kind string
+	name any
+}
+
+// decided returns the latest stamp about a subject, or 0 for nil.
+func (b *stampBook) decided(s *subject) uint64 {
+	if s == nil {
+		return 0
+	}
+	return b.about(s.kind, s.name).GetDecided()
+}
+
+// decide notes a stamp for a subject, which may be nil.
+func (b *stampBook) decide(s *subject, stamp uint64) {
+	if s != nil {
+		last := b.about(s.kind, s.name)
+		b.record(&pb.Stamps{Subject: last.GetSubject(), Decided: max(stamp, last.GetDecided())})
+	}
 }
 
 // inOrder runs an administrative command unless it is late or a repeat. Those of entry version 1 have no stamp.
@@ -101,21 +130,35 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 	if err := m.stamps.check(stamp); err != nil {
 		return nil, err
 	}
+	if m.version < 4 {
+		c.follows, c.marks, c.content = nil, nil, nil
+	}
 	last := m.stamps.about(c.kind, c.name)
+	decided := max(last.GetDecided(), m.stamps.decided(c.follows))
+	mayBeLate := r.GetStampedByDoor() && decided != 0
 	switch {
 	case stamp <= last.GetAccepted() && c.confirm != nil:
 		return c.confirm()
-	case stamp <= last.GetDecided():
+	case stamp <= decided:
 		return nil, superseded()
-	case r.GetStampedByDoor() && last.GetDecided() != 0 && c.overrides != nil && c.overrides():
+	case mayBeLate && c.overrides != nil && c.overrides():
 		return nil, needsStamp("this would override the last such command")
+	case mayBeLate && m.stamps.decided(c.content) != 0:
+		return nil, needsStamp("the same command was refused before")
 	}
 	response, err := c.run()
+	outcome := &pb.Stamps{Subject: last.GetSubject(), Decided: stamp, Accepted: last.GetAccepted()}
 	switch {
 	case err == nil && !c.repeatable:
-		m.stamps.record(&pb.Stamps{Subject: last.GetSubject(), Decided: stamp, Accepted: stamp})
+		// What may be a late copy has replaced nothing, so an earlier stamp's command must not count as replaced by it.
+		if !mayBeLate || m.version < 4 {
+			outcome.Accepted = stamp
+		}
+		m.stamps.record(outcome)
+		m.stamps.decide(c.marks, stamp)
 	case err != nil && pb.CodeOf(err) != pb.Code_CODE_DENIED: // a key must not hold up commands beyond its reach
-		m.stamps.record(&pb.Stamps{Subject: last.GetSubject(), Decided: stamp, Accepted: last.GetAccepted()})
+		m.stamps.record(outcome)
+		m.stamps.decide(c.content, stamp)
 	}
 	return response, err
 }
@@ -141,16 +184,20 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 			run:       func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, true) },
 			confirm:   func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, false) },
 			overrides: func() bool { return m.seek(key, b.Seek, false) == nil }}
+		c.follows, c.marks = m.orderInGroup(b.Seek.GetName())
 	case *pb.Request_Skip:
 		c = adminCommand{kind: "skip", name: skipSubject(b.Skip),
 			run:       func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, true) },
 			confirm:   func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, false) },
 			overrides: func() bool { return m.skip(key, b.Skip, false) == nil }}
+		c.follows, c.marks = orderAsPartOf(b.Skip.GetGroup())
 	case *pb.Request_Trim:
 		c = adminCommand{kind: "trim", name: b.Trim.GetShard(), repeatable: true,
+			content: &subject{"trim-before", fmt.Sprint(b.Trim.GetBefore(), " ", b.Trim.GetShard())},
 			run: func() (*pb.Response, error) { return m.trimByName(key, b.Trim) }}
 	case *pb.Request_Revoke:
 		c = adminCommand{kind: "revoke", name: b.Revoke.GetShard(), repeatable: true,
+			content: &subject{"revoke-token", fmt.Sprint(b.Revoke.GetToken(), " ", b.Revoke.GetShard())},
 			run: func() (*pb.Response, error) { return nil, m.revokeByName(key, b.Revoke) }}
 	case *pb.Request_CreateKey:
 		c = adminCommand{kind: "create-key", name: b.CreateKey.GetPrefix() + "\x00" + b.CreateKey.GetName(),
@@ -161,7 +208,7 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 			run:       func() (*pb.Response, error) { return nil, m.changeSet(key, b.ChangeSet) },
 			overrides: func() bool { return m.Authorize(key, pb.Role_ROLE_ADMIN, "") == nil && m.mayUndo(b.ChangeSet) }}
 	case *pb.Request_RevokeKey:
-		c = adminCommand{kind: "revoke-key", name: b.RevokeKey.GetId(), repeatable: true,
+		c = adminCommand{kind: "revoke-key", name: b.RevokeKey.GetId(), repeatable: true, content: &subject{"revoke-key", b.RevokeKey.GetId()},
 			run: func() (*pb.Response, error) { return nil, m.revokeKey(key, b.RevokeKey.GetId()) }}
 	}
 	return m.inOrder(r, c)

@@ -187,7 +187,9 @@ func TestARepeatWithTheSameStampBringsBackNoRule(t *testing.T) {
 	if rules, err := c.client().Admin().Retention(deadline(t)); err != nil || len(rules) != 1 {
 		t.Fatal(rules, err)
 	}
-	put(`{"name": "orders"}`, http.StatusOK)
+	_, stamp = c.http(n, "POST "+api+"Stamp", "{}")
+	check(t, contains(stamp, `"2"`))
+	put(`{"name": "orders"}`, http.StatusOK, "Driftproof-Stamp", "2")
 	put(jsonRule, http.StatusOK, "Driftproof-Stamp", "1")
 	put(jsonRule, http.StatusBadRequest, "Driftproof-Stamp", "1000")
 	put(jsonRule, http.StatusBadRequest, "Driftproof-Stamp", "soon")

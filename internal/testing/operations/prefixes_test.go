@@ -55,8 +55,11 @@ func TestUnstampedCopyDoesNotBringBackARule(t *testing.T) {
 	c := start(t, local.Config{Servers: 1})
 	const set, remove = `{"name":"scans","isPrefix":true,"maxAgeMs":1000}`, `{"name":"scans","isPrefix":true}`
 	for i, body := range []string{set, set, remove, set} {
-		if code, text := c.http(c.Servers[0], apiCall+"PutRetention", body); (code == http.StatusOK) != (i < 3) {
+		if code, text := c.http(c.Servers[0], apiCall+"PutRetention", body); (code == http.StatusOK) != (i < 2) {
 			t.Errorf("command %d gave %d: %s", i, code, text)
+		}
+		if body == remove { // it could be a late copy too, so it takes a stamp
+			check(t, c.client().Admin().PutRetention(deadline(t), driftproof.Retention{Name: "scans", IsPrefix: true}))
 		}
 	}
 	if rules, err := c.client().Admin().Retention(deadline(t)); err != nil || len(rules) != 0 {
