@@ -203,6 +203,10 @@ func (c *conn) onRequest(body []byte) error {
 		return nil
 	}
 	req := new(pb.Request)
+	if cost := wire.CodedItemCost(body, req.ProtoReflect().Descriptor()); cost > wire.MaxItemCost {
+		c.out.SendCall(wire.TypeReply, id, pb.Failure(wire.TooManyItems(cost, wire.MaxItemCost)))
+		return nil
+	}
 	if err := wire.ParseMessage(body, req); err != nil {
 		return err
 	}

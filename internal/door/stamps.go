@@ -21,7 +21,7 @@ const maxAdminBytes = 2 << 10
 // done nothing since. So the door looks then, and drops the command of one who has left. A proxy can hide
 // that, so the command is also marked, and the state machine refuses it if a late copy could delete events.
 func (d *Door) stampFor(from caller, req *pb.Request, reply upstream.Reply) {
-	if size := proto.Size(req); size > maxAdminBytes {
+	if size := max(proto.Size(req), wire.ItemCost(req)); size > maxAdminBytes {
 		reply(wire.Failure(pb.Code_CODE_INVALID, "an administrative command is at most %d bytes, and this one has %d", maxAdminBytes, size))
 		return
 	}

@@ -34,7 +34,7 @@ func errTooManyShards(n int) error {
 }
 
 func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
-	if err := s.log.checkRoom(); err != nil {
+	if err := m.checkRoom(s, func() bool { return m.refusesPart(s, r) }); err != nil {
 		return err
 	}
 	if n := len(r.GetShards()); n > wire.MaxShardsPerCall {
@@ -49,14 +49,30 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 	return nil
 }
 
-func (m *Machine) acquireOne(s *session, name string, wait bool) error {
+// refusesPart says whether an acquire has a name that it may not have, or would queue for one twice.
+func (m *Machine) refusesPart(s *session, r *pb.AcquireRequest) bool {
+	named := map[string]bool{}
+	return len(r.GetShards()) > wire.MaxShardsPerCall || slices.ContainsFunc(r.GetShards(), func(name string) bool {
+		id, exists := m.Lookup(name)
+		again := named[name] || exists && s.waiting[id] != 0
+		named[name] = true
+		return r.GetWait() && again || m.checkAcquire(s, name) != nil
+	})
+}
+
+func (m *Machine) checkAcquire(s *session, name string) error {
 	if err := m.checkAccess(s.key, pb.Role_ROLE_WRITE, name); err != nil {
 		return err
 	}
 	if p, index := m.poolNamed(name); p != nil {
-		if err := cmp.Or(m.checkBlockAccess(s.key, pb.Role_ROLE_WRITE, p), m.checkByName(p, name, index)); err != nil {
-			return err
-		}
+		return cmp.Or(m.checkBlockAccess(s.key, pb.Role_ROLE_WRITE, p), m.checkByName(p, name, index))
+	}
+	return nil
+}
+
+func (m *Machine) acquireOne(s *session, name string, wait bool) error {
+	if err := m.checkAcquire(s, name); err != nil {
+		return err
 	}
 	id, ok := m.Lookup(name)
 	if !ok {
@@ -138,7 +154,7 @@ func (m *Machine) grantToWaiter(id wire.ShardID) {
 
 func (m *Machine) release(s *session, r *pb.ReleaseRequest) error {
 	if n := max(len(r.GetLeases()), len(r.GetWithdraw())); n > wire.MaxShardsPerCall {
-		if err := s.log.checkRoom(); err != nil {
+		if err := m.checkRoom(s, always); err != nil {
 			return err
 		}
 		m.refuse(s, "", "", errTooManyShards(n))

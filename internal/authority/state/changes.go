@@ -15,6 +15,11 @@ const (
 	// maxChangesPerPage bounds one update, and maxChangesPerEntry all the updates of one entry.
 	maxChangesPerPage  = 4096
 	maxChangesPerEntry = 2 * maxChangesPerPage
+	// A refusal has a name and a message, and so takes far more room than another change. These bound the bytes of
+	// those in one update, and from version 4 on, of those that a session and that all sessions have not applied.
+	maxRefusedPerPage    = 1 << 20
+	maxRefusedPerSession = 8 << 20
+	maxRefused           = 64 << 20
 )
 
 // change is a compact pb.Change. It is immutable.
@@ -35,10 +40,19 @@ type refusal struct {
 	message     string
 }
 
+// size is about the memory that a refusal takes, or 0 for nil.
+func (r *refusal) size() int {
+	if r == nil {
+		return 0
+	}
+	return 128 + len(r.shard) + len(r.pool) + len(r.message)
+}
+
 // changeLog is the history of a session's holdings that its worker may not have applied.
 type changeLog struct {
 	forgotten uint64 // the version just before the first change
 	changes   []change
+	refused   int // the size of the refusals among them
 }
 
 func (l *changeLog) version() uint64 { return l.forgotten + uint64(len(l.changes)) }
@@ -49,26 +63,45 @@ func (l *changeLog) after(have uint64) []change {
 	return l.changes[min(max(have, l.forgotten), l.version())-l.forgotten:]
 }
 
-func (l *changeLog) forget(have uint64) {
+// forget drops the changes that a session has applied.
+func (m *Machine) forget(s *session, have uint64) {
+	l := &s.log
 	rest := l.after(have)
+	if l.refused > 0 {
+		for _, c := range l.changes[:len(l.changes)-len(rest)] {
+			l.refused, m.refused = l.refused-c.refusal.size(), m.refused-c.refusal.size()
+		}
+		clear(l.changes[:len(l.changes)-len(rest)])
+	}
 	l.forgotten = l.version() - uint64(len(rest))
 	if l.changes = rest; len(rest) == 0 {
 		l.changes = nil
 	}
 }
 
-// checkRoom comes before a request that may add changes.
-func (l *changeLog) checkRoom() error {
-	if !l.full() {
-		return nil
+// checkRoom comes before a request that may add changes. bringsRefusal says whether it would add a refusal. Only such
+// a request waits for room among those, so that no session's mistakes hold up another's work.
+func (m *Machine) checkRoom(s *session, bringsRefusal func() bool) error {
+	switch full := m.version >= 4 && (s.log.refused >= maxRefusedPerSession || m.refused >= maxRefused); {
+	case s.log.full(), full && s.log.refused > 0 && bringsRefusal():
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the session has %d changes that it has not applied: fetch them, renew with the new version, and send this again", len(s.log.changes))
+	case full && bringsRefusal():
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "part of this request would be refused, and other sessions have left %d MiB of refusals unapplied: check its names", maxRefused>>20)
 	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the session has %d changes that it has not applied: fetch them, renew with the new version, and send this again", len(l.changes))
+	return nil
 }
+
+func always() bool { return true }
 
 func (m *Machine) record(s *session, c change) {
 	m.editSession(s)
-	s.log.changes = append(s.log.changes, c)
+	m.keep(s, c)
 	m.notice(s)
+}
+
+func (m *Machine) keep(s *session, c change) {
+	s.log.changes = append(s.log.changes, c)
+	s.log.refused, m.refused = s.log.refused+c.refusal.size(), m.refused+c.refusal.size()
 }
 
 func (m *Machine) refuse(s *session, shard, pool string, why error) {
@@ -135,7 +168,11 @@ func (m *Machine) page(s *session, have uint64, limit int) *pb.SessionUpdate {
 	u := &pb.SessionUpdate{Session: s.ref(), Version: s.log.version()}
 	changes := s.log.after(have)
 	first := u.Version - uint64(len(changes)) + 1
-	messages := make([]pb.Change, min(len(changes), limit))
+	count := 0
+	for refused := 0; count < min(len(changes), limit) && refused < maxRefusedPerPage; count++ {
+		refused += changes[count].refusal.size()
+	}
+	messages := make([]pb.Change, count)
 	u.Changes = make([]*pb.Change, len(messages))
 	for i := range messages {
 		c, msg := &changes[i], &messages[i]

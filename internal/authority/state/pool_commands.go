@@ -175,7 +175,7 @@ func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 		err = m.checkLending(s.key, p)
 	}
 	if err != nil {
-		if full := s.log.checkRoom(); full != nil {
+		if full := m.checkRoom(s, always); full != nil {
 			return full
 		}
 		m.refuse(s, "", r.GetPool(), err)

@@ -240,7 +240,7 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 	}
 	s.log.forgotten = d.count()
 	for n := d.count(); n > 0 && d.ok(); n-- {
-		s.log.changes = append(s.log.changes, m.readChange(d))
+		m.keep(s, m.readChange(d))
 	}
 	return s
 }

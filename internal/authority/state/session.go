@@ -14,6 +14,7 @@ type sessionID uint32
 
 // sessionTable has the sessions, and the indexes over them.
 type sessionTable struct {
+	refused   int        // the sum of the sessions' changeLog.refused
 	sessions  []*session // by id; nil for a free one, and for id 0
 	writers   []writer   // by id
 	bySecret  map[wire.Secret]*session
@@ -218,7 +219,7 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 		return nil, invalid("a session's renewals are numbered from 1")
 	}
 	m.editSession(s)
-	s.log.forget(r.GetHave())
+	m.forget(s, r.GetHave())
 	if !byDatagram { // even if its copy came first
 		s.bypassed = 0
 	}
@@ -273,6 +274,7 @@ func (m *Machine) endSession(s *session) {
 		m.out.Owners = m.out.Owners || len(h.shards) > 0
 	}
 	m.setOverdue(s, false)
+	m.refused -= s.log.refused
 	s.ended, s.log, s.timers.items = true, changeLog{}, nil
 	delete(m.bySecret, s.secret)
 	m.out.Closed = append(m.out.Closed, s.secret)
@@ -299,7 +301,7 @@ func (m *Machine) counted(key uint64, r countedRequest, do func(*session) error)
 		return nil, pb.Errorf(pb.Code_CODE_OUT_OF_ORDER, "request %d of the session came before request %d: send them again in order", r.GetCounter(), s.counter+1)
 	}
 	m.editSession(s)
-	s.log.forget(r.GetHave())
+	m.forget(s, r.GetHave())
 	if r.GetCounter() > s.counter {
 		if err := do(s); err != nil {
 			return nil, err

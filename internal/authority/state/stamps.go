@@ -194,11 +194,11 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Trim:
 		c = adminCommand{kind: "trim", name: b.Trim.GetShard(), repeatable: true,
 			content: &subject{"trim-before", fmt.Sprint(b.Trim.GetBefore(), " ", b.Trim.GetShard())},
-			run: func() (*pb.Response, error) { return m.trimByName(key, b.Trim) }}
+			run:     func() (*pb.Response, error) { return m.trimByName(key, b.Trim) }}
 	case *pb.Request_Revoke:
 		c = adminCommand{kind: "revoke", name: b.Revoke.GetShard(), repeatable: true,
 			content: &subject{"revoke-token", fmt.Sprint(b.Revoke.GetToken(), " ", b.Revoke.GetShard())},
-			run: func() (*pb.Response, error) { return nil, m.revokeByName(key, b.Revoke) }}
+			run:     func() (*pb.Response, error) { return nil, m.revokeByName(key, b.Revoke) }}
 	case *pb.Request_CreateKey:
 		c = adminCommand{kind: "create-key", name: b.CreateKey.GetPrefix() + "\x00" + b.CreateKey.GetName(),
 			run: func() (*pb.Response, error) { return m.createKey(key, b.CreateKey) }}

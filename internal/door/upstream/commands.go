@@ -73,7 +73,7 @@ func (q *CommandQueue) Add(from net.Conn, req *pb.Request, reply Reply) {
 		return
 	}
 	defer q.mu.UnlockLow(q.mu.LockLow())
-	q.push(from, req, size, reply)
+	q.push(from, req, size+wire.ItemCost(req), reply)
 	q.send()
 }
 

@@ -31,6 +31,7 @@ type Queries struct {
 type query struct {
 	id      uint64
 	request []byte
+	items   int // the request's wire.ItemCost, which its server pays
 	route   route
 	reply   Reply
 
@@ -54,7 +55,7 @@ type sentCopy struct {
 
 // newQuery refuses a request that is too large.
 func newQuery(req *pb.Request, r route, reply Reply) (*query, bool) {
-	q := &query{request: wire.AppendMessage(nil, req), route: r, reply: reply}
+	q := &query{request: wire.AppendMessage(nil, req), items: wire.ItemCost(req), route: r, reply: reply}
 	if len(q.request) > maxQueryBytes && req.GetCompare() == nil { // which has 8 bytes for each event of one append
 		reply(wire.Failure(pb.Code_CODE_INVALID, "a query is at most %d bytes, and this one has %d", maxQueryBytes, len(q.request)))
 		return nil, false

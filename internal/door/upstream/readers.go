@@ -72,7 +72,7 @@ func (qs *Queries) Places() int {
 	return qs.places
 }
 
-func (q *query) places() int { return 1 + len(q.request)/placeBytes }
+func (q *query) places() int { return 1 + (len(q.request)+q.items)/placeBytes }
 
 func (qs *Queries) count(q *query, places int) {
 	q.reader.places += places

@@ -21,8 +21,10 @@ const (
 // newAPI serves the .proto's service. Renewals use nothing that other calls can use up.
 func newAPI(s service) http.Handler {
 	s.pages = new(pageBudget)
+	decoder := newDecoding()
 	handler := func(maxBytes int) http.Handler {
-		_, api := pbconnect.NewDriftproofHandler(s, strictJSON(), connect.WithCodec(binaryCodec{}), connect.WithInterceptors(connect.UnaryInterceptorFunc(requireSession), connect.UnaryInterceptorFunc(readStamp)),
+		_, api := pbconnect.NewDriftproofHandler(s, strictJSON(decoder), connect.WithCodec(binaryCodec{decoder}),
+			connect.WithInterceptors(connect.UnaryInterceptorFunc(chargingItems), connect.UnaryInterceptorFunc(requireSession), connect.UnaryInterceptorFunc(readStamp)),
 			connect.WithReadMaxBytes(maxBytes), connect.WithCompressMinBytes(maxRequestBytes))
 		return api
 	}

@@ -46,6 +46,7 @@ type countedBody struct {
 	budget                *bodyBudget
 	reply                 http.ResponseWriter
 	weight, read, charged int64
+	items                 int64 // the wire.ItemCost of what was read
 }
 
 type bodyInContext struct{}
@@ -54,22 +55,34 @@ type bodyInContext struct{}
 // charged until release is called.
 func (c *countedBody) endMessage() (release func()) {
 	charged := c.charged
-	c.read, c.charged = 0, 0
+	c.read, c.items, c.charged = 0, 0, 0
 	return func() { c.budget.used.Add(-charged) }
 }
 
 func (c *countedBody) Read(p []byte) (int, error) {
 	n, err := c.ReadCloser.Read(p)
 	c.read += int64(n)
+	if refusal := c.charge(); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
+}
+
+func (c *countedBody) addItems(cost int64) error {
+	c.items += cost
+	return c.charge()
+}
+
+func (c *countedBody) charge() error {
 	// Connect keeps no more than maxRequestBytes of a body, however long it is.
-	more := min(c.read*c.weight, maxRequestBytes) - freeBodyBytes - c.charged
+	more := min(c.read*c.weight, maxRequestBytes) + c.items - freeBodyBytes - c.charged
 	if more <= 0 {
-		return n, err
+		return nil
 	}
 	c.charged += more
 	if c.budget.used.Add(more) > c.budget.limit {
-		return 0, connectError(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+		return connectError(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
 			"the door is working on %d MiB of HTTP requests: send this one again unchanged, or add a gateway", c.budget.limit>>20))
 	}
-	return n, err
+	return nil
 }

@@ -9,18 +9,22 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // jsonCodec differs from Connect's own in two ways. A misspelt field is an error, because
 // ignoring it could drop a cursor. And zeros are written out, because 0 is a real shard id.
-type jsonCodec string
-
-func strictJSON() connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+type jsonCodec struct {
+	name string
+	decoding
 }
 
-func (c jsonCodec) Name() string { return string(c) }
+func strictJSON(d decoding) connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithCodec(jsonCodec{"json", d}), connect.WithCodec(jsonCodec{"json; charset=utf-8", d}))
+}
+
+func (c jsonCodec) Name() string { return c.name }
 
 func (jsonCodec) Marshal(m any) ([]byte, error) {
 	switch page := m.(type) {
@@ -32,7 +36,12 @@ func (jsonCodec) Marshal(m any) ([]byte, error) {
 	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m.(proto.Message))
 }
 
-func (jsonCodec) Unmarshal(data []byte, m any) error {
+func (c jsonCodec) Unmarshal(data []byte, m any) error {
+	req := m.(proto.Message)
+	return c.admit(req, wire.JSONItemCost(data), func() error { return decodeJSON(data, req) })
+}
+
+func decodeJSON(data []byte, m proto.Message) error {
 	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	if len(data) == 0 {
 		return nil
@@ -40,7 +49,7 @@ func (jsonCodec) Unmarshal(data []byte, m any) error {
 	if req, ok := m.(*pb.AppendManyRequest); ok && parseManyJSON(data, req) {
 		return nil
 	}
-	err := protojson.Unmarshal(data, m.(proto.Message))
+	err := protojson.Unmarshal(data, m)
 	if err == nil {
 		return nil
 	}
@@ -50,7 +59,7 @@ func (jsonCodec) Unmarshal(data []byte, m any) error {
 		return fmt.Errorf("%s (bytes are written in base64)", why)
 	}
 	var names []string
-	for fields, i := m.(proto.Message).ProtoReflect().Descriptor().Fields(), 0; i < fields.Len(); i++ {
+	for fields, i := m.ProtoReflect().Descriptor().Fields(), 0; i < fields.Len(); i++ {
 		names = append(names, fields.Get(i).JSONName())
 	}
 	return fmt.Errorf("%s (the request's fields are %v)", why, names)

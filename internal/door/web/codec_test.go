@@ -23,7 +23,7 @@ func TestPagesMatchProtoJSON(t *testing.T) {
 		&pb.FeedResponse{Streams: []*pb.StreamEvents{{}, {Shard: name, Events: events}}, Position: []byte{0xfb}, CaughtUp: true, LagMs: 6,
 			Missed: []*pb.MissedEvents{{}, {Shard: name, Before: 7}}},
 	} {
-		ours, _ := jsonCodec("").Marshal(page)
+		ours, _ := (jsonCodec{decoding: newDecoding()}).Marshal(page)
 		theirs, _ := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(page)
 		var got, want any
 		if err := errors.Join(json.Unmarshal(ours, &got), json.Unmarshal(theirs, &want)); err != nil || !reflect.DeepEqual(got, want) {
@@ -43,7 +43,7 @@ func BenchmarkJSON(b *testing.B) {
 		b.Run("page of "+name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				_, _ = jsonCodec("").Marshal(m)
+				_, _ = (jsonCodec{decoding: newDecoding()}).Marshal(m)
 			}
 		})
 		b.Run("page of "+name+" by protojson", func(b *testing.B) {
@@ -53,11 +53,11 @@ func BenchmarkJSON(b *testing.B) {
 			}
 		})
 	}
-	body, _ := jsonCodec("").Marshal(&pb.AppendRequest{Events: [][]byte{large}})
+	body, _ := (jsonCodec{decoding: newDecoding()}).Marshal(&pb.AppendRequest{Events: [][]byte{large}})
 	b.Run("large append", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			_ = jsonCodec("").Unmarshal(body, new(pb.AppendRequest))
+			_ = (jsonCodec{decoding: newDecoding()}).Unmarshal(body, new(pb.AppendRequest))
 		}
 	})
 }

@@ -134,6 +134,9 @@ func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb
 		if err := to.Refusal(); err != nil {
 			return connectError(err)
 		}
+		if err := chargeItems(ctx, req); err != nil {
+			return err
+		}
 		a, err := startAppends(to, req)
 		if err != nil {
 			return err

@@ -7,12 +7,13 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // binaryCodec is Connect's own, but for requests of many batches. The library allocates four times for each batch
 // and once for each event, which is a third of what a gateway spends on them.
-type binaryCodec struct{}
+type binaryCodec struct{ decoding }
 
 func (binaryCodec) Name() string { return "proto" }
 
@@ -22,11 +23,16 @@ func (binaryCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(b, m.(proto.Message))
 }
 
-func (binaryCodec) Unmarshal(data []byte, m any) error {
+func (c binaryCodec) Unmarshal(data []byte, m any) error {
+	req := m.(proto.Message)
+	return c.admit(req, wire.CodedItemCost(data, req.ProtoReflect().Descriptor()), func() error { return decodeBinary(data, req) })
+}
+
+func decodeBinary(data []byte, m proto.Message) error {
 	if req, ok := m.(*pb.AppendManyRequest); ok && parseMany(bytes.Clone(data), req) {
 		return nil
 	}
-	return proto.Unmarshal(data, m.(proto.Message))
+	return proto.Unmarshal(data, m)
 }
 
 // The tags of the fields of AppendManyRequest, Batch and Part, each of which is one byte.

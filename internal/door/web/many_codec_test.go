@@ -26,7 +26,7 @@ func FuzzManyBatchesParseAsTheLibraryHasThem(f *testing.F) {
 	f.Add([]byte{batchTag, 2, 8 << 3, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		got, want := new(pb.AppendManyRequest), new(pb.AppendManyRequest)
-		gotErr, wantErr := binaryCodec{}.Unmarshal(data, got), proto.Unmarshal(data, want)
+		gotErr, wantErr := binaryCodec{newDecoding()}.Unmarshal(data, got), proto.Unmarshal(data, want)
 		if len(got.GetBatches()) <= maxBatches && ((gotErr == nil) != (wantErr == nil) || wantErr == nil && !proto.Equal(got, want)) {
 			t.Fatalf("got %v (%v), want %v (%v)", got, gotErr, want, wantErr)
 		}
