@@ -221,7 +221,7 @@ func (t *taking) receive(ctx context.Context, stream io.Reader) error {
 	} else if t.latest.sameChain(t.ID) && t.latest.Index >= s.Index {
 		return fmt.Errorf("%w: its log has not reached index %d", errDiverged, t.latest.Index)
 	}
-	s.Erasure = max(s.Erasure, t.inherited)
+	s.Erasure = max(s.Erasure, t.inherited, min(s.RestoredErasure, inheritedErasure))
 	t.Manifest, t.ID.Index = s.Manifest, s.Index
 	if t.state, err = t.newDraft(); err != nil {
 		return err

@@ -83,6 +83,8 @@ type Manifest struct {
 	Sets   int    `json:"sets,omitempty"`
 	// Erasure is the log index of the latest erasure, if there has been one. In a repository it may also be inheritedErasure.
 	Erasure uint64 `json:"erasure,omitempty"`
+	// RestoredErasure is the log index of the latest erasure in the cluster that this one was restored from, or in its ancestors.
+	RestoredErasure uint64 `json:"restored_erasure,omitempty"`
 	// FanIn is how many runs the cluster merges into one.
 	FanIn int `json:"fan_in,omitempty"`
 }

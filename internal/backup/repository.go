@@ -85,8 +85,10 @@ func (r Repository) List(ctx context.Context) ([]Listed, error) {
 	}
 	all := make([]Listed, len(l.states))
 	var erasure ID // the latest
+	// restored, unless 0, is the index of that erasure in an earlier chain. All there are before it, until one knows of it.
+	var restored uint64
 	for i, o := range slices.Backward(l.states) {
-		b := Listed{ID: o.ID, Bytes: o.Bytes, Erased: o.Compare(erasure) < 0}
+		b := Listed{ID: o.ID, Bytes: o.Bytes}
 		var runs []object
 		if b.Manifest, b.Problem = r.manifest(ctx, o); b.Problem == nil {
 			runs, b.Problem = l.paths(o.ID, b.Sets)
@@ -94,8 +96,13 @@ func (r Repository) List(ctx context.Context) ([]Listed, error) {
 		for _, run := range runs {
 			b.Bytes += run.Bytes
 		}
-		if erasure.Index == 0 && b.Erasure > inheritedErasure {
+		if restored != 0 && (b.Erasure == restored || b.RestoredErasure == restored) {
+			erasure, restored = ID{}, 0
+		}
+		if b.Erased = o.Compare(erasure) < 0; erasure.Index == 0 && b.Erasure > inheritedErasure {
 			erasure = ID{o.Chain, o.Cluster, b.Erasure}
+		} else if erasure.Index == 0 && b.RestoredErasure != 0 {
+			erasure, restored = ID{o.Chain, o.Cluster, inheritedErasure}, b.RestoredErasure
 		}
 		if i == 0 && !b.Erased {
 			b.Erased = l.mayHoldErased(erasure, runs)

@@ -486,10 +486,12 @@ type SetsRecord struct {
 	Owners      []*SlotOwners `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
 	WindowBytes uint64        `protobuf:"varint,3,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	// Set from a snapshot of version 1 until the first entry of a later version.
-	Released      *SetsRecord_ReleasedWindow `protobuf:"bytes,4,opt,name=released,proto3" json:"released,omitempty"`
-	Erasure       *ErasureState              `protobuf:"bytes,20,opt,name=erasure,proto3" json:"erasure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Released *SetsRecord_ReleasedWindow `protobuf:"bytes,4,opt,name=released,proto3" json:"released,omitempty"`
+	Erasure  *ErasureState              `protobuf:"bytes,20,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	// The log index of the latest erasure that came before the backup from which this cluster was restored.
+	RestoredErasure uint64 `protobuf:"varint,30,opt,name=restored_erasure,json=restoredErasure,proto3" json:"restored_erasure,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetsRecord) Reset() {
@@ -555,6 +557,13 @@ func (x *SetsRecord) GetErasure() *ErasureState {
 		return x.Erasure
 	}
 	return nil
+}
+
+func (x *SetsRecord) GetRestoredErasure() uint64 {
+	if x != nil {
+		return x.RestoredErasure
+	}
+	return 0
 }
 
 // Layout is what a door needs to store bundles.
@@ -1217,14 +1226,15 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"SlotOwners\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04sets\x18\x02 \x01(\fR\x04sets\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\rR\x06shards\"\x86\x03\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xb1\x03\n" +
 	"\n" +
 	"SetsRecord\x122\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1e.driftproof.internal.SetRecordR\x04sets\x127\n" +
 	"\x06owners\x18\x02 \x03(\v2\x1f.driftproof.internal.SlotOwnersR\x06owners\x12!\n" +
 	"\fwindow_bytes\x18\x03 \x01(\x04R\vwindowBytes\x12J\n" +
 	"\breleased\x18\x04 \x01(\v2..driftproof.internal.SetsRecord.ReleasedWindowR\breleased\x12;\n" +
-	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x1a_\n" +
+	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12)\n" +
+	"\x10restored_erasure\x18\x1e \x01(\x04R\x0frestoredErasure\x1a_\n" +
 	"\x0eReleasedWindow\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12\x18\n" +

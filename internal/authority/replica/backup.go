@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,10 +24,14 @@ import (
 // cutTimeout bounds the wait for a backup's cut to be committed, applied here and sealed.
 const cutTimeout = 30 * time.Second
 
+// turnTimeout bounds the wait for another backup to end. Its caller may have dropped it just now, to ask for a later cut.
+const turnTimeout = 3 * time.Second
+
 // taking is the backup that this server is taking. It is guarded by Replica.mu.
 type taking struct {
 	// mark tells its cut from those that other servers asked for, which may be older.
-	mark uint64
+	mark  uint64
+	ended chan struct{}
 
 	// These are set when the cut is applied, and then reached is closed.
 	reached     chan struct{}
@@ -44,8 +49,8 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(r.ctx, func() { cancel(nil) })()
-	t := &taking{mark: rand.Uint64(), reached: make(chan struct{})}
-	if err := r.beginBackup(t); err != nil {
+	t := &taking{mark: rand.Uint64(), ended: make(chan struct{}), reached: make(chan struct{})}
+	if err := r.beginBackup(ctx, t); err != nil {
 		return err
 	}
 	defer r.endBackup(t)
@@ -114,14 +119,23 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 	return nil
 }
 
-func (r *Replica) beginBackup(t *taking) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.taking != nil {
-		return r.unavailable("is already taking a backup")
+func (r *Replica) beginBackup(ctx context.Context, t *taking) error {
+	ctx, stop := clock.WithTimeout(ctx, r.cfg.Clock, turnTimeout)
+	defer stop()
+	for {
+		r.mu.Lock()
+		r.taking = cmp.Or(r.taking, t)
+		running := r.taking
+		r.mu.Unlock()
+		if running == t {
+			return nil
+		}
+		select {
+		case <-running.ended:
+		case <-ctx.Done():
+			return r.unavailable("is already taking a backup")
+		}
 	}
-	r.taking = t
-	return nil
 }
 
 // reachCut opens the backup's snapshot, if the entry just applied is its cut. The caller holds r.mu.
@@ -132,7 +146,7 @@ func (r *Replica) reachCut(marks []uint64) {
 	}
 	totals := r.machine.Stats()
 	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events,
-		Sets: r.machine.SetCount(), Erasure: r.machine.Erasure().GetIndex(), FanIn: r.storage.FanIn()}
+		Sets: r.machine.SetCount(), Erasure: r.machine.Erasure().GetIndex(), RestoredErasure: r.machine.RestoredErasure(), FanIn: r.storage.FanIn()}
 	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
 	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.controller.HoldTrimmed()
 	close(t.reached)
@@ -141,6 +155,7 @@ func (r *Replica) reachCut(marks []uint64) {
 func (r *Replica) endBackup(t *taking) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	close(t.ended)
 	if r.taking = nil; t.snapshot != nil {
 		t.snapshot.Abort()
 		t.trims.Abort()

@@ -103,6 +103,12 @@ func (m *Machine) RestorePositions(move func(cursor []byte) []byte) {
 // RestoreTrim deletes a stream's events below a number.
 func (m *Machine) RestoreTrim(id wire.ShardID, before wire.Seq) { m.trim(id, before) }
 
+// RestoreErasure records the log index of the latest erasure before the backup.
+func (ts *setTable) RestoreErasure(index uint64) { ts.restoredErasure = index }
+
+// RestoredErasure returns what RestoreErasure was given when this cluster was restored, or 0.
+func (ts *setTable) RestoredErasure() uint64 { return ts.restoredErasure }
+
 // DropRules removes every retention rule.
 func (rb *ruleBook) DropRules() { rb.rules = nil }
 

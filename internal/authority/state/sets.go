@@ -19,6 +19,8 @@ type setTable struct {
 	windowWeight uint64
 	erasure      *pb.ErasureState              // immutable; nil if there never was one
 	released     *pb.SetsRecord_ReleasedWindow // nil unless the log is still of version 1
+	// restoredErasure is set only by a restore, whose cluster begins at version 4 or later.
+	restoredErasure uint64
 }
 
 // takeSteps applies what a leader made of the voters and the nodes' reports.

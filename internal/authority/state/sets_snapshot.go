@@ -14,7 +14,7 @@ import (
 func (ts *setTable) setsMessages(backup bool) []proto.Message {
 	all := &pb.SetsRecord{Owners: slices.Clip(ts.owners), WindowBytes: ts.windowWeight, Released: proto.CloneOf(ts.released)}
 	if !backup {
-		all.Erasure = ts.erasure
+		all.Erasure, all.RestoredErasure = ts.erasure, ts.restoredErasure
 	}
 	messages := []proto.Message{all}
 	for _, l := range ts.ledgers {
@@ -47,6 +47,7 @@ func (m *Machine) loadSets(d *decoder) {
 	}
 	all := records[0]
 	m.ledgers, m.owners, m.windowWeight, m.released, m.erasure = nil, all.Owners, all.WindowBytes, all.Released, all.Erasure
+	m.restoredErasure = all.RestoredErasure
 	for _, o := range m.owners {
 		d.require(len(o.Sets) == sets.Slots && int(slices.Max(o.Sets)) < len(all.Sets), "a slot belongs to no set")
 	}

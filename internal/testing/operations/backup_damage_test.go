@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/local"
@@ -221,4 +223,20 @@ func TestARestoreChecksTheBytesThatItWrites(t *testing.T) {
 	if made := disk.NewMem(nil); b.Unpack(made, 1) == nil || len(made.Files()) > 0 {
 		t.Errorf("the restore did not notice, or left %v", made.Files())
 	}
+}
+
+// A command that takes a new cut asks again before the server has noticed that the last stream was dropped.
+func TestABackupWaitsForOneThatIsEnding(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	putNoise(t, c.client(), "s", 64, 512<<10) // more than the sockets hold
+	ask := func() *http.Response {
+		resp, err := http.Post("http://"+c.Servers[0].Door+backup.Path, "", nil)
+		check(t, err)
+		return resp
+	}
+	dropped := ask()
+	time.AfterFunc(200*time.Millisecond, func() { _ = dropped.Body.Close() })
+	resp := ask()
+	defer resp.Body.Close()
+	check(t, backup.ReadAnswer(resp, resp.Body, func(stream io.Reader) error { _, err := backup.Check(stream); return err }))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -75,4 +76,28 @@ func TestASlowPruneBringsNoErasedEventBack(t *testing.T) {
 		t.Errorf("the event is held: %v, a backup is marked: %v, and the prune was overtaken: %v", held, marked, overtaken)
 	}
 	restorable(t, folder)
+}
+
+// The repository has no backup of the old cluster from after the erasure, so only the restored one can tell of it.
+func TestARestoredClusterRemembersAnErasureForItsBackups(t *testing.T) {
+	t.Parallel()
+	bucket := &versionedBucket{current: map[string][]byte{}, old: map[string][]byte{}}
+	server := httptest.NewServer(bucket)
+	defer server.Close()
+	repository := "s3://backups?region=test&endpoint=" + server.URL
+	c := start(t, local.Config{Servers: 1})
+	secret := putNoise(t, c.client(), "secret", 1, 4<<10)
+	succeeds(t, c.command("backup", "--to", repository))
+	c.eraseSecret()
+	for range 2 {
+		c = restore(t, c.backup(), freePort(t), nil, "--above", "1")
+	}
+	succeeds(t, c.command("backup", "--to", repository, "--full"))
+	succeeds(t, c.command("backup", "--to", repository))
+	if all := c.listBackups(repository); !all[0].BeforeErasure || all[1].BeforeErasure || all[2].BeforeErasure {
+		t.Errorf("the backups are %+v", all)
+	}
+	if succeeds(t, c.command("backups", "prune", repository, "--keep", "2")); bucket.holds(secret) || c.listBackups(repository)[0].BeforeErasure {
+		t.Error("the bucket still holds an erased event, or a backup is still marked")
+	}
 }
