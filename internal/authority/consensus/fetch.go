@@ -36,6 +36,9 @@ type offer struct {
 
 func (n *Node) fetch(job *Fetch) {
 	err := n.download(job)
+	if err == nil {
+		err = n.rescue(job)
+	}
 	n.run(func(clock.Instant) { n.core.Fetched(job, err) })
 }
 

@@ -232,7 +232,8 @@ func (c *Core) unlessLeading() error {
 	return c.notLeader()
 }
 
-// promote makes a voter of a learner that is sure, and has what was committed a moment ago.
+// promote makes a voter of a learner that is sure, has what was committed a moment ago, and has the data that
+// the application keeps outside its snapshots.
 func (c *Core) promote() {
 	if !c.membersSettled() {
 		return
@@ -240,7 +241,7 @@ func (c *Core) promote() {
 	target := c.commitBefore
 	c.commitBefore = c.state.Commit
 	for _, m := range c.members.Members {
-		if m.Learner && c.eligible(m.Id) && c.match(m.Id) >= max(target, c.members.Index) {
+		if m.Learner && c.eligible(m.Id) && c.match(m.Id) >= max(target, c.members.Index) && c.hasData(m.Id) {
 			c.proposeMembers(union([]*pb.Member{{Id: m.Id, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr}}, c.members.Members))
 			return
 		}

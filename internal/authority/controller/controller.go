@@ -84,6 +84,7 @@ type Controller struct {
 	// managed are the nodes that this server sends the ledgers: its own, and as the leader those that are not servers.
 	managed    atomic.Pointer[[]*Node]
 	freshPolls freshPolls
+	learners   learners
 	health     atomic.Pointer[Health] // nil unless it leads
 	// While keepTrimmed is above zero, this server lets no trimmed event be dropped.
 	keepTrimmed atomic.Int32

@@ -73,7 +73,7 @@ func (c *Controller) reconcile(s *RaftView) {
 	if health.isNewsAfter(c.health.Swap(health)) {
 		c.server.Announce()
 	}
-	if steps := sets.DecideErasure(sets.Decide(views, votersOf(s), reports), erasure, views, s.Members, reports); steps != nil {
+	if steps := sets.DecideErasure(sets.Decide(views, c.holdersOf(s, views, reports), reports), erasure, views, s.Members, reports); steps != nil {
 		steps.WindowBytes = uint64(c.cfg.WindowBytes)
 		_ = c.server.Submit(s.Ctx, s, &pb.Request{Body: &pb.Request_SetSteps{SetSteps: steps}}) // or else the next round does
 	}

@@ -1,6 +1,12 @@
 package replica
 
 import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage"
 )
@@ -11,6 +17,24 @@ import (
 // NeededAfter implements consensus.App. The first bound keeps confirmed events safe, and the second keeps them readable here.
 func (a app) NeededAfter() uint64 {
 	return min(a.logNeededAfter.Load(), a.storage.RaftLogNeededAfter())
+}
+
+var _ consensus.Keeper = app{}
+
+// Nominate implements consensus.Keeper.
+func (a app) Nominate(term, learner uint64) bool { return a.controller.Nominate(term, learner) }
+
+// Rescue implements consensus.Keeper. The snapshot says which entries have confirmed events that are not sealed, which
+// this server may not know of the end of its own log.
+func (a app) Rescue(ctx context.Context, snapshot io.Reader) error {
+	machine, err := state.Load(snapshot)
+	if err != nil {
+		return err
+	}
+	if err := a.storage.Rescue(ctx, machine.Verdicts(0, machine.SetState(0).GetSealed())); err != nil {
+		return fmt.Errorf("saving the events of the log that it replaces: %w", err)
+	}
+	return nil
 }
 
 // raftLog implements storage.RaftLog. The storage node has verdicts from the snapshot before the log is open.

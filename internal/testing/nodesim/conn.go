@@ -68,6 +68,11 @@ func (c *conn) deliver() {
 			peer.hungUp = true
 		case peer.closed:
 			w.after(w.latency(peer.process.host), c.abort)
+		case c.process.host.starves(data):
+			c.flying = nil
+			c.abort()
+			peer.abort()
+			return
 		default:
 			peer.received.Write(data)
 		}

@@ -22,6 +22,8 @@ type host struct {
 	// delay is added to all that it sends, and noTCP leaves its dials unanswered.
 	delay time.Duration
 	noTCP bool
+	// starved keeps it from copying the bundles of set 0.
+	starved bool
 	// window, if set, is how much may be on its way to the host on one connection.
 	window int
 	// leaving says that the operator has asked to take it out of its set, after which an erasure may empty its disk.

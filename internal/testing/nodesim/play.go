@@ -65,6 +65,9 @@ func (w *world) play() {
 		hardships[s.Hardship](w, newDice(w.seed, "hardship"))
 		w.within("the cluster to be healthy after a hardship", w.awaitHealth)
 	}
+	if s.Outgrows {
+		w.outgrow(newDice(w.seed, "growth"))
+	}
 	// An operator may have turned a worker's door off only now, and a worker that stops while it has none gives up.
 	for _, k := range w.workers {
 		k.appended = w.await(k.name + " to append after the last command")

@@ -71,6 +71,8 @@ type setup struct {
 	Moves bool
 	// Chains adds faults that follow one another in the worst order.
 	Chains bool
+	// Outgrows has slow new servers come to outnumber the old ones after the faults, if there are one or two.
+	Outgrows bool
 }
 
 // forever is a time that no run reaches.
@@ -123,6 +125,7 @@ func newSetup(d dice) setup {
 	s.Upgrades = d.chance(0.3) && !s.Sheltered
 	s.Moves = len(s.Sets) > 0 && s.Deletes && !s.ChangesSets && d.chance(0.5)
 	s.Chains = d.chance(0.3)
+	s.Outgrows = s.Reshapes && !s.TLS && s.Servers == 1
 	return s
 }
 
