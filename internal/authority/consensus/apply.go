@@ -16,6 +16,8 @@ type Apply struct {
 	// The Disk fills in the last index applied, or else the damage that stopped it.
 	through uint64
 	damage  []wal.Damage
+	// It also fills in the settings as of that index.
+	settings Settings
 }
 
 // maxAhead is how much a leader applies that it has not synced itself. Past that, appends wait for its disk.
@@ -64,6 +66,7 @@ func (c *Core) appliedAndSynced() uint64 { return min(c.applier.applied, c.settl
 func (c *Core) Applied(job *Apply, err error) {
 	c.applier.applied, c.applier.busy = max(c.applier.applied, job.through), false
 	c.woken = true
+	c.founders.applied(c, job.settings)
 	if err != nil {
 		c.fail(fmt.Errorf("applying the log after entry %d: %w", c.applier.applied, err))
 	} else if len(job.damage) > 0 {

@@ -58,6 +58,7 @@ type Core struct {
 	trust    trust
 	recovery recovery
 	repair   repair
+	founders founders
 	reads    reads
 	barrier  barrier
 	// commitBefore is the leader's commit index one round of chores ago.
@@ -91,7 +92,7 @@ const dummyID = 1 << 63
 
 // Step takes a message from another server. It ignores one that is meant for a third.
 func (c *Core) Step(m Message, now clock.Instant) {
-	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id || !c.incarnations.recognize(c, &m) {
+	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id || c.founders.ignores(c, &m) || !c.incarnations.recognize(c, &m) {
 		return
 	}
 	c.speed.read(now)

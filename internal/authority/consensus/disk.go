@@ -122,6 +122,9 @@ func (d *Disk) Apply(job *Apply, app Applier) (err error) {
 	} else if len(job.entries) > 0 {
 		job.through, err = d.apply(job.entries, app)
 	}
+	if founded, ok := app.(Founded); ok {
+		job.settings = founded.Settings()
+	}
 	if _, damaged := errors.AsType[*wal.Damage](err); damaged || errors.Is(err, errReplaced) {
 		job.damage, err = d.log.Damage(), nil
 	}

@@ -35,7 +35,7 @@ const (
 // The messages that Driftproof adds.
 const (
 	// KindHello starts a connection. Members holds the sender, whom the receiver may not know yet.
-	// With no Members it only brings the Roster.
+	// With Members or Echo it has the sender's charter (founders.go). With neither it only brings the Roster.
 	KindHello Kind = KindReadReply + 1 + iota
 	// KindNudge tells a leader that its heartbeats have stopped.
 	KindNudge

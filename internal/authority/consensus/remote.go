@@ -229,7 +229,7 @@ func (s *sender) run(ctx context.Context) {
 func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 	n := s.node
 	n.mu.Lock()
-	self, to := n.core.Member(n.config.ID), n.core.Member(s.to)
+	self, to, hello := n.core.Member(n.config.ID), n.core.Member(s.to), n.core.charter().hello(s.to)
 	n.mu.Unlock()
 	dial := n.config.Net.Dial
 	if s.service == transport.RaftBulk { // to catch up, a follower needs much more than the rate of appends
@@ -246,7 +246,8 @@ func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 	})
 
 	e := newEncoder(conn)
-	e.encode(&Message{Kind: KindHello, To: s.to, Members: []*pb.Member{self}})
+	hello.Members = []*pb.Member{self}
+	e.encode(&hello)
 	var batch []Message
 	var told Roster
 	for {

@@ -58,6 +58,8 @@ func (c *Core) problem() string {
 	switch s := &c.snapshot; {
 	case c.out.Err != nil:
 		return "it has stopped: " + c.out.Err.Error()
+	case c.founders.problem(c) != "":
+		return c.founders.problem(c)
 	case c.writer.full != nil:
 		return "its disk is full: it writes again as soon as there is space"
 	case c.writer.stuck(c):

@@ -92,6 +92,7 @@ func (c *Core) pass(d time.Duration) {
 		c.snapshot.compact(c)
 		c.promote()
 		c.announceMembers()
+		c.founders.tick(c)
 		c.churn.forget(c.time.age)
 	}
 }

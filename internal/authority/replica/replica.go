@@ -96,6 +96,7 @@ type Replica struct {
 	logNeededAfter    atomic.Uint64              // the machine's, as of the last snapshot or change of the sets
 	barredKeys        atomic.Pointer[barredKeys] // the machine's
 	verifying         atomic.Pointer[verification]
+	founding          founding
 	snapshots         snapshots
 	space             space
 	leader            leader
