@@ -59,10 +59,15 @@ for flaw in OLD_MAJORITY OLD_SEAL NO_COPYING DELETE_UNLISTED DELETE_ANEW FORGET_
 done
 expect safe storage FLAW=NONE APPENDS=1 CUTS=2 RESTARTS=1 CHANGES=1
 
-expect safe logged FLAW=NONE ENTRIES=4
+steady=(ENTRIES=4 VOTERS=3 WIPES=0) growing=(ENTRIES=3 VOTERS=1 WIPES=0) refilled=(ENTRIES=2 VOTERS=3 WIPES=1)
+expect safe logged FLAW=NONE "${steady[@]}"
 for flaw in DROP_AT_SNAPSHOT LATE_SNAPSHOT EAGER_SNAPSHOT; do
-  expect unsafe logged FLAW=$flaw ENTRIES=4
+  expect unsafe logged FLAW=$flaw "${steady[@]}"
 done
+expect safe logged FLAW=NONE "${growing[@]}"
+expect unsafe logged FLAW=EARLY_VOTE "${growing[@]}"
+expect safe logged FLAW=NONE "${refilled[@]}"
+expect unsafe logged FLAW=NO_RESCUE "${refilled[@]}"
 
 expect safe move FLAW=NONE ENTRIES=7
 for flaw in ANY_SET NO_BARRIER PRESENT_ONLY LAGGING_READ LAGGING_FEED; do
