@@ -59,7 +59,7 @@ for flaw in OLD_MAJORITY OLD_SEAL NO_COPYING DELETE_UNLISTED DELETE_ANEW FORGET_
 done
 expect safe storage FLAW=NONE APPENDS=1 CUTS=2 RESTARTS=1 CHANGES=1
 
-steady=(ENTRIES=4 VOTERS=3 WIPES=0) growing=(ENTRIES=3 VOTERS=1 WIPES=0) refilled=(ENTRIES=2 VOTERS=3 WIPES=1)
+steady=(ENTRIES=4 VOTERS=3 WIPES=0) growing=(ENTRIES=3 VOTERS=1 WIPES=0) refilled=(ENTRIES=3 VOTERS=3 WIPES=1)
 expect safe logged FLAW=NONE "${steady[@]}"
 for flaw in DROP_AT_SNAPSHOT LATE_SNAPSHOT EAGER_SNAPSHOT; do
   expect unsafe logged FLAW=$flaw "${steady[@]}"

@@ -26,9 +26,12 @@
 #define ACKS(i) ((last[0] >= i) + (voters > 1 && last[1] >= i) + (voters > 2 && last[2] >= i))
 #define MAJORITY (voters / 2 + 1)
 
-byte proposed, committed, sealed, wipes, voters = VOTERS;
+/* An emptied disk makes many more states, so those runs begin with one entry in every snapshot, as a new cluster does. */
+#define FIRST (WIPES > 0)
+
+byte proposed = FIRST, committed = FIRST, sealed = FIRST, wipes, voters = VOTERS;
 /* copied has a bit for each entry whose events are in the server's bundle log. */
-byte base[N], last[N], snapshot[N], copied[N];
+byte base[N] = FIRST, last[N] = FIRST, snapshot[N] = FIRST, copied[N];
 /* A fetch: its peer plus 1, the log's end when it began, and the snapshot's index once the file is open. */
 byte from[N], began[N], opened[N];
 hidden byte k, had;
