@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -259,7 +258,7 @@ func (m *merger) merge(t *mergeTask) (done bool, _ error) {
 	defer m.release(t.claim)
 	for _, o := range t.offers {
 		j := job{set: m.set, ctx: m.ctx, from: o.from, progressed: func() {}}
-		if j.fetch(o.Run, func(d *catalog.Draft) error { return d.Verify(m.ctx) }) == nil {
+		if j.fetch(o.Run, func(d *catalog.Draft) error { return m.checkOffer(m.ctx, d) }) == nil {
 			return true, nil
 		}
 	}
@@ -277,39 +276,4 @@ func (s *set) anySuspect(runs catalog.Runs) bool {
 	s.repairer.mu.Lock()
 	defer s.repairer.mu.Unlock()
 	return slices.ContainsFunc(runs, func(r catalog.Run) bool { return s.repairer.suspects[r] })
-}
-
-// rewrite replaces consecutive runs by one, without their trimmed events. It does nothing if one of
-// them has been replaced already. It returns the run that it wrote, if any.
-func (s *set) rewrite(ctx context.Context, parts catalog.Runs, level uint8, first firstKept) (written run.Info, _ error) {
-	err := s.attempt(ctx, func(*layout) error {
-		var cursors []run.Cursor
-		var readers []*run.Reader
-		defer func() { run.Merge(cursors...).Close() }()
-		for _, r := range parts {
-			if !s.catalog.Has(r) {
-				return nil
-			}
-			c, err := s.seek(ctx, r, 0, 0)
-			if err != nil {
-				return err
-			}
-			cursors, readers = append(cursors, c), append(readers, c.handle.Reader)
-		}
-		contents := run.Merged(readers, cursors, level)
-		contents.First, contents.Scratch, contents.CanWait = first, s.catalog.Scratch, func() bool { return true }
-		draft, err := s.write(ctx, contents, func() {
-			// A bounded pause, since sealing may be waiting for the very space that this write will free.
-			if !s.keepsUp() {
-				_ = clock.Sleep(ctx, s.cfg.Clock, 10*time.Millisecond)
-			}
-		})
-		if err != nil {
-			return err
-		}
-		written = draft.Info
-		s.erasure.passOnClean(s.layout.Load().state.GetErasure(), parts, written)
-		return s.install(draft)
-	})
-	return written, err
 }

@@ -50,6 +50,7 @@ func (r round) reclaim() error {
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, false)
 		return r.problems.report(reclaiming, nil)
 	}
+	r.mendTrimmed()
 	began, short, keptPerDead := r.cfg.Clock.Now(), !r.hasRoom(mergeReserve), 1
 	if short {
 		keptPerDead = keptPerDeadWhenShort

@@ -100,7 +100,7 @@ func (rp *repairer) repairRun(r catalog.Run) error {
 	return nil
 }
 
-// replace installs a peer's copy of a run, or else sorts its window again.
+// replace installs a peer's copy of a run, or else sorts its window again, or else mends it.
 func (rp *repairer) replace(r catalog.Run) error {
 	j := job{set: rp.set, ctx: rp.set.ctx, progressed: func() {}}
 	drafts, err := blob.FromAny(rp.set.ctx, rp.set.watcher.peersUpFirst(), func(peer *pb.Member) ([]*catalog.Draft, error) {
@@ -113,7 +113,10 @@ func (rp *repairer) replace(r catalog.Run) error {
 	if j.window, _ = rp.set.layout.Load().window(r.After); j.window != nil && j.window.Header().Extent == r.Extent && j.sort() == nil {
 		return nil
 	}
-	return err
+	if failed := rp.set.mend(rp.set.ctx, r, nil); failed != nil {
+		return fmt.Errorf("%w, and %w", err, failed)
+	}
+	return nil
 }
 
 // copyStretch copies what a peer has in place of a run: a wider one if it has merged more, or several if less.

@@ -46,6 +46,9 @@ type Holding struct {
 	Spans []run.Span
 }
 
+// CopyDamaged says that a node's own copy of a run is damaged. The Spans are then only those that it can read.
+const CopyDamaged ObjectState = 16
+
 const (
 	// spansAtOnce keeps a Holding well within a frame.
 	spansAtOnce = 16 << 10
@@ -58,13 +61,13 @@ const (
 func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield func(Holding)) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
 		return s.attempt(ctx, func(l *layout) error {
-			runs, err := s.surveyable(through)
+			runs, err := s.surveyable(ctx, through)
 			if err != nil {
 				return err
 			}
 			err = s.surveyRuns(ctx, runs, yield, func(r catalog.Run) bool {
 				yield(Holding{Extent: r.Extent, Sum: r.Sum, Listed: true})
-				return r.Through > l.chain.Sealed || s.archiver.unread.failure(r) != nil
+				return r.Through > l.chain.Sealed || s.anySuspect(catalog.Runs{r}) || s.archiver.unread.failure(r) != nil
 			})
 			if err == nil {
 				err = s.archiver.surveyUnfetched(ctx, l, yield)
@@ -80,7 +83,7 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield 
 // SurveyRuns implements Salvager.
 func (n *Node) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Extent, yield func(Holding)) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
-		runs, err := s.surveyable(0)
+		runs, err := s.surveyable(ctx, 0)
 		if err != nil {
 			return err
 		}
@@ -93,8 +96,8 @@ func (n *Node) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Exten
 	})
 }
 
-// surveyable returns the runs that are neither of another history nor suspected of damage.
-func (s *set) surveyable(through uint64) (catalog.Runs, error) {
+// surveyable returns the runs of this history. Of those that are suspected of damage, it returns the ones that can be mended.
+func (s *set) surveyable(ctx context.Context, through uint64) (catalog.Runs, error) {
 	s.mu.Lock()
 	runs, ready := s.catalog.Runs(), s.chain.Current && s.chain.Known >= through
 	_, refuted := s.chain.Judge(runs)
@@ -102,7 +105,9 @@ func (s *set) surveyable(through uint64) (catalog.Runs, error) {
 	if !ready {
 		return nil, unavailable(errors.New("it has not been given the whole ledger"))
 	}
-	return slices.DeleteFunc(slices.Clone(runs), func(r catalog.Run) bool { return slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) }), nil
+	return slices.DeleteFunc(slices.Clone(runs), func(r catalog.Run) bool {
+		return slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) && !s.canMend(ctx, r)
+	}), nil
 }
 
 // surveyRuns reads the wanted ones of some runs. For one that is replaced meanwhile, it reads what has taken its place.
@@ -158,7 +163,16 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	if h.Object, err = s.archiver.stateOfObject(ctx, r, archived); err != nil {
 		return err
 	}
+	damaged := !r.Archived && s.anySuspect(catalog.Runs{r})
+	if damaged {
+		h.Sum, h.Object = ^r.Sum, CopyDamaged // so that it does not pass for the other nodes' copies
+	}
 	for spans.Next() && ctx.Err() == nil {
+		if damaged && !spans.Span().Trimmed {
+			if _, err := spans.Events(); err != nil {
+				continue
+			}
+		}
 		if h.Spans = append(h.Spans, spans.Span()); len(h.Spans) == spansAtOnce {
 			yield(h)
 			h.Spans = nil

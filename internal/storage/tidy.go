@@ -25,6 +25,8 @@ type upkeep struct {
 	jobs      [Jobs]sync.Mutex
 	merges    [topLevel]merges
 	estimates estimates
+	// mendedAt has, for each damaged run, the latest trim after which it still lacked events.
+	mendedAt map[run.Info]uint64
 
 	// canMerge says, by level, that the latest pass met few runs, or had room to merge some.
 	canMerge [topLevel]atomic.Bool
