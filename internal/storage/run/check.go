@@ -30,20 +30,20 @@ func (r *Reader) Check(ctx context.Context, blocks io.ReaderAt, want Contents) e
 	}
 	spans := r.Seek(blocks, 0, 0)
 	defer spans.Close()
-	if err := r.checkSpans(ctx, &pieces{Cursor: spans}, &pieces{Cursor: want.Spans}, want.First); err != nil {
+	if err := r.checkSpans(ctx, &stepper{Cursor: spans}, &stepper{Cursor: want.Spans}, want.First); err != nil {
 		return err
 	}
 	return r.checkEnded(want.Ended)
 }
 
-// pieces walks a cursor in steps that may end inside a span.
-type pieces struct {
+// stepper walks a cursor in steps that may end inside a span.
+type stepper struct {
 	Cursor
 	span Span
 	at   wire.Seq
 }
 
-func (p *pieces) more() bool {
+func (p *stepper) more() bool {
 	if p.at == p.span.End {
 		if !p.Next() {
 			return false
@@ -54,7 +54,7 @@ func (p *pieces) more() bool {
 	return true
 }
 
-func (r *Reader) checkSpans(ctx context.Context, got, want *pieces, first func(wire.ShardID) wire.Seq) error {
+func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, first func(wire.ShardID) wire.Seq) error {
 	if first == nil {
 		first = func(wire.ShardID) wire.Seq { return 1 }
 	}
@@ -89,8 +89,8 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *pieces, first func(w
 	}
 }
 
-// sameEvents compares two pieces up to a number. Another node's run may keep events that this node has freed.
-func sameEvents(got, want *pieces, end wire.Seq) (bool, error) {
+// sameEvents compares two spans up to a number. Another node's run may keep events that this node has freed.
+func sameEvents(got, want *stepper, end wire.Seq) (bool, error) {
 	has, err := got.Events()
 	if err != nil || got.at == got.span.First && SpanOf(got.span.Shard, has) != got.span {
 		return false, err
