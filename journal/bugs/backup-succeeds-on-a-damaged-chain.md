@@ -21,6 +21,7 @@ Sizes in listings, or a checksum sent with each upload, would be cheaper, but ne
 ## Cost
 
 A backup copies no more than before, but it reads the whole chain, so its time follows the history again. A bucket may charge for those reads.
+With 1 GB of history in a cached folder, a backup of one event took 0.31 to 0.37 s, and had taken 0.06 to 0.07 s (three runs each). A bucket was not measured, and will be far slower.
 
 ## Test
 

@@ -7,6 +7,7 @@ A comparison of the manual with the changelog.
 ## How it showed
 
 A backup of version 2 whose state keeps events 5 to 40, and whose runs end at 20, restored with no flag and exit code 0. The stream then began at 41, so the sound events 5 to 20 were deleted too.
+That backup was built in a test. With the real 3835a9c, we removed one run from every server, as its bug at a restart does. Its backup then never ended, so it wrote no such file. We have not shown that it could not write one in another way.
 
 ## Cause
 
