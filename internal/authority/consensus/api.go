@@ -106,7 +106,9 @@ type Config struct {
 	Clock  clock.Clock
 	Logger *slog.Logger
 	App    App
-	Limits Limits
+	// WantSnapshot, if set, asks for a call of SaveSnapshot soon, since a peer needs a newer one. It must not block.
+	WantSnapshot func()
+	Limits       Limits
 }
 
 // Limits bound the log. The zero value suits a server.

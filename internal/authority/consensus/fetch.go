@@ -68,6 +68,7 @@ func (n *Node) offerSnapshot(_ context.Context, name string) (*io.SectionReader,
 		bytes, file, err := n.disk.OpenSnapshot(atLeast)
 		if err != nil {
 			n.reportDamage()
+			n.wantSnapshot(atLeast)
 			return nil, nil, err
 		}
 		o = &offer{name: name, bytes: bytes, close: sync.OnceFunc(func() { _ = file.Close() })}
@@ -75,6 +76,16 @@ func (n *Node) offerSnapshot(_ context.Context, name string) (*io.SectionReader,
 	}
 	o.expiry.Reset(offerLimit)
 	return o.bytes, func() {}, nil
+}
+
+// wantSnapshot has one saved if that would reach an index, and the last does not. On a quiet cluster the next may be hours away.
+func (n *Node) wantSnapshot(atLeast uint64) {
+	n.mu.Lock()
+	helps := n.core.snapshot.index < atLeast && atLeast <= n.core.appliedAndSynced()
+	n.mu.Unlock()
+	if helps && n.config.WantSnapshot != nil {
+		n.config.WantSnapshot()
+	}
 }
 
 func (os *offers) close() {

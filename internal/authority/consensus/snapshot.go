@@ -31,7 +31,7 @@ func (f *Fetch) Index() uint64 { return f.received.Index }
 
 type snapshots struct {
 	index uint64 // of the one on disk
-	// others is where the other members' snapshots are, by the word of the latest leader.
+	// others is where the other voters' snapshots are, by the word of the latest leader.
 	others span
 	// busy is set from the start of fetch until its file is installed or given up.
 	busy    bool
@@ -46,7 +46,8 @@ type snapshots struct {
 
 type span struct{ low, high uint64 }
 
-// besides tells a leader where the snapshots of all members but one are.
+// besides tells a leader where the snapshots of all voters but one are. A learner's does not count: it may never
+// start, and nothing else would stop a lone voter's log from growing meanwhile.
 func (s *snapshots) besides(c *Core, id uint64) span {
 	all := span{low: math.MaxUint64}
 	for _, m := range c.members.GetMembers() {
@@ -54,7 +55,7 @@ func (s *snapshots) besides(c *Core, id uint64) span {
 		if m.Id != c.id {
 			index = c.peer(m.Id).snapshot
 		}
-		if m.Id != id {
+		if m.Id != id && !m.Learner {
 			all = span{min(all.low, index), max(all.high, index)}
 		}
 	}

@@ -137,7 +137,8 @@ func Start(cfg Config) (*Replica, error) {
 	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r}, r.controller.Nodes)
 	r.checkDisk()
 	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
-		Net: cfg.Net, Blobs: r.blobs, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log})
+		Net: cfg.Net, Blobs: r.blobs, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log,
+		WantSnapshot: func() { r.space.freeLog.Store(true) }})
 	if err != nil {
 		r.fail(err)
 		_ = r.storage.Close()
