@@ -47,6 +47,8 @@ type cluster struct {
 	harms  int
 	// rotting counts the damage that a running node may not have seen.
 	rotting int
+	// windowBytes, if set, takes the place of the setup's in the servers that start.
+	windowBytes int
 }
 
 // A node is a server, a storage node or a gateway, with a supervisor that starts it again whenever it ends.
@@ -167,7 +169,7 @@ func (c *cluster) noteFiles() {
 func (n *node) start(p *process, data, witness mount) (stop func() error, failed func() error, _ error) {
 	w, s := n.c.w, n.c.w.setup
 	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host, n.tempt)}
-	w.locked(func() { common.Program = n.chooseProgram() })
+	w.locked(func() { common.Program, s.WindowBytes = n.chooseProgram(), cmp.Or(n.c.windowBytes, s.WindowBytes) })
 	if n.id == 0 {
 		return supervise(server.StartGateway(server.GatewayConfig{Node: common}))
 	}

@@ -77,6 +77,10 @@ func (w *world) outgrow(d dice) {
 	if len(old) > 2 {
 		return
 	}
+	// A real window stays open across many snapshots, and a simulated one is sealed within a second.
+	w.locked(func() { w.cluster.windowBytes = pick(d, 0, 1<<20, 16<<20) })
+	w.restartAll(d)
+	w.sleep(d.upTo(5 * time.Second))
 	o := operator{w: w, p: w.observer, c: w.cluster.connect(context.Background(), w.observer, driftproof.Config{}), dice: d}
 	defer o.c.Close()
 	var added []*node
@@ -100,4 +104,6 @@ func (w *world) outgrow(d dice) {
 	})
 	w.keepDown(false, old...)
 	w.within("the cluster to be healthy after it has grown", w.awaitHealth)
+	w.locked(func() { w.cluster.windowBytes = 0 })
+	w.restartAll(d)
 }

@@ -125,7 +125,7 @@ func newSetup(d dice) setup {
 	s.Upgrades = d.chance(0.3) && !s.Sheltered
 	s.Moves = len(s.Sets) > 0 && s.Deletes && !s.ChangesSets && d.chance(0.5)
 	s.Chains = d.chance(0.3)
-	s.Outgrows = s.Reshapes && !s.TLS && s.Servers == 1
+	s.Outgrows = s.Servers == 1 && !s.TLS && !s.LosesLog && !s.Sheltered
 	return s
 }
 
