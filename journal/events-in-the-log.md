@@ -25,6 +25,7 @@ A node that lacks it, because it started from a snapshot, fetches it from a peer
 
 The log is never cut past the first entry whose events are not sealed. Snapshots are taken as before, and only the cutting waits. Version 1 made the snapshot itself wait for a run.
 That rule also keeps a lagging follower safe: it is offered a snapshot only when its log ends before the leader's begins, so all that it drops is sealed.
+That turned out to be false for a leader that itself began from a snapshot: see [the bug](bugs/crash-while-growing-loses-events-with-no-bad-disk.md).
 
 `models/logged.pml` checks that each committed entry is sealed or is in a majority of logs. Writing it showed one hole. A follower begins to fetch a snapshot, then gets entries from
 another leader and helps to commit them, and then the snapshot replaces its log. It now discards a snapshot if its log has changed since the fetch began.

@@ -13,7 +13,7 @@ import (
 
 type memberCmd struct {
 	List     memberListCmd     `cmd:"" help:"List the servers."`
-	Add      memberAddCmd      `cmd:"" help:"Add a server. It votes once it has caught up."`
+	Add      memberAddCmd      `cmd:"" help:"Add a server. It votes once it has caught up and has the events."`
 	Remove   memberRemoveCmd   `cmd:"" help:"Remove a server."`
 	Replace  memberReplaceCmd  `cmd:"" help:"Add a server, wait until it votes and has the events, then remove another."`
 	Transfer memberTransferCmd `cmd:"" help:"Make a server the leader."`
@@ -156,7 +156,7 @@ func (c memberReplaceCmd) Run(a *app) error {
 	return nil
 }
 
-// isWholeServer reports whether a server votes and has copied the events. It does the second only after the first.
+// isWholeServer reports whether a server votes and has copied the events. A leader of an earlier release lets it vote first.
 func isWholeServer(status driftproof.Status, id uint64) bool {
 	votes := slices.ContainsFunc(status.Members, func(m driftproof.MemberStatus) bool {
 		return m.ID == id && !m.Learner && m.Problem == "" && (m.Role == "follower" || m.Role == "leader")
