@@ -153,10 +153,14 @@ type Source[T any] struct {
 }
 
 // ResumeSource checks the grant's cursor against the source. Read from Source.Next on, and give each item to Source.Send.
-// With no cursor, reading starts at the oldest item that is kept.
+// With no cursor, reading starts at the oldest item that is kept. It then sends a cursor for that place, as the
+// Appender's Send does, so that a later grant notices if the source drops items before any is stored.
 func ResumeSource[T any](to Appender[T], info SourceInfo) (*Source[T], error) {
 	s := &Source[T]{to: to, origin: info.Origin, history: checksum([]byte(info.History)), due: max(info.First, info.Origin)}
 	if len(to.Cursor()) == 0 {
+		if err := to.Send(context.Background(), s.cursor(s.due, noItem)); err != nil {
+			return nil, err
+		}
 		return s, nil
 	}
 	fields := strings.Split(strings.TrimSpace(string(to.Cursor())), " ")
@@ -228,11 +232,18 @@ func (s *Source[T]) Send(ctx context.Context, number uint64, identity []byte, ev
 	case number > s.due:
 		return s.dropped(number)
 	}
-	if err := s.to.Send(ctx, fmt.Appendf(nil, "%d %s %s", number+1-s.origin, s.history, item), events...); err != nil {
+	if err := s.to.Send(ctx, s.cursor(number+1, item), events...); err != nil {
 		return err
 	}
 	s.due, s.rereading = number+1, false
 	return nil
+}
+
+// noItem stands in a cursor for the checksum of the last item, until there is one.
+const noItem = "-"
+
+func (s *Source[T]) cursor(due uint64, item string) []byte {
+	return fmt.Appendf(nil, "%d %s %s", due-s.origin, s.history, item)
 }
 
 func checksum(data []byte) string {

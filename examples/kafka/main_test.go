@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/driftproof/driftproof/examples/internal/sourcetest"
 )
@@ -22,9 +23,11 @@ type broker struct {
 	producer *kgo.Client
 }
 
-func startKafka(t *testing.T, options ...kgo.Opt) *broker {
+func startKafka(t *testing.T, options ...kgo.Opt) *broker { return startKafkaAs(t, nil, options...) }
+
+func startKafkaAs(t *testing.T, settings []kfake.Opt, options ...kgo.Opt) *broker {
 	t.Parallel()
-	cluster, err := kfake.NewCluster(kfake.SeedTopics(sourcetest.Partitions, topic))
+	cluster, err := kfake.NewCluster(append(settings, kfake.SeedTopics(sourcetest.Partitions, topic))...)
 	sourcetest.Check(t, err)
 	t.Cleanup(cluster.Close)
 	k := &broker{t: t, cluster: cluster}
@@ -107,6 +110,14 @@ func TestARecreatedTopicIsRefused(t *testing.T) {
 	k.recreate()
 	s.Publish("vwxyz")
 	s.AwaitRefusal("created again", "abc")
+}
+
+func TestABrokerThatCannotTellOfARecreatedTopicIsRefused(t *testing.T) {
+	k := startKafkaAs(t, []kfake.Opt{kfake.MaxVersions(kversion.V3_0_0())})
+	s := sourcetest.NewStory(t, k.env(), k.publish)
+	s.Publish("abc")
+	s.StartWorker()
+	s.AwaitRefusal("needs Kafka 3.1", "")
 }
 
 func TestTransactionsLeaveNoGapThatStopsThePartition(t *testing.T) {

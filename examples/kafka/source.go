@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/driftproof/driftproof"
 )
@@ -19,6 +20,9 @@ const (
 	topic = "scans"
 	// patience is how long Kafka may be silent. The handler then fails, so that a worker that can reach Kafka gets the block.
 	patience = 5 * time.Second
+	// From this version on, which came with Kafka 3.1, a fetch names its topic by id. An earlier one would go on from
+	// the same offset in a topic that was created again, and so skip that topic's first records.
+	fetchByID = 13
 )
 
 // partition is one grant's reading of a partition. There is no consumer group: Driftproof deals the partitions and keeps the offsets.
@@ -35,6 +39,9 @@ func copyPartition(b *driftproof.Block) error {
 	}
 	defer kafka.Close()
 	p := &partition{block: b}
+	if err := p.checkVersion(kafka); err != nil {
+		return err
+	}
 	info, err := p.describe(kafka)
 	if err != nil {
 		return err
@@ -98,8 +105,10 @@ func (p *partition) send(r *kgo.Record, items ...driftproof.Item) error {
 }
 
 func connect(level kgo.IsolationLevel) (*kgo.Client, error) {
+	var oldest kversion.Versions
+	oldest.SetMaxKeyVersion(kmsg.Fetch.Int16(), fetchByID)
 	return kgo.NewClient(kgo.SeedBrokers(strings.Split(os.Getenv("KAFKA_BROKERS"), ",")...),
-		kgo.FetchIsolationLevel(level), kgo.KeepControlRecords(),
+		kgo.FetchIsolationLevel(level), kgo.KeepControlRecords(), kgo.MinVersions(&oldest),
 		kgo.ConsumeResetOffset(kgo.NoResetOffset())) // fail if Kafka no longer has the offset
 }
 
@@ -123,6 +132,20 @@ func (p *partition) poll(kafka *kgo.Client) ([]*kgo.Record, error) {
 		return nil, err
 	}
 	return fetches.Records(), p.source.Check(info)
+}
+
+// checkVersion says clearly why a broker is too old. The client also refuses to fetch from any such broker.
+func (p *partition) checkVersion(kafka *kgo.Client) error {
+	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
+	defer cancel()
+	response, err := kmsg.NewPtrApiVersionsRequest().RequestWith(ctx, kafka)
+	if err != nil {
+		return fmt.Errorf("asking Kafka for its version: %w", err)
+	}
+	if fetch, _ := kversion.FromApiVersionsResponse(response).LookupMaxKeyVersion(kmsg.Fetch.Int16()); fetch < fetchByID {
+		return errors.New("this worker needs Kafka 3.1 or later, since an earlier broker does not tell it when the topic is created again")
+	}
+	return nil
 }
 
 // describe asks for the topic's id and the partition's range of offsets.

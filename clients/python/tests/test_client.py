@@ -185,6 +185,30 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
         self.assertTrue(await self.data("order") == events)
         self.assertEqual([e.seq async for e in self.client.read("order", last=2)], [99, 100])
 
+    async def test_an_append_that_is_cancelled_while_it_waits_for_room_is_stored_or_reported(self) -> None:
+        async def cancel_behind_a_full_window(shard: str) -> driftproof.Lease:
+            lease = await self.client.acquire(shard)
+            calls = [asyncio.create_task(lease.send(*[bytes(1 << 20)] * 4)) for _ in range(2)]
+            calls.append(asyncio.create_task(lease.append(b"cancelled")))
+            await asyncio.sleep(0)
+            calls[1].cancel()
+            calls[2].cancel()
+            await asyncio.wait(calls)
+            return lease
+
+        lease = await cancel_behind_a_full_window("cancelled append")
+        await lease.send(b"later")
+        await lease.flush()
+        self.assertEqual((await self.data(lease.shard))[4:], [b"cancelled", b"later"])
+
+        lease = await cancel_behind_a_full_window("cancelled and released")
+        try:
+            await lease.release()
+        except driftproof.NotStoredError:
+            self.assertEqual((await self.data(lease.shard))[4:], [])
+        else:
+            self.assertEqual((await self.data(lease.shard))[4:], [b"cancelled"])
+
     async def test_closing_flushes_releases_and_ends_a_follower(self) -> None:
         async with driftproof.Client(lease=30) as other:
             lease, following = await other.acquire("closing"), other.read("closing", follow=True)

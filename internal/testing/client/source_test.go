@@ -88,6 +88,23 @@ func TestSourceResumesOrSaysWhyNot(t *testing.T) {
 	}
 }
 
+func TestASourceThatHasStoredNothingStillNoticesDroppedItems(t *testing.T) {
+	for origin := range uint64(2) {
+		for _, atFirst := range []string{"", ".."} {
+			var l letters
+			if err := l.read("", atFirst, origin); err != nil {
+				t.Fatal(err)
+			}
+			if err := l.read("", atFirst+".b", origin); !errors.Is(err, driftproof.ErrSourceChanged) || l.stored != "" {
+				t.Errorf("it stored %q, and gave %v", l.stored, err)
+			}
+			if err := l.read("", atFirst+"ab", origin); err != nil || l.stored != "ab" {
+				t.Errorf("with nothing dropped it stored %q, and gave %v", l.stored, err)
+			}
+		}
+	}
+}
+
 func TestACountAloneGainsItsChecksumsWithNoNewItem(t *testing.T) {
 	l := letters{cursor: []byte("3")}
 	for range 2 {

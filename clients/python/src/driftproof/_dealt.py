@@ -64,6 +64,14 @@ class Block(_Dealt):
 
         With no items it saves the cursor alone. The order, the waiting and the errors are those of `Lease.send`.
         """
+        lease, batch = self._lease, self._batch(items, cursor)
+        if not lease._may_add():
+            await lease._wait_for_room(lease._line_up())
+        lease._add(*batch)
+
+    def _batch(
+        self, items: tuple[tuple[int, bytes], ...], cursor: bytes
+    ) -> tuple[tuple[bytes, ...], list[int], bytes, int]:
         lease = self._lease
         for item in items:
             if not isinstance(item, tuple) or len(item) != 2 or type(item[0]) is not int:
@@ -74,18 +82,15 @@ class Block(_Dealt):
         if not cursor:
             raise lease._invalid("every batch of a block must carry a cursor")
         events = tuple([item[1] for item in items])
-        size = lease._check(events, cursor)
-        if not lease._may_add():
-            await lease._wait_for_room()
-        lease._add(events, [item[0] for item in items], cursor, size)
+        return events, [item[0] for item in items], cursor, lease._check(events, cursor)
 
     async def append(self, *items: tuple[int, bytes], cursor: bytes) -> None:
-        """Send a batch, and return once it is durable."""
-        await self.send(*items, cursor=cursor)
-        await self.flush()
+        """Send a batch, and return once it is durable. Cancelling it does not withdraw the batch: `flush` tells."""
+        await self._lease._append(*self._batch(items, cursor))
 
     async def flush(self) -> int:
         """Wait for every batch so far. Return how many there are, or raise AppendError unless all are stored."""
+        await self._lease._await_appends()
         made = self._lease._outbox.made
         await self._lease.flush()
         return made

@@ -40,7 +40,10 @@ class Lease:
         self._draining, self._done = asyncio.Event(), asyncio.Event()
         self._on_drain: list[Callable[[], None]] = []
         self._flushes: deque[tuple[int, asyncio.Future[None]]] = deque()
-        self._turn, self._waiting, self._release_queued = asyncio.Lock(), 0, False
+        self._waiting: deque[asyncio.Future[None]] = deque()  # the calls that wait for room; the first has its turn
+        self._appending: set[asyncio.Task[int]] = set()  # the appends among them, which outlive their callers
+        self._unsent: BaseException | None = None  # why such an append failed, if its caller had left
+        self._release_queued = False
 
     def __repr__(self) -> str:
         return f"<Lease of {self.shard!r}, token {self.token}>"
@@ -95,23 +98,57 @@ class Lease:
         """
         size = self._check(events, cursor)
         if not self._may_add():
-            await self._wait_for_room()
+            await self._wait_for_room(self._line_up())
         return self._add(events, None, cursor, size)
 
     def _may_add(self) -> bool:
         pipeline = self._session.pipeline
         return not self._waiting and pipeline.has_room(self._outbox) and not pipeline.slice.is_over()
 
-    async def _wait_for_room(self) -> None:
+    def _line_up(self) -> asyncio.Future[None]:
+        turn = asyncio.get_running_loop().create_future()
+        if not self._waiting:
+            turn.set_result(None)
+        self._waiting.append(turn)
+        return turn
+
+    async def _wait_for_room(self, turn: asyncio.Future[None]) -> None:
         pipeline = self._session.pipeline
-        self._waiting += 1
         try:
-            async with self._turn:
-                await asyncio.sleep(0)
-                while not self._refusal and not pipeline.has_room(self._outbox):
-                    await (self._moved if pipeline.window.holds_back(self._outbox) else pipeline.writable).wait()
+            await turn
+            await asyncio.sleep(0)
+            while not self._refusal and not pipeline.has_room(self._outbox):
+                await (self._moved if pipeline.window.holds_back(self._outbox) else pipeline.writable).wait()
         finally:
-            self._waiting -= 1
+            self._waiting.remove(turn)
+            if self._waiting and not self._waiting[0].done():
+                self._waiting[0].set_result(None)
+
+    async def _append(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
+        """Add a batch and flush. Once called, the batch is sent even if the caller is cancelled, or `flush` raises."""
+
+        async def add_in_turn(turn: asyncio.Future[None]) -> int:
+            await self._wait_for_room(turn)
+            return self._add(events, shards, cursor, size)
+
+        def note_failure(task: asyncio.Task[int]) -> None:
+            self._unsent = self._unsent or (None if task.cancelled() else task.exception())
+
+        if self._may_add():
+            seq = self._add(events, shards, cursor, size)
+        else:
+            adding = asyncio.create_task(add_in_turn(self._line_up()))
+            self._appending.add(adding)
+            adding.add_done_callback(self._appending.discard)
+            try:
+                seq = await asyncio.shield(adding)
+            except asyncio.CancelledError:
+                if adding.done():
+                    note_failure(adding)
+                adding.add_done_callback(note_failure)
+                raise
+        await self._flush_added()
+        return seq
 
     def _add(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         if self._refusal:
@@ -149,14 +186,23 @@ class Lease:
     async def append(self, *events: bytes, cursor: bytes = b"") -> int:
         """Send the events, and return the first one's number once they are durable.
 
-        It waits out failovers and suspensions. Cancelling it may not withdraw the append: `flush` tells.
+        It waits out failovers and suspensions. Cancelling it does not withdraw the append: `flush` tells its outcome.
         """
-        seq = await self.send(*events, cursor=cursor)
-        await self.flush()
-        return seq
+        return await self._append(events, None, cursor, self._check(events, cursor))
 
     async def flush(self) -> int:
         """Wait for every append made so far. Return the next number, or raise AppendError unless all are stored."""
+        await self._await_appends()
+        end = await self._flush_added()
+        if self._unsent:
+            raise self._unsent
+        return end
+
+    async def _await_appends(self) -> None:
+        if self._appending:
+            await asyncio.wait(self._appending)
+
+    async def _flush_added(self) -> int:
         outbox = self._outbox
         end, made = outbox.next, outbox.made
         if outbox.pending:
