@@ -11,7 +11,7 @@ type acceptLossCmd struct {
 func (acceptLossCmd) Help() string {
 	return `Use it only if most of a set's disks are lost for good, and the status says that a bundle or a run is missing. Every node must be running, if need be on an empty folder.
 
-A stream has no gaps, so each is trimmed through its last lost event. That deletes its earlier events too. It reads the index of all history, and has no timeout.
+Events that were not yet sealed leave a gap, which readers are told of as if it had been trimmed. For any other loss, the stream is trimmed through its last lost event, which deletes its earlier events too. It reads the index of all history, and has no timeout.
 
 Example:
 
@@ -19,9 +19,9 @@ Example:
 }
 
 func (c acceptLossCmd) Run(a *app) error {
-	act, outcome := driftproof.Admin.FindLoss, "Nothing was changed. To trim them, add --accept-risk."
+	act, outcome := driftproof.Admin.FindLoss, "Nothing was changed. To give those events up, add --accept-risk."
 	if c.AcceptRisk {
-		act, outcome = driftproof.Admin.AcceptLoss, "They have been trimmed."
+		act, outcome = driftproof.Admin.AcceptLoss, "They have been trimmed, or have a marked gap."
 	}
 	return a.withClient(func(client *driftproof.Client) error {
 		loss, err := act(client.Admin(), a.ctx)

@@ -19,7 +19,8 @@ type streamRead struct {
 	from, end wire.Seq // from is the next to yield, or end once there is no more to do
 	last      uint64   // a log index at or after the stream's last event
 	yield     func(Event) bool
-	gone      error // the read has met a stand-in for a gap
+	gone      error // the read has begun in a gap
+	gave      bool
 }
 
 func errTrimmedBefore(seq, first wire.Seq) error {
@@ -64,12 +65,15 @@ func (r *streamRead) noneMissing(l *layout) error {
 }
 
 func (r *streamRead) give(e Event) bool {
-	if e.Token == goneToken {
-		r.gone, r.from = errTrimmedBefore(e.Seq, e.Seq+1), r.end
-		return false
-	}
-	if r.from++; !r.yield(e) {
-		r.from = r.end
+	switch isGap := e.Token == goneToken; {
+	case isGap && !r.gave:
+		r.gone, r.from = errTrimmedBefore(e.Seq, e.Seq+1), e.Seq+1 // it goes on, to say where the gap ends
+	case isGap || r.gone != nil:
+		r.from = r.end // the events before a gap are given with no error
+	default:
+		if r.from, r.gave = r.from+1, true; !r.yield(e) {
+			r.from = r.end
+		}
 	}
 	return r.from < r.end
 }

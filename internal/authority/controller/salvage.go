@@ -21,8 +21,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// History that is gone from every disk of its set leaves holes in streams, and a stream has none. So accepting the loss
-// trims each stream through its last lost event. Only then do the nodes store stand-ins, with which they go on.
+// History that is gone from every disk of its set leaves holes in streams. Accepting the loss marks each as a gap where it
+// can, and otherwise trims the stream through it. Only then do the nodes store stand-ins, with which they go on.
 // See journal/accepting-a-loss.md.
 
 const (
@@ -37,15 +37,17 @@ const (
 type lostPiece struct {
 	set wire.SetID
 	storage.Holding
+	// window counts the unsealed windows before a bundle's, and marks the numbers in its gaps.
+	window, marks int
 }
 
 // heldStretch is consecutive events of a stream that some node of a set has. The first is in the piece `in`,
-// and the last in one that begins after the log index `last`.
+// and the last in one that begins after the log index `last` and ends at `through`.
 type heldStretch struct {
-	first, end wire.Seq
-	in         run.Extent
-	last       uint64
-	set        wire.SetID
+	first, end    wire.Seq
+	in            run.Extent
+	last, through uint64
+	set           wire.SetID
 }
 
 // survey is what all nodes hold, as against one state.
@@ -59,7 +61,11 @@ type survey struct {
 	holes map[wire.ShardID]wire.Seq
 	// freed has, by stream, the end of its last span that is trimmed.
 	freed []wire.Seq
-	sets  [sets.Max]inventory
+	// gone is freed, with the events of lost objects. lastAppends has the log index of each stream's last append.
+	gone         []wire.Seq
+	lastAppends  []uint64
+	mayLeaveGaps bool
+	sets         [sets.Max]inventory
 }
 
 // AcceptLoss returns the streams that have lost events. With dryRun it changes nothing.
@@ -71,13 +77,26 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	}
 	answer, trims := new(pb.StorageSet), new(pb.TrimMany)
 	for id := range wire.ShardID(len(found.ends)) {
+		first, afterGaps := c.server.FirstKept(id), wire.Seq(0)
+		if found.holes[id] != 0 {
+			if afterGaps = found.leaveGaps(id, c.holders(id), first); afterGaps != 0 {
+				whole, _ := found.lastStretch(id)
+				found.holes[id] = max(whole.first, found.gone[id])
+			}
+		}
 		before := max(c.markGap(ctx, found, id), found.holes[id])
-		if before <= c.server.FirstKept(id) {
+		if max(before, afterGaps) <= first {
 			continue
 		}
 		name := c.nameOf(id)
 		if answer.LostStreams++; answer.LostStreams <= maxLostNamed {
-			answer.Lost = append(answer.Lost, &pb.MissedEvents{Shard: name, Before: uint64(before)})
+			answer.Lost = append(answer.Lost, &pb.MissedEvents{Shard: name, Before: uint64(max(before, afterGaps))})
+		}
+		if afterGaps != 0 && !dryRun {
+			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream has a gap", "shard", name, "before", afterGaps)
+		}
+		if before <= first {
+			continue
 		}
 		if trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(before)); !dryRun {
 			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream is trimmed", "shard", name, "before", before)
@@ -150,8 +169,10 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
 		if v.sources == nil {
 			v.ends, v.held, v.freed = make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards()), make([]wire.Seq, m.Shards())
+			v.lastAppends, v.mayLeaveGaps = make([]uint64, m.Shards()), m.Version() >= gapsSince
 			for id := range v.ends {
 				_, v.ends[id] = m.Bounds(wire.ShardID(id))
+				v.lastAppends[id] = m.LastAppend(wire.ShardID(id))
 			}
 		}
 		v.sources = query.AllSources(m)
@@ -171,6 +192,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 				defer adding.Unlock()
 				v.add(src.Set, h)
 				v.noteFreed(v.freed, h)
+				v.noteDamage(h)
 			})
 		})
 	}
@@ -178,10 +200,10 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 		return err
 	}
 	v.lost, v.holes = nil, map[wire.ShardID]wire.Seq{}
-	freed := slices.Clone(v.freed) // an object that is missing now may be found the next time
+	v.gone = slices.Clone(v.freed) // an object that is missing now may be found the next time
 	for set, src := range v.sources {
 		found := &v.sets[set]
-		v.noteFreed(freed, found.objects.lost())
+		v.noteFreed(v.gone, found.objects.lost())
 		v.findLost(src, found.extents(), found.bundles, verdicts[set])
 		for _, name := range archived[set] {
 			info, _ := run.ParseName(name)
@@ -191,8 +213,8 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 		}
 	}
 	for id := range wire.ShardID(len(v.ends)) {
-		if whole, _ := v.lastStretch(id); max(whole.first, freed[id]) > c.server.FirstKept(id) {
-			v.holes[id] = c.pastStandIn(ctx, v, id, max(whole.first, freed[id]))
+		if whole, _ := v.lastStretch(id); max(whole.first, v.gone[id]) > c.server.FirstKept(id) {
+			v.holes[id] = c.pastStandIn(ctx, v, id, max(whole.first, v.gone[id]))
 		}
 	}
 	return nil
@@ -249,14 +271,14 @@ func (v *survey) add(set wire.SetID, h storage.Holding) {
 		if int(span.Shard) >= len(v.ends) || span.First >= v.ends[span.Shard] {
 			continue // it is newer than the state
 		}
-		joined := heldStretch{span.First, span.End, h.Extent, h.After, set}
+		joined := heldStretch{span.First, span.End, h.Extent, h.After, h.Through, set}
 		apart := slices.DeleteFunc(v.held[span.Shard], func(o heldStretch) bool {
 			if o.set != set || o.end < span.First || span.End < o.first {
 				return false
 			} else if o.first < joined.first {
 				joined.first, joined.in = o.first, o.in
 			}
-			joined.end, joined.last = max(joined.end, o.end), max(joined.last, o.last)
+			joined.end, joined.last, joined.through = max(joined.end, o.end), max(joined.last, o.last), max(joined.through, o.through)
 			return true
 		})
 		v.held[span.Shard] = append(apart, joined)
@@ -272,17 +294,21 @@ func (v *survey) findLost(src query.Source, runs []run.Extent, bundles map[uint6
 	for _, r := range runs {
 		if r.After > reached.Through && r.After <= sealed {
 			hole := run.Extent{After: reached.Through, AfterDigest: reached.Digest, Through: r.After, Digest: r.AfterDigest}
-			v.lost = append(v.lost, lostPiece{src.Set, storage.Holding{Extent: hole}})
+			v.lost = append(v.lost, lostPiece{set: src.Set, Holding: storage.Holding{Extent: hole}})
 		}
 		if r.Through > reached.Through {
 			reached = r
 		}
 	}
+	window := 0
 	for _, verdict := range verdicts {
 		index := verdict.GetIndex()
 		inRun := slices.ContainsFunc(runs, func(r run.Extent) bool { return r.After < index && index <= r.Through })
 		if len(verdict.GetName()) > 0 && !bundles[index] && !inRun {
-			v.lost = append(v.lost, lostPiece{src.Set, storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
+			v.lost = append(v.lost, lostPiece{set: src.Set, Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}, window: window})
+		}
+		if verdict.GetCut() {
+			window++
 		}
 	}
 }

@@ -16,7 +16,7 @@ func TestALostEventIsMarkedOnlyWhereItKeepsItsSetInOrder(t *testing.T) {
 	}
 	// The stream has lost event 8. It moved from set 0 to set 1, and back.
 	v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1),
-		lost: []lostPiece{{0, piece(9, 10)}, {0, piece(49, 50)}, {1, piece(13, 14)}}}
+		lost: []lostPiece{{Holding: piece(9, 10)}, {Holding: piece(49, 50)}, {set: 1, Holding: piece(13, 14)}}}
 	v.add(0, piece(11, 12, run.Span{First: 5, End: 8}))
 	v.add(1, piece(15, 100, run.Span{First: 9, End: 11}))
 	v.add(0, piece(29, 30, run.Span{First: 11, End: 13}))
@@ -24,5 +24,33 @@ func TestALostEventIsMarkedOnlyWhereItKeepsItsSetInOrder(t *testing.T) {
 	before := v.mark(0, []wire.SetID{0, 1}, whole, index)
 	if before != 9 || len(v.lost[0].Spans)+len(v.lost[1].Spans) > 0 || !slices.Equal(v.lost[2].Spans, []run.Span{{First: 8, End: 9}}) {
 		t.Errorf("the stream is whole from %d, and the lost pieces are %+v", before, v.lost)
+	}
+}
+
+// A backup may have the run that held a gap's events, and a mark in a later window would give it their numbers twice.
+func TestAGapIsLeftOnlyInTheWindowThatHeldItsEvents(t *testing.T) {
+	bundle := func(index uint64, window int) lostPiece {
+		return lostPiece{Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}, window: window}
+	}
+	lostRun := lostPiece{Holding: storage.Holding{Extent: run.Extent{After: 10, Through: 15}}}
+	for name, c := range map[string]struct {
+		lost   []lostPiece
+		marked uint64
+	}{
+		"bundles of one window":   {[]lostPiece{bundle(20, 0), bundle(25, 0), bundle(40, 1)}, 25},
+		"bundles of two windows":  {[]lostPiece{bundle(20, 0), bundle(25, 1)}, 0},
+		"a run and then a bundle": {[]lostPiece{lostRun, bundle(25, 0)}, 0},
+	} {
+		v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}, lost: c.lost, mayLeaveGaps: true}
+		v.add(0, storage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
+		after, marked := v.leaveGaps(0, []wire.SetID{0}, 1), uint64(0)
+		for _, p := range v.lost {
+			if slices.Equal(p.Spans, []run.Span{{First: 8, End: 13, Trimmed: true}}) {
+				marked = p.Through
+			}
+		}
+		if marked != c.marked || (after == 13) != (marked != 0) {
+			t.Errorf("%s: the stream goes on at %d, and the pieces are %+v", name, after, v.lost)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -72,21 +73,40 @@ func (a Call) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, er
 	first, end := s.first, s.end
 	for first < end {
 		middle := first + (end-first)/2
-		err := a.readEvents(ctx, s, middle, middle+1, func(e storage.Event) bool {
-			if e.UnixMilli < unixMilli {
-				first = middle + 1
-			} else {
-				end = middle
-			}
-			return false
-		})
-		if pb.CodeOf(err) == pb.Code_CODE_TRIMMED {
-			first = middle + 1
-		} else if err != nil {
+		e, found, err := a.firstHeld(ctx, s, middle, end)
+		switch {
+		case err != nil:
 			return 0, err
+		case found && e.UnixMilli < unixMilli:
+			first = e.Seq + 1
+		case (!found || e.Seq > middle) && a.firstKept(s.id) > middle: // a trim has overtaken the search
+			first = middle + 1
+		default: // a gap counts as late enough, since its events may have been
+			end = middle
 		}
 	}
 	return first, nil
+}
+
+func (a Call) firstKept(id wire.ShardID) (first wire.Seq) {
+	a.server.Peek(func(m *state.Machine) { first, _ = m.Bounds(id) })
+	return first
+}
+
+// firstHeld returns the first event from a number on, and below end, that is neither trimmed nor in a gap.
+func (a Call) firstHeld(ctx context.Context, s stream, from, end wire.Seq) (first storage.Event, found bool, _ error) {
+	for to := from + 1; from < end; to = end {
+		err := a.readEvents(ctx, s, from, to, func(e storage.Event) bool {
+			first, found = e, true
+			return false
+		})
+		trimmed, ok := errors.AsType[*pb.Error](err)
+		if !ok || trimmed.GetCode() != pb.Code_CODE_TRIMMED {
+			return first, found, err
+		}
+		from = max(from+1, wire.Seq(trimmed.GetFirst()))
+	}
+	return first, false, nil
 }
 
 // endOf returns what an ended token stored, or the zero Range if it stored nothing.

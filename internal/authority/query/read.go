@@ -132,6 +132,9 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error
 			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
 			return len(p.body) < a.pageBytes
 		})
+		if pb.CodeOf(err) == pb.Code_CODE_TRIMMED && next > from {
+			err = nil // the page ends at a gap, which the next read reports
+		}
 		p.body = wire.AppendMessage(p.body, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end)})
 		return true, err
 	})

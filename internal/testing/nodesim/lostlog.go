@@ -1,11 +1,11 @@
 package nodesim
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,34 +22,67 @@ type oldLogs struct {
 	was   map[string]bounds
 }
 
-// copyLogs tries until it has copies whose entries were all committed in the end. An entry that was replaced may name a bundle
-// that has rightly been dropped since, and to bring that back is to lose events.
-func (w *world) copyLogs(c *driftproof.Client) {
-	ctx := context.Background()
-	// committedIn commits an entry, and returns the term afterward. It returns 0 if there is no leader, or if that is not the given term.
-	committedIn := func(term uint64) uint64 {
-		w.must(c.Admin().ResumePool(ctx, pool), "committing an entry")
-		if status, _ := w.cluster.askStatus(ctx, c); status.Totals == driftproof.TotalsCurrent && cmp.Or(term, status.Term) == status.Term {
-			return status.Term
-		}
-		return 0
-	}
+// copyLogs tries until it has copies from a moment at which no disk was harmed. They may have entries that were never committed.
+func (w *world) copyLogs() {
 	for w.oldLogs == nil {
-		term, old := committedIn(0), &oldLogs{map[*node]*disk.Mem{}, w.ledger.bounds()}
+		old := &oldLogs{map[*node]*disk.Mem{}, w.ledger.bounds()}
 		w.locked(func() {
+			if len(w.cluster.harmed) > 0 {
+				return
+			}
 			for _, n := range w.cluster.servers() {
 				old.disks[n] = n.data.Clone()
 				old.disks[n].Crash()
 			}
-			if w.notef("the servers' logs are copied"); len(w.cluster.harmed) > 0 {
-				term = 0
-			}
-		})
-		if term != 0 && committedIn(term) != 0 {
+			w.notef("the servers' logs are copied")
 			w.oldLogs = old
-		} else {
+		})
+		if w.oldLogs == nil {
 			w.sleep(500 * time.Millisecond)
 		}
+	}
+}
+
+// acceptUnconfirmed gives up the events of any entry that the lost history had overwritten, and whose bundle it has dropped.
+// Every event that was confirmed before the logs were copied must outlast that. It then trims the gaps away, for the later checks.
+func (w *world) acceptUnconfirmed(d dice) {
+	ctx := context.Background()
+	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
+	defer c.Close()
+	for w.sleep(5 * time.Second); ; w.sleep(time.Second) {
+		status, _ := w.cluster.askStatus(ctx, c)
+		if status.Health == driftproof.Healthy {
+			return
+		} else if slices.ContainsFunc(status.Reasons, func(why string) bool { return strings.Contains(why, "the bundle of log entry") }) {
+			break
+		}
+	}
+	var loss driftproof.Loss
+	operator{w: w, p: w.observer, c: c, dice: d}.insist("accept the loss", func(ctx context.Context) (err error) {
+		loss, err = c.Admin().AcceptLoss(ctx)
+		return err
+	}, driftproof.ErrRefused)
+	w.notef("lost with the logs: %v", loss.Lost)
+	for _, m := range loss.Lost {
+		info, err := c.Describe(ctx, m.Shard)
+		w.must(err, "describing a shard with a gap")
+		w.ledger.startsAt("the operator", m.Shard, info.First)
+		next := info.First
+		for e, err := range c.Read(ctx, m.Shard, driftproof.ReadOptions{}) {
+			if _, atGap := errors.AsType[*driftproof.TrimmedError](err); atGap {
+				break
+			} else if w.must(err, "reading up to a gap"); e.Seq != next {
+				w.failf("a read up to a gap got number %d of %s where %d was due", e.Seq, m.Shard, next)
+			}
+			w.ledger.saw("a reader before a gap", e)
+			next++
+		}
+		if confirmed := w.oldLogs.was[m.Shard].end; next < confirmed {
+			w.failf("promise 1: %s has a gap at number %d, and number %d was confirmed before the logs were copied", m.Shard, next, confirmed-1)
+		}
+		w.ledger.with(m.Shard, func(s *stream) { s.asked = max(s.asked, m.Before) })
+		_, err = c.Admin().Trim(ctx, m.Shard, m.Before)
+		w.must(err, "trimming a gap away")
 	}
 }
 
@@ -69,6 +102,7 @@ func (w *world) loseLogs(d dice) {
 			}
 		}
 	})
+	w.within("the cluster to go on from its old log", func() { w.acceptUnconfirmed(d) })
 	w.within("the cluster to serve what its old log has", func() {
 		w.checkRestored(saved{was: w.oldLogs.was}, 0)
 	})

@@ -51,7 +51,7 @@ func (w *world) play() {
 	}
 	early := d.upTo(s.Length)
 	if w.sleep(early); s.LosesLog {
-		w.spawn("the logs to be copied", func() { w.copyLogs(c) })
+		w.spawn("the logs to be copied", w.copyLogs)
 	}
 	w.sleep(s.Length - early)
 
