@@ -75,7 +75,7 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 			a.ID.Chain, a.Diverged = a.ID.Chain+1, true
 		case errors.Is(err, errDamagedRun) && a.Damage == nil:
 			a.ID.Chain, a.Damage = a.ID.Chain+1, err
-		case errors.Is(err, errDamagedRun) || errors.Is(err, ErrUnchecked):
+		case errors.Is(err, errDamagedRun) || errors.Is(err, ErrUnchecked) || errors.Is(err, errLostTrim):
 			return a.Added, err
 		case a.Bytes-before >= goodProgress:
 			failures, restarts = 0, 0
@@ -113,6 +113,9 @@ var ErrUnchecked = errors.New("the files that it needs could not all be read")
 // errOvertaken refuses a run that lacks events which were trimmed only after the backup's index. Any backup may come to
 // use a run, so it must have all that its name says. A new try has a later index, and keeps what this one has stored.
 var errOvertaken = errors.New("trims keep freeing events before they have been copied")
+
+// errLostTrim says that the cluster's runs have freed events that its state keeps.
+var errLostTrim = errors.New("the cluster has lost events")
 
 // adding is a backup on its way into a repository.
 type adding struct {
@@ -190,13 +193,11 @@ type taking struct {
 	// tips has where each set's next run must begin.
 	tips []run.Cut
 	// state becomes the backup's object, and backup is set once it is whole.
-	state  *draft
-	writer *Writer
-	backup *Backup
-	// trusting says that the cluster's runs lack events that its state keeps, whenever one asks.
-	trusting bool
-	runs     [sets.Max]*draft
-	uploads  *errgroup.Group
+	state   *draft
+	writer  *Writer
+	backup  *Backup
+	runs    [sets.Max]*draft
+	uploads *errgroup.Group
 }
 
 func (t *taking) close() {
@@ -289,7 +290,9 @@ func (t *taking) endState(ctx context.Context) (err error) {
 		return err
 	}
 	// This state is later than the last try's runs. So if it lacks their trim, that was among the entries that a vouch gave up.
-	t.trusting = t.backup.firstKept(t.overtaken.Shard) < t.overtaken.End
+	if s := t.overtaken; t.backup.firstKept(s.Shard) < s.End {
+		return fmt.Errorf("%w: events of %q below %d are on no disk: see `driftproof set accept-loss`", errLostTrim, t.backup.State.AppendName(nil, s.Shard), s.End)
+	}
 	return nil
 }
 
@@ -300,7 +303,7 @@ func (t *taking) store(ctx context.Context, o object, d *draft) error {
 	}
 	var overtaken run.Span
 	r, err := storedRun{o.Info, o.set, d}.walk(func(span run.Span) {
-		if span.Trimmed && span.End > t.backup.firstKept(span.Shard) && !t.trusting {
+		if span.Trimmed && span.End > t.backup.firstKept(span.Shard) {
 			overtaken = span
 		}
 	})

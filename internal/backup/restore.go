@@ -27,6 +27,9 @@ type Backup struct {
 	State *state.Machine
 	// Holes has the last hole of each stream that lacks events which the state keeps, by stream.
 	Holes []Hole
+	// Freed has, by name, the streams whose runs are trimmed further than the stored state, and how far.
+	// Only the cluster can say whether it has trimmed them since, or has lost the events.
+	Freed map[string]wire.Seq
 
 	// runs has one set's after another, each oldest first.
 	runs []storedRun
@@ -96,8 +99,12 @@ func (b *Backup) checkEvents() error {
 // trimAsRuns trims the state as far as the runs are trimmed. A node may have rewritten a run while the backup was
 // being taken, without events that were trimmed meanwhile.
 func (b *Backup) trimAsRuns() error {
+	b.Freed = map[string]wire.Seq{}
 	return b.eachSpan(func(_ int, span run.Span) {
 		if next := b.next(span.Shard); span.Trimmed && span.First < next {
+			if end := min(span.End, next); end > b.firstKept(span.Shard) {
+				b.Freed[string(b.State.AppendName(nil, span.Shard))] = end
+			}
 			b.State.RestoreTrim(span.Shard, min(span.End, next))
 		}
 	})

@@ -140,7 +140,7 @@ func (c backupCmd) toFile(a *app, doors []string) (err error) {
 				if err := take(f); err != nil {
 					return err
 				}
-				return checkRestorable(a.ctx, f, from)
+				return a.checkRestorable(f, from)
 			})
 		} else if err = privateStdout(); err == nil {
 			err = take(os.Stdout)
@@ -156,15 +156,26 @@ func (c backupCmd) toFile(a *app, doors []string) (err error) {
 }
 
 // checkRestorable reads a new backup as a restore would.
-func checkRestorable(ctx context.Context, file io.ReaderAt, from string) error {
-	b, err := backup.Open(ctx, file)
+func (a *app) checkRestorable(file io.ReaderAt, from string) error {
+	b, err := backup.Open(a.ctx, file)
 	if err != nil {
 		return fmt.Errorf("the backup from %s would not restore: %w", from, err)
 	}
 	if err := b.Whole(); err != nil {
 		return fmt.Errorf("no backup was taken from %s: %w. See `driftproof set accept-loss`", from, err)
+	} else if len(b.Freed) == 0 {
+		return nil
 	}
-	return nil
+	return a.withClient(func(c *driftproof.Client) error {
+		for info, err := range c.Shards(a.ctx, "") {
+			if err != nil {
+				return fmt.Errorf("asking whether the events that the backup lacks have been trimmed: %w", err)
+			} else if end := driftproof.Seq(b.Freed[info.Shard]); end > info.First {
+				return fmt.Errorf("no backup was taken from %s: events of %q below %d are on no disk. See `driftproof set accept-loss`", from, info.Shard, end)
+			}
+		}
+		return nil
+	})
 }
 
 func describeBackup(m backup.Manifest) string {

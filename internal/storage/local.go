@@ -220,6 +220,13 @@ func (h local) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error 
 func (h local) Archive(ctx context.Context, lead bool) (change *pb.ArchiveChange, _ error) {
 	err := h.long(ctx, At{}, func(ctx context.Context, s *set) (err error) {
 		change, err = s.archiver.archiveOnce(ctx, lead)
+		if lead && change == nil {
+			var failed error
+			if change, failed = s.commitHeir(ctx); change != nil {
+				return nil
+			}
+			err = cmp.Or(err, failed)
+		}
 		return err
 	})
 	return change, err

@@ -24,6 +24,7 @@ const (
 	abandoning
 	copying
 	finding
+	findingFreed
 	refilling
 	repairing
 	fetching
@@ -41,7 +42,7 @@ var activityNames = [activities]string{
 	logging: "store bundles", indexing: "read new history", sealing: "seal new history", abandoning: "set aside a run that the log has lost",
 	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
 	fetching: "read its archived history", archiving: "archive old history", droppingLog: "free its bundle log", merging: "merge runs",
-	mergingRuns: "merge runs further",
+	findingFreed: "serve all the events that the cluster counts", mergingRuns: "merge runs further",
 	erasingRuns: "erase trimmed events", reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
 }
 

@@ -60,8 +60,13 @@ const (
 // Survey implements Salvager.
 func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield func(Holding)) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
+		// Under load the ledger is always a little behind the asker. If it stays so, surveyable says that.
+		_ = s.await(ctx, copyTimeout, func() bool { return s.known() >= through })
 		return s.attempt(ctx, func(l *layout) error {
 			runs, err := s.surveyable(ctx, through)
+			if err == nil {
+				err = s.noHeirWaits(ctx)
+			}
 			if err != nil {
 				return err
 			}
@@ -222,7 +227,8 @@ func (n *Node) StandIn(ctx context.Context, id wire.SetID, lost Holding) error {
 	})
 }
 
-// standInForBundle gives each stream one empty event. That has been trimmed, so no reader gets it, and a feed reports it as missed.
+// standInForBundle marks each number of a Trimmed span as a gap. For any other span it gives the stream one empty event,
+// which the state has trimmed. No reader gets either, and a feed reports them as missed.
 func (s *set) standInForBundle(lost Holding) error {
 	v, _ := s.layout.Load().verdict(lost.Through)
 	if v == nil {
@@ -230,7 +236,13 @@ func (s *set) standInForBundle(lost Holding) error {
 	}
 	var b wire.BundleBuilder
 	for _, span := range lost.Spans {
-		addRebuilt(&b, v, span.Shard, Event{Seq: span.End - 1, Token: 1})
+		if !span.Trimmed {
+			addRebuilt(&b, v, span.Shard, Event{Seq: span.End - 1, Token: 1})
+			continue
+		}
+		for seq := span.First; seq < span.End; seq++ {
+			addRebuilt(&b, v, span.Shard, Event{Seq: seq, Token: goneToken})
+		}
 	}
 	return s.storeRebuilt(v, &b)
 }
