@@ -9,7 +9,7 @@ import (
 
 // archiveFlags set up a server's object storage.
 type archiveFlags struct {
-	Archive      string `env:"DRIFTPROOF_ARCHIVE" placeholder:"URL" help:"Move old history to s3://BUCKET/PREFIX?endpoint=URL&region=REGION, or to a folder that all nodes share. The same on every server and storage node."`
+	Archive      string `env:"DRIFTPROOF_ARCHIVE" file:"or URL" placeholder:"URL" help:"Move old history to s3://BUCKET/PREFIX?endpoint=URL&region=REGION, or to a folder that all nodes share. The same on every server and storage node."`
 	ArchiveAfter age    `env:"DRIFTPROOF_ARCHIVE_AFTER" default:"1h" placeholder:"AGE" help:"Keep history on the local disk for this long, such as 6h or 2d. The default is 1h."`
 }
 

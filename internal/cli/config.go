@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -112,7 +113,8 @@ func (path configFile) flagText(flag *kong.Flag, value any) (string, error) {
 		words[i] = fmt.Sprint(item)
 	}
 	text := strings.Join(words, " ")
-	if flag.Tag.Has("file") && text != "" && !filepath.IsAbs(text) {
+	isURL := flag.Tag.Get("file") == "or URL" && archive.IsURL(text)
+	if flag.Tag.Has("file") && !isURL && text != "" && !filepath.IsAbs(text) {
 		text = filepath.Join(filepath.Dir(string(path)), text)
 	}
 	trial := *flag.Value // parsing marks a value as set

@@ -84,3 +84,18 @@ func TestExamplesParse(t *testing.T) {
 		return next(nil)
 	})
 }
+
+func TestAnArchiveFolderIsRelativeToTheConfigFile(t *testing.T) {
+	c, err := parseServer(t, baseConfig+"archive = '../history'")
+	if want := filepath.Join(filepath.Dir(string(c.Config)), "../history"); err != nil || c.Archive != want {
+		t.Errorf("got %q, %v; want %q", c.Archive, err, want)
+	}
+	for url, valid := range map[string]bool{"s3://bucket/prefix": true, "s3:/bucket/prefix": false, "s3:bucket": false} {
+		if c, err = parseServer(t, baseConfig+"archive = '"+url+"'"); err != nil || c.Archive != url {
+			t.Errorf("%s became %q, %v", url, c.Archive, err)
+		}
+		if _, err := c.storageOptions("c"); (err == nil) != valid {
+			t.Errorf("%s gave %v", url, err)
+		}
+	}
+}

@@ -46,7 +46,7 @@ type Bucket interface {
 // OpenBucket returns the bucket of one cluster at a location: a folder, or
 // s3://BUCKET/PREFIX?endpoint=URL&region=REGION. It does not try to reach it.
 func OpenBucket(location, cluster string) (Bucket, error) {
-	if !strings.Contains(location, "://") {
+	if !IsURL(location) {
 		return Folder{FS: disk.WriteOnce{Dir: disk.Dir(location)}, Dir: cluster, Local: func() bool { return !onNetwork(location, mountTable) },
 			mounted: func() error { return checkTables(location, "/etc/fstab", mountTable) }}, nil
 	}
@@ -56,6 +56,11 @@ func OpenBucket(location, cluster string) (Bucket, error) {
 			"with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	return openS3(u, cluster)
+}
+
+// IsURL reports whether a location is meant as a URL, even a mistyped one, and not as a folder.
+func IsURL(location string) bool {
+	return strings.Contains(location, "://") || strings.HasPrefix(strings.ToLower(location), "s3:")
 }
 
 // Archive adds timeouts, retries and a small cache to a bucket. It is safe for concurrent use.
