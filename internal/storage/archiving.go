@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -26,18 +28,29 @@ const archiveLevel = 1
 type archiver struct {
 	set    *set
 	unread unreadObjects
+	opened openedObjects
+	// failedBlocks has, for the objects that last failed verifyObject, the offset of the block.
+	failedBlocks *lru.Cache[run.Info, int64]
 
-	// working keeps a former leader's call from overlapping the present one's. It guards the collector.
+	// working keeps a former leader's call from overlapping the present one's. It guards the rest.
 	working   sync.Mutex
 	collector collector
+	marked    bool
+}
+
+const failedBlocksKept = 256
+
+func (ar *archiver) init(s *set) {
+	ar.set = s
+	ar.failedBlocks, _ = lru.New[run.Info, int64](failedBlocksKept) // fails only for a size below 1
 }
 
 // archiveOnce does one round of the work for object storage.
 //
 // A run moves in three steps. The node that leads uploads it and reads all of it back. Its name is committed.
-// Each node then fetches the run's index from the object, which shows that it can reach it,
-// and only then drops its own copy. The last two steps each wait until a majority of the set finds
-// the object. An object is deleted only once a committed run supersedes it.
+// Each node then reads all of the object too, and only then replaces its own copy by the index. Each step waits until
+// a majority of the set is shown to share the archive.
+// An object is deleted only once a committed run supersedes it.
 // That stays true for good, so a former leader or a late commit cannot delete what is needed.
 func (ar *archiver) archiveOnce(ctx context.Context, lead bool) (change *pb.ArchiveChange, err error) {
 	ar.working.Lock()
@@ -129,23 +142,24 @@ func improves(local, archived run.Info) bool {
 
 // adopt replaces the local runs that an archived one covers by its index.
 func (ar *archiver) adopt(ctx context.Context, info run.Info, leading bool) error {
-	if r, ok := ar.set.runs().Next(info.After); ok {
-		if r.Info == info {
-			if err := ar.putBack(ctx, r, leading); err != nil {
-				return err
-			}
-		}
-		if r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) || leading && improves(r.Info, info) {
-			return nil
+	r, ok := ar.set.runs().Next(info.After)
+	if r.Info == info && r.Archived {
+		return ar.putBackEmpty(ctx, r)
+	} else if ok && (r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) || leading && improves(r.Info, info)) {
+		return nil
+	}
+	err := ar.fetchIndex(ctx, info)
+	if r.Info == info && errors.Is(err, errUnsound) {
+		if err = ar.putBack(ctx, r); err == nil {
+			err = ar.fetchIndex(ctx, info)
 		}
 	}
+	return err
+}
+
+func (ar *archiver) fetchIndex(ctx context.Context, info run.Info) error {
 	if len(ar.set.runs().Overlap(info.After, info.Through)) < len(ar.set.catalog.Runs().Overlap(info.After, info.Through)) {
 		return nil // runs that may be of another history are in the way
-	}
-	if slices.ContainsFunc(ar.set.runs().Overlap(info.After, info.Through), func(r catalog.Run) bool { return !r.Archived }) {
-		if err := ar.checkShared(ctx, info); err != nil {
-			return err
-		}
 	}
 	ar.set.learn(run.Cut{Index: info.Through, Digest: info.Digest})
 	object := ar.object(ctx, info, scan)
@@ -158,11 +172,15 @@ func (ar *archiver) adopt(ctx context.Context, info run.Info, leading bool) erro
 	})
 	if err == nil {
 		if err = draft.Verify(ctx); err == nil {
+			ar.opened.add(info)
 			return ar.set.install(draft)
 		}
 		draft.Discard()
 	}
 	ar.set.node.archive.Forget()
+	if _, ofRun := errors.AsType[*run.Error](err); ofRun && ctx.Err() == nil {
+		return unsound(err)
+	}
 	return err
 }
 
@@ -179,9 +197,6 @@ func (ar *archiver) uploadNext(ctx context.Context, archived catalog.Runs) (uplo
 			if err != nil || h.EndMilli > ar.set.serviceTime()-ar.set.cfg.KeepLocal.Milliseconds() {
 				return err
 			}
-			if err := ar.checkDestination(ctx, r, archived); err != nil {
-				return err
-			}
 			if err := ar.upload(ctx, r); err != nil {
 				return err
 			}
@@ -193,13 +208,25 @@ func (ar *archiver) uploadNext(ctx context.Context, archived catalog.Runs) (uplo
 	return uploaded, err
 }
 
+// upload sees to it that the set's archive holds a run. It never writes over an object that reads back sound: the name may
+// be committed without this node's knowing, and then the others have dropped their copies.
 func (ar *archiver) upload(ctx context.Context, r catalog.Run) error {
-	// If only the peers were missing last time, sending it all again would not help.
-	if ar.find(ctx, r.Info) == nil {
-		if err := ar.checkShared(ctx, r.Info); err != nil {
-			return err
+	if err := ar.checkDestination(ctx, r); err != nil {
+		return err
+	}
+	err := ar.checkHolds(ctx, r.Info)
+	if errors.Is(err, errUnsound) {
+		if err = ar.put(ctx, r); err == nil {
+			err = ar.checkHolds(ctx, r.Info)
 		}
 	}
+	if err != nil {
+		return err
+	}
+	return ar.mark(ctx)
+}
+
+func (ar *archiver) put(ctx context.Context, r catalog.Run) error {
 	h, err := ar.set.catalog.Hold(r)
 	if err != nil {
 		return err
@@ -209,23 +236,7 @@ func (ar *archiver) upload(ctx context.Context, r catalog.Run) error {
 	if err := h.Verify(ctx, h.File); err != nil {
 		return err
 	}
-	if err := ar.set.node.archive.Put(ctx, ar.objectName(r.Info), io.NewSectionReader(h.File, 0, r.Bytes)); err != nil {
-		return err
-	}
-	return ar.checkObject(ctx, r.Info)
-}
-
-// checkObject reads an upload back, and checks that the peers find it.
-func (ar *archiver) checkObject(ctx context.Context, info run.Info) error {
-	object := ar.object(ctx, info, scan)
-	stored, err := run.Open(info, object)
-	if err == nil {
-		err = stored.Verify(ctx, object)
-	}
-	if err != nil {
-		return fmt.Errorf("reading back the upload: %v", err) //nolint:errorlint // the local run is not to blame
-	}
-	return ar.checkShared(ctx, info)
+	return ar.set.node.archive.Put(ctx, ar.objectName(r.Info), io.NewSectionReader(h.File, 0, r.Bytes))
 }
 
 // collector is what the node that leads knows of the objects that are no longer needed.
@@ -247,6 +258,9 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 		needless := map[string]int64{}
 		for _, name := range names {
 			info, ours := ar.parseObject(name)
+			if ours && isProbe(info) {
+				needless[name] = cmp.Or(c.needless[name], now+deleteGrace.Milliseconds()) // its node may still be using it
+			}
 			// Other names with a committed run's stem are left over from broken uploads.
 			if a, ok := archived.Next(info.After); ours && ok && name != ar.objectName(a.Info) && (a.Info == info || ar.replaces(a.Info, info)) {
 				needless[name] = cmp.Or(c.needless[name], now)

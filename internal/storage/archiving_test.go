@@ -73,6 +73,7 @@ func testArchiving(t *testing.T, bucket archive.Bucket) {
 		}
 		objects, err := bucket.List(t.Context())
 		must(t, err)
+		objects = slices.DeleteFunc(objects, func(name string) bool { return name == leader.archiver.markerName() })
 		for _, n := range nodes {
 			if got := n.countRuns(isArchived); got == 0 || got != len(objects) || got != len(r.runs) || n.countRuns(isDue) > 0 {
 				t.Fatalf("a node has %v, the ledger %v and the bucket %v", n.catalog.Runs(), r.runs, objects)
@@ -291,9 +292,9 @@ type mountable struct{ archive.Bucket }
 func TestARunStaysUntilOthersFindItsObject(t *testing.T) {
 	t.Parallel()
 	h, r, share := newHistory(1, 40), new(record), archive.Folder{FS: newMem(9)}
-	mount := &mountable{archive.Folder{FS: newMem(8)}}
+	mount := &swappable{newMem(8)}
 	follower := newNode(t, h, newMem(2), withBucket(share))
-	leader := follower.voter.add(newMem(1), withBucket(mount))
+	leader := follower.voter.add(newMem(1), withBucket(archive.Folder{FS: mount}))
 	h.grow(400)
 	leader.settle()
 	follower.settle()
@@ -302,13 +303,14 @@ func TestARunStaysUntilOthersFindItsObject(t *testing.T) {
 			t.Fatalf("the ledger has %v, and the problem is %q", r.runs, leader.problem())
 		}
 	}
+	must(t, leader.archiver.put(t.Context(), leader.catalog.Runs()[0]))
 	r.runs = []string{leader.catalog.Runs()[0].Name()}
 	if leader.tryArchive(r, false) == nil || leader.countRuns(isArchived) > 0 {
 		t.Fatal("a node dropped a committed run whose object only it can find")
 	}
 
 	// A leader that still has that run puts it where it belongs.
-	mount.Bucket = share
+	mount.FS = share.FS
 	must(t, leader.tryArchive(r, true))
 	must(t, follower.tryArchive(r, false))
 	for _, n := range []*node{leader, follower} {

@@ -83,7 +83,7 @@ func (ar *archiver) nextStray(ctx context.Context, committed []string) (string, 
 	for len(ar.set.erasure.strays) > 0 {
 		info := ar.set.erasure.strays[0]
 		if ar.set.erasure.strays = ar.set.erasure.strays[1:]; !slices.Contains(committed, info.Name()) {
-			if err := ar.checkObject(ctx, info); err != nil {
+			if err := ar.checkHolds(ctx, info); err != nil {
 				return "", err
 			}
 			return info.Name(), nil

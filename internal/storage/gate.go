@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
@@ -39,6 +40,10 @@ func (s *set) settled() (runs catalog.Runs) {
 // The catalog deletes a run that they replace only if their digests show that it is a part of them.
 func (s *set) install(drafts ...*catalog.Draft) error {
 	defer s.runsChanged()
+	if err := s.allowIndexes(drafts); err != nil {
+		discard(drafts)
+		return err
+	}
 	if replaced := s.catalog.Runs().Overlap(drafts[0].After, drafts[len(drafts)-1].Through); len(replaced) > 0 {
 		if err := s.allowIfCurrent(); err != nil {
 			discard(drafts)
@@ -46,6 +51,20 @@ func (s *set) install(drafts ...*catalog.Draft) error {
 		}
 	}
 	return s.catalog.Install(drafts...)
+}
+
+// allowIndexes fails if an index would take the place of events on this disk that the archive is not shown to hold.
+// That the run is committed, or that a peer has only its index, shows no more than that the archive held them once.
+func (s *set) allowIndexes(drafts []*catalog.Draft) error {
+	hasEvents := func(r catalog.Run) bool { return !r.Archived && r.Events > 0 }
+	for _, d := range drafts {
+		if d.Archived && d.Events > 0 && slices.ContainsFunc(s.catalog.Runs().Overlap(d.After, d.Through), hasEvents) {
+			if err := s.archiver.checkHolds(s.ctx, d.Info); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // setAsideWrong moves a run that differs from its window's bundles to the folder of abandoned runs. A sealed run has
@@ -109,8 +128,11 @@ func (s *set) removeRunsBefore(index uint64) error {
 }
 
 // deleteObject deletes an object from the archive, unless it is that of a committed run that no other supersedes.
-// The caller has found that it is superseded, or that it is left over from a broken upload.
+// The caller has found that it is superseded, or that it is left over from a broken upload. A probe holds nothing.
 func (s *set) deleteObject(ctx context.Context, name string) error {
+	if info, ours := s.archiver.parseObject(name); ours && isProbe(info) {
+		return s.node.archive.Delete(ctx, name)
+	}
 	if err := s.allow(func(l *layout) bool {
 		info, ours := s.archiver.parseObject(name)
 		archived, _ := splitArchived(l.state.GetArchived())

@@ -87,6 +87,9 @@ func (ar *archiver) reach(ctx context.Context, r catalog.Run) error {
 	}
 	object := ar.object(ctx, r.Info, oneStream)
 	_, err := run.Open(r.Info, object)
+	if err == nil {
+		ar.opened.add(r.Info)
+	}
 	failed := ar.unread.failure(r)
 	if err != nil || failed == nil || !failed.InBlock {
 		return err
@@ -99,45 +102,56 @@ func (ar *archiver) reach(ctx context.Context, r catalog.Run) error {
 	return h.VerifyBlock(object, failed.Offset)
 }
 
-// putBack uploads a committed run again if its object is missing, and this node still has all of its bytes. The object may be
-// lost, or an earlier leader may have put it where only it can find it. The index of a run with no events is all of it.
-func (ar *archiver) putBack(ctx context.Context, r catalog.Run, leading bool) error {
-	if r.Archived && (r.Events > 0 || ar.unread.failure(r) == nil) || !ar.set.erasure.mayShare(ar.set.layout.Load().state.GetErasure().GetDisks(), r) ||
-		!errors.Is(ar.find(ctx, r.Info), fs.ErrNotExist) {
+// putBack uploads a committed run again, of which this node still has all the bytes. The object may be lost or
+// damaged, or an earlier release may have put it where only one node can find it.
+func (ar *archiver) putBack(ctx context.Context, r catalog.Run) error {
+	if !ar.set.erasure.mayShare(ar.set.layout.Load().state.GetErasure().GetDisks(), r) {
 		return nil
 	}
-	// Only a leader with peers may make the cluster's folder, since they check its upload.
-	if !leading || len(ar.set.peers()) == 0 {
-		if err := ar.set.node.archive.CheckPresent(); err != nil {
-			return err
-		}
-	}
 	return ar.upload(ctx, r)
+}
+
+// putBackEmpty puts back an archived run that has failed to read, if it has no events. Its index is then all of it.
+func (ar *archiver) putBackEmpty(ctx context.Context, r catalog.Run) error {
+	if r.Events > 0 || ar.unread.failure(r) == nil {
+		return nil
+	}
+	return ar.putBack(ctx, r)
 }
 
 // stateOfObject returns what a survey says of a run. A whole copy that is older than the committed run cannot take its object's place.
 func (ar *archiver) stateOfObject(ctx context.Context, r catalog.Run, archived catalog.Runs) (ObjectState, error) {
 	if r.Archived {
-		return ar.objectState(ar.reach(ctx, r))
+		return ar.objectState(ctx, ar.reach(ctx, r))
 	}
 	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && a.Supersedes(r.Info) {
-		return ar.objectState(ar.find(ctx, a.Info))
+		return ar.objectState(ctx, ar.find(ctx, a.Info))
 	}
 	return NotArchived, nil
 }
 
-// objectState turns the outcome of reading an object into its state. It fails unless the archive has given a clear answer.
-func (ar *archiver) objectState(read error) (ObjectState, error) {
-	failed, _ := errors.AsType[*run.Error](read)
-	switch {
-	case read == nil:
+// objectState turns the outcome of reading an object into its state. It fails unless the set's own archive has given a clear
+// answer, and its listing agrees. An outage is not a loss.
+func (ar *archiver) objectState(ctx context.Context, read error) (ObjectState, error) {
+	if read == nil {
 		return ObjectFound, nil
-	case errors.Is(read, fs.ErrNotExist) && failed != nil && ar.set.node.archive != nil:
-		return ObjectMissing, ar.set.node.archive.CheckPresent()
-	case errors.Is(read, run.ErrDamaged):
-		return ObjectDamaged, nil
 	}
-	return 0, read
+	failed, ofRun := errors.AsType[*run.Error](read)
+	missing := errors.Is(read, fs.ErrNotExist)
+	if !ofRun || ar.set.node.archive == nil || !missing && !errors.Is(read, run.ErrDamaged) {
+		return 0, read
+	}
+	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
+	names, err := ar.listOwnArchive(ctx, archived)
+	switch listed := slices.Contains(names, ar.objectName(failed.Run)); {
+	case err != nil:
+		return 0, err
+	case !listed:
+		return ObjectMissing, nil
+	case missing:
+		return 0, unavailable(read)
+	}
+	return ObjectDamaged, nil
 }
 
 // surveyUnfetched yields the runs that the ledger names, and of which both the object and this node's index are missing.
@@ -147,7 +161,7 @@ func (ar *archiver) surveyUnfetched(ctx context.Context, l *layout, yield func(H
 		if l.runs.Reach(a.After) >= a.Through {
 			continue
 		}
-		if state, err := ar.objectState(ar.find(ctx, a.Info)); err != nil {
+		if state, err := ar.objectState(ctx, ar.find(ctx, a.Info)); err != nil {
 			return err
 		} else if state != ObjectFound {
 			yield(Holding{Extent: a.Extent, Object: ObjectAndIndexMissing})

@@ -75,7 +75,8 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
 	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(), tails: make(chan *tailsQuestion),
 		problems: problems{logger: logger}}
-	s.archiver.set, s.repairer.set, s.repairer.wake = s, s, wake.NewBell()
+	s.archiver.init(s)
+	s.repairer.set, s.repairer.wake = s, wake.NewBell()
 	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
 	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
@@ -94,7 +95,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	}
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
-	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub} {
+	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.archiver.openObjects} {
 		s.tasks.Go(task)
 	}
 	return s, nil
@@ -156,6 +157,7 @@ func (s *set) peers() (peers []*pb.Member) {
 
 func (s *set) report() *pb.SetReport {
 	complete, held := s.completeThrough()
+	complete = s.archiver.openedThrough(complete)
 	s.mu.Lock()
 	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Held: held, Erased: s.erasure.ended.Load(), ArchiveErased: s.erasure.archive.Load()}
 	if s.sealable.Index > s.chain.Sealed {

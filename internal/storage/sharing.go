@@ -1,22 +1,55 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"io"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/net/rpc"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// checkShared fails unless enough peers to make a majority with this node find a run's object.
-// The mount point of a share that is not mounted takes uploads too, and reads them back whole.
-func (ar *archiver) checkShared(ctx context.Context, info run.Info) error {
+// checkShared fails unless a majority of the set has the same archive as this node.
+//
+// The mount point of a share that is not mounted takes uploads too, and reads them back whole. A run has the same name and
+// bytes on every node, so a peer that finds it may have found a copy of its own. Only this node can have written a probe.
+func (ar *archiver) checkShared(ctx context.Context) error {
+	if len(ar.set.peers()) == 0 {
+		return nil
+	}
+	probe, data, err := newProbe(ctx)
+	if err != nil {
+		return err
+	}
+	name := ar.objectName(probe)
+	if err := ar.set.node.archive.Put(ctx, name, data); err != nil {
+		return err
+	}
+	err = ar.askMajorityToFind(ctx, probe)
+	_ = ar.set.deleteObject(ctx, name) // or else the collector does
+	return err
+}
+
+// newProbe returns a run with a random name and no events, which lies before every history. A node of any release can look for it.
+func newProbe(ctx context.Context) (run.Info, *io.SectionReader, error) {
+	var b bytes.Buffer
+	extent := run.Extent{Through: catalog.Origin, AfterDigest: rand.Uint64() | 1, Digest: rand.Uint64() | 1} //nolint:gosec // it need only be new
+	info, err := run.Write(ctx, &b, run.Contents{Header: run.Header{Extent: extent}, Spans: new(marks), Ended: func(func(wire.Range, error) bool) {}})
+	return info, io.NewSectionReader(bytes.NewReader(b.Bytes()), 0, int64(b.Len())), err
+}
+
+func isProbe(info run.Info) bool { return info.Through == catalog.Origin }
+
+// askMajorityToFind fails unless enough peers to make a majority with this node find a run's object.
+func (ar *archiver) askMajorityToFind(ctx context.Context, info run.Info) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peers := ar.set.peers()
@@ -29,7 +62,7 @@ func (ar *archiver) checkShared(ctx context.Context, info run.Info) error {
 		if err := <-answers; err == nil {
 			needed--
 		} else if reasons = append(reasons, err.Error()); len(reasons) > len(peers)/2 {
-			return fmt.Errorf("too few other nodes find the archived run, so check that all have the same archive, and have it mounted (%s)",
+			return fmt.Errorf("too few other nodes find what this one puts in the archive, so check that all have the same archive, and have it mounted (%s)",
 				strings.Join(reasons, "; "))
 		}
 	}
@@ -50,33 +83,51 @@ func (ar *archiver) find(ctx context.Context, info run.Info) error {
 	return err
 }
 
-// claimArchive has a node with no peers, which can ask nobody whether they see its uploads, make sure of the archive before the first.
-func (ar *archiver) claimArchive(archived catalog.Runs) error {
-	if len(archived) > 0 || len(ar.set.peers()) > 0 {
-		return nil
-	}
-	return ar.set.node.archive.Claim()
+// errUnsound marks an object that this node could not read whole, for whatever reason.
+var errUnsound = errors.New("the archive's copy does not read back")
+
+func unsound(cause error) error {
+	return fmt.Errorf("%w: %v", errUnsound, cause) //nolint:errorlint // the local run of that name is not to blame
 }
 
-// checkDestination fails if a run might be uploaded to another place than the cluster's archive.
-func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run, archived catalog.Runs) error {
-	if len(ar.set.peers()) == 0 || len(archived) > 0 {
-		// A run with no events has nothing to lose. It may be the one that replaces the only object, which was lost.
-		if err := ar.set.node.archive.CheckPresent(); err != nil || r.Events == 0 {
-			return err
+// verifyObject reads all of a run's object afresh, and checks every checksum. It begins with the block that failed last
+// time, so that a damaged object is not read through at every try.
+func (ar *archiver) verifyObject(ctx context.Context, info run.Info) error {
+	pieces := ar.object(ctx, info, oneStream)
+	stored, err := run.Open(info, pieces)
+	if offset, failed := ar.failedBlocks.Get(info); failed && err == nil {
+		err = stored.VerifyBlock(pieces, offset)
+	}
+	if err == nil {
+		ar.set.node.archive.Forget()
+		object := ar.object(ctx, info, scan)
+		if stored, err = run.Open(info, object); err == nil {
+			err = stored.Verify(ctx, object)
 		}
 	}
-	return ar.checkSameArchive(ctx, archived)
+	if err == nil {
+		ar.failedBlocks.Remove(info)
+		return nil
+	} else if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if failed, ok := errors.AsType[*run.Error](err); ok && failed.InBlock {
+		ar.failedBlocks.Add(info, failed.Offset)
+	}
+	return unsound(err)
 }
 
-// checkSameArchive fails if the archive holds none of the committed runs. That guards a node with no peers to ask.
-func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
-	if len(archived) == 0 || ar.find(ctx, archived[len(archived)-1].Info) == nil {
-		return nil
+// checkHolds fails unless a run's object can be trusted with the only copy of its events: a majority of the set has this
+// node's archive and finds it there, and this node has just read all of it. The cheap checks come first.
+func (ar *archiver) checkHolds(ctx context.Context, info run.Info) error {
+	if err := ar.find(ctx, info); err != nil {
+		return unsound(err)
 	}
-	names, err := ar.set.node.archive.List(ctx)
-	if err == nil && !slices.ContainsFunc(archived, func(a catalog.Run) bool { return slices.Contains(names, ar.objectName(a.Info)) }) {
-		err = errors.New("the archive holds none of the runs that were moved there: check that it is the right one, and is mounted")
+	if err := ar.askMajorityToFind(ctx, info); err != nil {
+		return err
 	}
-	return err
+	if err := ar.checkShared(ctx); err != nil {
+		return err
+	}
+	return ar.verifyObject(ctx, info)
 }

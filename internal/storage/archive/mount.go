@@ -38,7 +38,13 @@ func (a *Archive) Claim() error {
 	return errors.Join(f.FS.MkdirAll(f.path(".")), f.FS.SyncDir("."))
 }
 
-// CheckPresent fails if the archive is a folder that lacks the cluster's own. A missing bucket fails every request anyway.
+// IsFolder reports whether CheckPresent tells anything of this archive.
+func (a *Archive) IsFolder() bool {
+	_, ok := a.bucket.(Folder)
+	return ok
+}
+
+// CheckPresent fails if the archive is a folder that lacks the cluster's own. Any bucket passes.
 func (a *Archive) CheckPresent() error {
 	f, ok := a.bucket.(Folder)
 	if !ok {

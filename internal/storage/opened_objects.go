@@ -1,0 +1,95 @@
+package storage
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// An index says nothing of whether its node can reach the object. So a node opens the object of each archived run once, after it has
+// started or copied the index. Until then it does not report those events as complete, and no change of the set's members ends on its word.
+
+const (
+	openEvery   = 500 * time.Millisecond
+	opensAtOnce = 8
+)
+
+// openedObjects are the objects that this process has opened.
+type openedObjects struct {
+	mu    sync.Mutex
+	infos map[run.Info]bool
+}
+
+func (o *openedObjects) add(info run.Info) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.infos == nil {
+		o.infos = map[run.Info]bool{}
+	}
+	o.infos[info] = true
+}
+
+// missingFrom returns the archived runs with events whose objects have yet to be opened.
+func (o *openedObjects) missingFrom(runs catalog.Runs) (unopened catalog.Runs) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range runs {
+		if r.Archived && r.Events > 0 && !o.infos[r.Info] {
+			unopened = append(unopened, r)
+		}
+	}
+	return unopened
+}
+
+// keepOnly forgets the runs that have been replaced.
+func (o *openedObjects) keepOnly(runs catalog.Runs) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	maps.DeleteFunc(o.infos, func(info run.Info, _ bool) bool { r, _ := runs.Next(info.After); return r.Info != info })
+}
+
+// openedThrough lowers an index to where the first object that this node has not opened begins.
+func (ar *archiver) openedThrough(complete uint64) uint64 {
+	if unopened := ar.opened.missingFrom(ar.set.runs()); len(unopened) > 0 {
+		return min(complete, unopened[0].After)
+	}
+	return complete
+}
+
+// openObjects opens the objects of new indexes, for as long as the set is open. While any has failed, retryUnread does the trying.
+func (ar *archiver) openObjects() {
+	s := ar.set
+	clock.Every(s.ctx, s.cfg.Clock, openEvery, func() {
+		if s.node.archive == nil || s.allowIfCurrent() != nil {
+			return
+		}
+		ar.opened.keepOnly(s.catalog.Runs())
+		unopened := ar.opened.missingFrom(s.runs())
+		if slices.ContainsFunc(unopened, func(r catalog.Run) bool { return ar.unread.failure(r) != nil }) {
+			return
+		}
+		tasks, failing := errgroup.WithContext(s.ctx)
+		tasks.SetLimit(opensAtOnce)
+		for _, r := range unopened {
+			tasks.Go(func() error {
+				if failing.Err() != nil {
+					return nil
+				}
+				err := ar.reach(s.ctx, r)
+				if failed, ok := errors.AsType[*run.Error](err); ok {
+					ar.noteUnread(r, failed)
+				}
+				return err
+			})
+		}
+		_ = tasks.Wait() // each failure has been noted
+	})
+}

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+)
+
+// All nodes may share an archive that is not the set's own, such as an empty bucket or a mistyped prefix. Once a set has archived a run, it
+// uploads only to a place that shows a sign of that: a committed run, or a marker. So no other place ever comes to show one.
+// In a folder, the cluster's own folder is the marker. See journal/archive-checks.md.
+
+func (ar *archiver) markerName() string { return ar.objectPrefix() + "marker" }
+
+// mark leaves the marker in a bucket that has just been found to hold a run.
+func (ar *archiver) mark(ctx context.Context) error {
+	if ar.marked || ar.set.node.archive.IsFolder() {
+		return nil
+	}
+	text := strings.NewReader("Driftproof keeps old runs here. Do not delete this object.\n")
+	err := ar.set.node.archive.Put(ctx, ar.markerName(), io.NewSectionReader(text, 0, text.Size()))
+	ar.marked = err == nil
+	return err
+}
+
+// claimArchive has a node with no peers, which can ask nobody whether they see its uploads, make sure of the archive before the first.
+func (ar *archiver) claimArchive(archived catalog.Runs) error {
+	if len(archived) > 0 || len(ar.set.peers()) > 0 {
+		return nil
+	}
+	return ar.set.node.archive.Claim()
+}
+
+// checkDestination fails if a run might be uploaded to another place than the set's archive. One that is committed
+// already, or has no events, may be about to replace the only object, which was lost.
+func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run) error {
+	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
+	if len(ar.set.peers()) == 0 || len(archived) > 0 {
+		if err := ar.set.node.archive.CheckPresent(); err != nil {
+			return err
+		}
+	}
+	if a, _ := archived.Next(r.After); len(archived) == 0 || r.Events > 0 && a.Info != r.Info {
+		return ar.checkSameArchive(ctx, archived)
+	}
+	_, err := ar.listOwnArchive(ctx, archived)
+	return err
+}
+
+// checkSameArchive fails unless the archive is shared, and holds one of the committed runs, if there are any.
+func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
+	if signs := signsAmong(archived); len(signs) > 0 && ar.find(ctx, signs[len(signs)-1].Info) != nil {
+		if names, err := ar.set.node.archive.List(ctx); err != nil {
+			return err
+		} else if !ar.listsAny(names, signs) {
+			return errOtherArchive
+		}
+	}
+	return ar.checkShared(ctx)
+}
+
+var errOtherArchive = errors.New("the archive holds none of the runs that were moved there: check that it is the right one, and is mounted")
+
+// listOwnArchive lists the archive, and fails unless it is shared and is the set's own, though it may have lost every run.
+func (ar *archiver) listOwnArchive(ctx context.Context, archived catalog.Runs) ([]string, error) {
+	store := ar.set.node.archive
+	names, err := store.List(ctx)
+	switch {
+	case err != nil:
+	case store.IsFolder():
+		err = store.CheckPresent()
+	case !slices.Contains(names, ar.markerName()) && !ar.listsAny(names, signsAmong(archived)):
+		err = fmt.Errorf("%w. If all of it is lost, create an object named %q under the cluster's id in it", errOtherArchive, ar.markerName())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return names, ar.checkShared(ctx)
+}
+
+// signsAmong returns the committed runs that show an archive to be the set's. An earlier release uploaded those with no events anywhere.
+func signsAmong(archived catalog.Runs) catalog.Runs {
+	if withEvents := slices.DeleteFunc(slices.Clone(archived), func(a catalog.Run) bool { return a.Events == 0 }); len(withEvents) > 0 {
+		return withEvents
+	}
+	return archived
+}
+
+func (ar *archiver) listsAny(names []string, runs catalog.Runs) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		info, _ := ar.parseObject(name)
+		r, ok := runs.Next(info.After)
+		return ok && name == ar.objectName(r.Info)
+	})
+}
