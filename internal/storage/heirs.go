@@ -35,7 +35,7 @@ func (s *set) commitHeir(ctx context.Context) (*pb.ArchiveChange, error) {
 	if err == nil && !found {
 		s.heirs.doneAt.Store(incarnation)
 	} else if err == nil {
-		err = s.archiver.checkShared(ctx, heir)
+		err = s.archiver.checkHolds(ctx, heir)
 	}
 	if err != nil || !found {
 		return nil, err
