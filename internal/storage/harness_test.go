@@ -213,7 +213,10 @@ func (v *voter) apply() {
 		v.t.Fatal("no majority stored a bundle")
 	}
 	v.until("every node has the log", func() bool {
-		return !slices.ContainsFunc(v.up(), func(n *node) bool { return !n.sees(v.latest()) || n.report().GetComplete() < v.sealed })
+		return !slices.ContainsFunc(v.up(), func(n *node) bool {
+			complete, _ := n.completeThrough()
+			return !n.sees(v.latest()) || complete < v.sealed
+		})
 	})
 }
 
