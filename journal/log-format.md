@@ -29,7 +29,7 @@ for the entries that it names. A missing segment, a flipped bit and a repair all
 
 - A last write that damage turned into *zeros* looks torn. Two things overrule that: the witness's mark, and
   a later torn write that names it as synced. With neither, the disk looks like one that was rolled back,
-  which the rule for unsure servers covers.
+  which the rule for unsure servers covers. A lone server has nobody to ask, so it also [syncs a receipt](bugs/lone-server-drops-a-zeroed-log-tail.md).
 - If both copies of the last header are broken, or the newest segment is gone, the entries have no identity.
   `State.Lost` says so, and is synced before anything can cover the signs. To notice a missing newest segment,
   the one before it ends in a write that says that the log goes on: one more sync for each segment.

@@ -51,7 +51,9 @@ rejected rules are checked under the same bounds as the chosen one, so that a bo
 - Three servers: three terms, three candidates, one rollback of any depth, rules 2 and 3 together.
 - Five servers: two terms, two candidates, two wipes, with rule 2 and rule 3 each alone. Together they
   passed 49 million states without an error, but the search was stopped before it ended.
-- Changes of membership, snapshots and repair are left to the simulation.
+- Growth from one server to three with one rollback, and two wipes among three that the servers know of: two terms each.
+  A change takes effect there once it is in the log, and in the code once it is committed.
+- Removals, snapshots and repair are left to the simulation.
 
 ## Lease timing
 

@@ -34,8 +34,10 @@ So a late acknowledgement from the member's former run cannot wedge it.
   that was never committed and is later overwritten everywhere, and the server could then vote for nobody.
 - **The census has two rounds.** With one, a follower can answer just before an entry reaches it; the leader
   then commits with the lost acknowledgement, crashes before its own sync, and answers without the entry.
-- **Known loss waits for an operator.** The witness also holds the commit index. If the freshest log ends before
-  it, or every voter knows that it has lost writes, the census does not end.
+- **Known loss waits for an operator.** The witness also holds the last committed entry, and reports pass it on. If the
+  freshest log lacks it, or a majority of the voters know that they have lost writes, the census does not end. See
+  [the bugs that led to this](bugs/two-empty-disks-and-a-lagging-server-reuse-numbers.md).
+- **The census hears more than the log's voters.** An old log has [an old list of members](bugs/two-old-disks-of-five-bring-back-the-old-members.md).
 - **The witness names the next run before that run writes.** Otherwise a crash between a run's first write and
   its witness would make a good disk look old.
 - **A snapshot records a term in which it was known to be committed.** Its receiver adopts that term, or it could
@@ -52,6 +54,6 @@ So a late acknowledgement from the member's former run cannot wedge it.
 
 - A newly founded cluster needs every founding member up once: a founded disk looks like any old copy of it.
 - If every copy of an entry is rolled back and every witness is gone too, nothing can notice.
-- A disk from when the cluster had a single voter needs nobody for its census. It waits 250 ms for a leader to
-  object. If it comes back after a reboot and is cut off as well, it leads alone.
+- Disks from before a change of members form the earlier cluster if their witnesses are gone, no config names a newer
+  server, and none reaches them during the census. They then have all the inputs that they had after a power cut at that time.
 - After a vouch that lost entries, a server that still has them stops with an error rather than follow.

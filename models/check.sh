@@ -82,6 +82,17 @@ late=(RULE=CHOSEN LATE_SYNC N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0)
 expect safe unsure "${late[@]}"
 expect unsafe unsure "${late[@]}" SELF_COUNT
 
+# One server grows to three, and then one disk goes back.
+grows=(RULE=CHOSEN N=3 TERMS=2 CANDIDATES=3 ROLLBACKS=1 REBOOTS=0 FIRST=1)
+expect safe unsure "${grows[@]}"
+expect unsafe unsure "${grows[@]}" LOG_ONLY
+
+# Two of three are wiped, and know it.
+known=(RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES NO_NONCE KNOWN LATE_SYNC)
+expect safe unsure "${known[@]}"
+expect unsafe unsure "${known[@]}" ANY_LOSS
+expect unsafe unsure "${known[@]}" NO_TERM
+
 # Two wipes among five. Up to symmetry they hit the two candidates (3), one of them and another
 # server (5), or two others (12).
 five=(N=5 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES NO_NONCE)

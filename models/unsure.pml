@@ -19,6 +19,12 @@
  * -DIN_ORDER   a recovery hears the members from the last to the first, which saves many states
  * -DLATE_SYNC  a leader syncs its entries at any later time or never, and the others may commit without it
  * -DSELF_COUNT with LATE_SYNC, a rejected rule: the leader counts itself before it has synced
+ * -DFIRST      the cluster begins with so many voters, and leaders add the others in order. A change takes effect
+ *              once it is in the log. Every config lists all N. Without KNOWN, no disk goes back until all N vote
+ * -DLOG_ONLY   with FIRST, a rejected rule: a recovery hears only the voters of the freshest log so far
+ * -DKNOWN      a server knows that its disk went back, and its witness may know how far its log had come
+ * -DANY_LOSS   with KNOWN, a rejected rule: a recovery ends unless every voter has lost writes
+ * -DNO_TERM    with KNOWN, a rejected rule: the witness does not keep the term
  * -DONLY_LEADERS  check only that no term has two leaders
  */
 #define CHOSEN    0 /* two rounds of every member; a leader does not answer */
@@ -33,7 +39,22 @@
 #define FALLIBLE 31
 #endif
 
+#ifdef FIRST
+byte size[(TERMS + 1) * 4] = FIRST; /* the voters as of each entry */
+bit grown;                          /* an entry at which all N vote is committed */
+#define SIZE(l) size[l]
+#else
+#define SIZE(l) N
+#endif
+
+#if defined(FIRST) && !defined(KNOWN)
+#define MAY_GO_BACK grown
+#else
+#define MAY_GO_BACK true
+#endif
+
 #define QUORUM   (N / 2 + 1)
+#define MOST(m, l) (2 * COUNT((m) & (BIT(SIZE(l)) - 1)) > SIZE(l))
 #define TERM(l)  ((l) / 4)
 #define NOBODY   32 /* an entry that waits for acks, and has none */
 #define BIT(i)   (1 << (i))
@@ -45,7 +66,14 @@
 #elif RULE == PLUS_ONE
 #define ENOUGH (QUORUM - 1)
 #else
-#define ENOUGH (N - 1)
+#define ENOUGH (ASKED - 1)
+#endif
+
+#define FRESHEST MAX(log[me], topLog[me])
+#ifdef LOG_ONLY
+#define ASKED SIZE(FRESHEST)
+#else
+#define ASKED N
 #endif
 
 /* On disk. A server votes only in terms above voted, and only for logs at least as fresh as floor. */
@@ -62,6 +90,21 @@ byte acks[CANDIDATES * 4];                 /* for each entry of a leader's term 
 /* History. base[t] is the log that term t's leader began with, and last[t] its last entry. */
 byte base[TERMS + 1], last[TERMS + 1], committed[TERMS + 1];
 byte rollbacks, reboots;
+
+#ifdef KNOWN
+#define NO_WITNESS 255
+byte lost;        /* a bit for each server that has lost writes */
+byte witness[N];  /* such a server's last entry when it was last sure */
+byte witnessTerm[N], kept;
+byte saidLost[N]; /* whose reports said so, in this round */
+#ifdef ANY_LOSS
+#define PROVEN (COUNT(saidLost[me] | lost & BIT(me)) < N)
+#else
+#define PROVEN !MOST(saidLost[me] | lost & BIT(me), FRESHEST)
+#endif
+#else
+#define PROVEN true
+#endif
 
 hidden byte k, at;
 
@@ -83,7 +126,10 @@ inline adopt(i, t) {
 
 inline setUnsure(i, is) {
 	unsure = (is -> unsure | BIT(i) : unsure & ~BIT(i));
-	secondRound = secondRound & ~BIT(i); heard[i] = 0; topTerm[i] = 0; topLog[i] = 0; nonce[i] = 0
+	secondRound = secondRound & ~BIT(i); heard[i] = 0; topTerm[i] = 0; topLog[i] = 0; nonce[i] = 0;
+#ifdef KNOWN
+	saidLost[i] = 0; lost = (is -> lost : lost & ~BIT(i)); witness[i] = (is -> witness[i] : 0); witnessTerm[i] = (is -> witnessTerm[i] : 0)
+#endif
 }
 
 /* Every leader holds every entry committed in an earlier term. */
@@ -104,6 +150,9 @@ inline checkCommits() {
 }
 
 inline append(i) {
+#ifdef FIRST
+	size[last[term[i]] + 1] = size[(last[term[i]] % 4 == 0 -> log[i] : last[term[i]])];
+#endif
 	last[term[i]]++;
 #ifndef LATE_SYNC
 	log[i] = last[term[i]];
@@ -124,7 +173,11 @@ inline sync(j, t) {
 		:: acks[k] != 0 && term[k / 4] == t && !(unsure & BIT(j)) ->
 			acks[k] = acks[k] | BIT(j);
 			if
-			:: COUNT(acks[k]) >= QUORUM -> committed[t] = MAX(committed[t], t * 4 + k % 4); acks[k] = 0
+			:: MOST(acks[k], last[t]) ->
+				committed[t] = MAX(committed[t], t * 4 + k % 4); acks[k] = 0;
+#ifdef FIRST
+				grown = grown || size[committed[t]] == N
+#endif
 			:: else
 			fi
 		:: else
@@ -148,11 +201,15 @@ inline vote(c) { adopt(me, term[c]); voted[me] = term[c]; votes[c % CANDIDATES] 
 #ifdef IN_ORDER
 #define ASKS(o) (o < N && o != me && !LEADS(o) && !SURE(me) && heard[me] == ((BIT(N) - BIT(o + 1)) & ~BIT(me)))
 #else
-#define ASKS(o) (o < N && o != me && !LEADS(o) && !SURE(me) && !(heard[me] & BIT(o)))
+#define ASKS(o) (o < ASKED && o != me && !LEADS(o) && !SURE(me) && !(heard[me] & BIT(o)))
 #endif
 inline hear(o) {
 	heard[me] = heard[me] | BIT(o);
 	topTerm[me] = MAX(topTerm[me], term[o % N]); topLog[me] = MAX(topLog[me], log[o % N]);
+#ifdef KNOWN
+	adopt(me, topTerm[me]);
+	saidLost[me] = (secondRound & BIT(me) -> saidLost[me] | lost & BIT(o) : 0);
+#endif
 	if
 	:: TWO_ROUNDS && !(secondRound & BIT(me)) ->
 		topLog[me] = 0; topTerm[me] = (RULE == FORGETFUL -> 0 : topTerm[me]);
@@ -170,18 +227,24 @@ inline propose(c) { append(c % CANDIDATES); nonce[me] = last[term[c]] }
 active [N] proctype server() {
 end:	do
 	:: d_step { /* stand for election */
-		me < CANDIDATES && SURE(me) && !LEADS(me) && term[me] < TERMS && term[me] >= voted[me] && log[me] >= floor[me] ->
+		me < CANDIDATES && me < SIZE(log[me]) && SURE(me) && !LEADS(me) && term[me] < TERMS && term[me] >= voted[me] && log[me] >= floor[me] ->
 		term[me]++; voted[me] = term[me]; votes[me] = BIT(me) }
 	:: d_step { VOTES_FOR(0) -> vote(0) }
 	:: d_step { VOTES_FOR(1) -> vote(1) }
 	:: d_step { VOTES_FOR(2) -> vote(2) }
 	:: d_step { /* take office */
-		me < CANDIDATES && COUNT(votes[me % CANDIDATES]) >= QUORUM ->
+		me < CANDIDATES && MOST(votes[me % CANDIDATES], log[me]) ->
 		assert(last[term[me]] == 0);
 		votes[me] = 0; leading = leading | BIT(me);
 		base[term[me]] = log[me]; last[term[me]] = term[me] * 4; append(me);
 		checkCommits() }
 	:: d_step { LEADS(me) && log[me] < last[term[me]] -> sync(me, term[me]) }
+#ifdef FIRST
+	:: d_step { LEADS(me) && SIZE(log[me]) == 1 -> sync(me, term[me]) }
+	:: d_step { /* add a voter */
+		LEADS(me) && committed[term[me]] == log[me] && log[me] % 4 < 3 && size[log[me]] < N && SURE(size[log[me]]) ->
+		append(me); size[log[me]]++ }
+#endif
 	:: d_step { TAKES(1) -> replicate(me, 1) }
 	:: d_step { TAKES(2) -> replicate(me, 2) }
 	:: d_step { TAKES(3) -> replicate(me, 3 % (TERMS + 1)) }
@@ -190,7 +253,15 @@ end:	do
 	:: d_step { me < CANDIDATES && (LEADS(me) || votes[me % CANDIDATES] != 0) -> stepDown(me) }
 	:: d_step { reboots < REBOOTS && (FALLIBLE & BIT(me)) -> reboots++; stepDown(me); setUnsure(me, RULE != TRUSTING) }
 	:: atomic { /* the disk goes back to the start of any term, or to an entry before its last */
-		rollbacks < ROLLBACKS && (FALLIBLE & BIT(me)) && term[me] > 0 -> rollbacks++;
+		rollbacks < ROLLBACKS && (FALLIBLE & BIT(me)) && term[me] > 0 && MAY_GO_BACK -> rollbacks++;
+#ifdef KNOWN
+		if
+		:: SURE(me) -> witness[me] = log[me]
+		:: !SURE(me)
+		:: witness[me] = NO_WITNESS
+		fi;
+		lost = lost | BIT(me); kept = (witness[me] == NO_WITNESS -> 0 : (SURE(me) -> term[me] : witnessTerm[me]));
+#endif
 #ifdef WIPES
 		term[me] = 0; log[me] = 0;
 #else
@@ -201,6 +272,12 @@ end:	do
 		od;
 #endif
 		d_step {
+#ifdef KNOWN
+			witnessTerm[me] = kept; kept = 0;
+#ifndef NO_TERM
+			term[me] = MAX(term[me], witnessTerm[me]);
+#endif
+#endif
 			voted[me] = (term[me] > 0 -> term[me] - 1 : 0); floor[me] = 0;
 			stepDown(me); setUnsure(me, RULE != TRUSTING) } }
 
@@ -221,7 +298,15 @@ end:	do
 	:: d_step { ASKS(2) -> hear(2) }
 	:: d_step { ASKS(3) -> hear(3) }
 	:: d_step { ASKS(4) -> hear(4) }
-	:: d_step { !SURE(me) && COUNT(heard[me]) >= ENOUGH ->
+#ifdef KNOWN
+	/* Its log is again as fresh as the witness saw it. */
+	:: d_step { (lost & BIT(me)) && FRESHEST >= witness[me] ->
+		adopt(me, topTerm[me]); log[me] = FRESHEST; lost = lost & ~BIT(me) }
+#endif
+	:: d_step { !SURE(me) && COUNT(heard[me]) >= ENOUGH && PROVEN ->
+#if defined(KNOWN) || defined(FIRST)
+		log[me] = FRESHEST; /* the copy also brings the members, and may come to be the only one */
+#endif
 		adopt(me, topTerm[me]); floor[me] = MAX(floor[me], topLog[me]);
 		voted[me] = MAX(voted[me], term[me] + (RULE == PLUS_ONE));
 		floor[me] = (log[me] >= floor[me] -> 0 : floor[me]);

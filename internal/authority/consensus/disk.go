@@ -57,10 +57,15 @@ func (d *Disk) Write(w *Write) error {
 	if w.inspect {
 		w.damage = d.log.Damage()
 	}
-	if w.save && w.witnessed {
-		return d.witness.record(witnessRecord{Mark: d.log.Mark(), commit: w.state.Commit})
+	if !w.save || !w.witnessed {
+		return nil
 	}
-	return nil
+	if w.alone && len(w.entries) > 0 {
+		if err := d.log.WriteReceipt(); err != nil {
+			return d.check(err)
+		}
+	}
+	return d.witness.record(describe(d.log))
 }
 
 func (d *Disk) convert(entries []*raftpb.Entry) []wal.Entry {
@@ -197,4 +202,4 @@ func (d *Disk) NeedsMaintenance() bool { return d.log.NeedsMaintenance() }
 func (d *Disk) Maintain() error { return d.check(d.log.Maintain()) }
 
 // Close closes the files.
-func (d *Disk) Close() error { return errors.Join(d.log.Close(), d.witness.file.Close()) }
+func (d *Disk) Close() error { return errors.Join(d.log.Close(), d.witness.close()) }

@@ -76,10 +76,12 @@ func (w *witness) openIncarnations(id, name uint64, mark wal.Mark, onDisk Roster
 }
 
 func (w *witness) keepIncarnations(l incarnations) error {
-	file, err := openOrCreate(w.fs, incarnationsFile)
+	var err error
+	if w.roster == nil { // it stays open, so that the folder's removal does not stop the server
+		w.roster, err = openOrCreate(w.fs, incarnationsFile)
+	}
 	if err == nil {
-		_, err = file.WriteAt(l.encode(), 0)
-		err = errors.Join(err, file.Close())
+		_, err = w.roster.WriteAt(l.encode(), 0)
 	}
 	if err != nil {
 		return fmt.Errorf("writing the witness: %w", err)

@@ -43,7 +43,7 @@ func Found(fs disk.FS, members []*pb.Member, index uint64, state func(io.Writer)
 	if err := l.SaveSnapshot(wal.Snapshot{Index: index, Term: 1, Meta: meta}, state); err != nil {
 		return err
 	}
-	return l.Reset(wal.State{Term: 1, Commit: index}, index, 1)
+	return l.Reset(wal.State{Term: 1, Commit: index, Founding: rand.Uint64() | 1<<63}, index, 1)
 }
 
 // CoreConfig is what Open needs. The fields that Config has too mean the same.
@@ -79,7 +79,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	d := &Disk{log: l, witness: w}
 	c := newCore(cfg)
 	if err = c.recover(l); err == nil {
-		c.trust.doubt, err = w.checkDisk(record, l, &c.state)
+		c.trust.doubt, err = w.checkDisk(c, record, l)
 	}
 	if err == nil {
 		c.keepIncarnations = w.keepIncarnations

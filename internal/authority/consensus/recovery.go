@@ -18,7 +18,7 @@ const (
 // recovery lets an unsure server trust its disk while nobody leads, as after a power cut. It is like the
 // recovery protocol of Viewstamped Replication, but needs no leader.
 //
-// It asks every voter for its term and last entry. A majority is not enough: the only one that
+// It asks every voter, and all who may have become one (census.go), for their term and last entry. A majority is not enough: the only one that
 // still holds a committed entry may be among the rest. A leader gives no report. The server
 // adopts the highest term, copies the freshest log, and asks again, until its own log is the
 // freshest. Raft's ordinary rule then keeps it from voting for a log that lacks anything committed.
@@ -34,6 +34,10 @@ type recovery struct {
 	askedAt time.Duration
 	reports map[uint64]Message // of this round
 	earlier map[uint64]bool    // who answered an earlier round
+	// named has all whom each report of this round names, voters or not.
+	named map[uint64][]*pb.Member
+	// noted is the membership up to which removals are in the roster.
+	noted *pb.Membership
 	// announced is this server's entry in the roster as the round began, which all who answer thus know.
 	// synced is the last such entry that a majority has reported to be on their disks.
 	announced, synced Incarnation
@@ -47,6 +51,8 @@ type recovery struct {
 func (s *recovery) runs(c *Core) bool { return c.trust.doubting() && c.leader == 0 }
 
 func (s *recovery) tick(c *Core) {
+	s.noteRemovals(c)
+	c.trust.regain(c)
 	switch {
 	case !s.runs(c):
 		s.reports, s.source, s.obstacle = nil, 0, ""
@@ -64,16 +70,17 @@ func (s *recovery) tick(c *Core) {
 
 func (s *recovery) beginRound(c *Core) {
 	s.round++
+	s.named = map[uint64][]*pb.Member{}
 	s.reports, s.source, s.announced = map[uint64]Message{}, 0, c.incarnations.of(c.id)
 	s.ask(c)
 	s.decide(c)
 }
 
-// ask asks all whom this server's log names, or a fresher one. Those who have answered are asked
+// ask asks all whom this server's log names, and all whom it must hear. Those who have answered are asked
 // again, which tells them what they are waiting for.
 func (s *recovery) ask(c *Core) {
 	s.askedAt = c.time.age
-	for _, m := range union(c.knownMembers(), s.freshest(c).Members) {
+	for _, m := range union(c.knownMembers(), s.expected(c, s.freshest(c))) {
 		if m.Id != c.id {
 			c.send(Message{Kind: KindRecovery, To: m.Id, Echo: c.nonce, Round: s.round})
 		}
@@ -94,6 +101,8 @@ func (c *Core) answerRecovery(m *Message) {
 	if !c.leading() || find(c.members.Members, m.From) == nil {
 		r := c.report()
 		r.To, r.Echo, r.Round, r.Reject = m.From, m.Echo, m.Round, c.leading()
+		r.Commit, r.Beat = c.state.FloorIndex, c.trust.floorTerm
+		c.nameCandidates(&r)
 		if in := c.incarnations.of(m.From); slices.Contains(c.writer.savedRoster.Known, in) {
 			r.Matched = in.Name
 		}
@@ -109,7 +118,9 @@ func (s *recovery) takeReport(c *Core, m *Message) {
 	default:
 		// No report's term may be forgotten: its sender could lose it before the next round.
 		c.adoptTerm(m.Term)
-		s.reports[m.From] = *m
+		r := *m
+		r.Members = votersOf(m.Members)
+		s.reports[m.From], s.named[m.From] = r, m.Members
 		c.noteAddresses(m.Members)
 		s.decide(c)
 	}
@@ -144,9 +155,9 @@ func (s *recovery) otherSource(c *Core) (id uint64) {
 	return id
 }
 
-// unheard returns the voters whom the recovery still waits for.
+// unheard returns the servers whom the recovery still waits for.
 func (s *recovery) unheard(c *Core) (ids []uint64) {
-	for _, m := range orElse(s.freshest(c).Members, c.seeds) {
+	for _, m := range s.expected(c, s.freshest(c)) {
 		if _, answered := s.reports[m.Id]; !answered && m.Id != c.id {
 			ids = append(ids, m.Id)
 		}
@@ -160,19 +171,20 @@ func (s *recovery) decide(c *Core) {
 		return
 	}
 	best, other := s.freshest(c), s.otherSource(c)
-	deciding, allLost := true, c.state.Lost
-	for _, m := range best.Members {
-		if r := s.reports[m.Id]; m.Id != c.id {
-			deciding, allLost = deciding && s.earlier[m.Id], allLost && r.Lost
+	deciding := true
+	for _, m := range s.expected(c, best) {
+		if m.Id != c.id {
+			deciding = deciding && s.earlier[m.Id]
 			s.earlier[m.Id] = true
 		}
 	}
+	missing := s.missing(c, best.Members)
 	syncedBefore := s.synced == s.announced
 	if majority(best.Members, func(id uint64) bool { return id == c.id || s.reports[id].Matched == c.incarnations.Self }) {
 		s.synced = s.announced
 	}
 	s.reports, s.obstacle, s.obstacleAt = nil, "", c.time.age
-	const remedy = ": bring back the right disk, restore a backup, or vouch for this disk and accept the loss"
+	const remedy = ": bring back the right disk, restore a backup, or vouch for the disks that went back and accept the loss"
 	switch {
 	case len(best.Members) == 0:
 		s.obstacle = "no server has any data, and an empty folder never founds a cluster: found one, or restore a backup"
@@ -183,13 +195,11 @@ func (s *recovery) decide(c *Core) {
 		s.beginRound(c)
 	case !deciding || s.announced != c.incarnations.of(c.id):
 		s.beginRound(c)
-	case allLost:
-		s.obstacle = "every voter knows that its disk has lost writes" + remedy
-	case best.Index < c.state.FloorIndex:
-		s.obstacle = fmt.Sprintf("entry %d was committed, and the freshest log ends at %d", c.state.FloorIndex, best.Index) + remedy
 	case best.From != c.id:
 		s.source, s.copied = cmp.Or(other, best.From), c.state.Commit
 		s.copyNext(c)
+	case missing != "":
+		s.obstacle = missing + remedy
 	case s.synced != s.announced:
 		s.obstacle = "waits for a majority of the voters to write to their disks that it has started"
 	case !syncedBefore:

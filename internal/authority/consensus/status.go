@@ -119,8 +119,8 @@ func (t *trust) problem(c *Core) string {
 	case s.obstacle != "" && c.time.since(s.obstacleAt) < time.Second:
 		return "and " + s.obstacle
 	case s.reports != nil && len(c.recovery.unheard(c)) > 0:
-		return fmt.Sprintf("and with no leader must hear from every voter: it waits for %s. "+
-			"If a server is gone for good, an operator can vouch for this disk", servers(c.recovery.unheard(c)))
+		return fmt.Sprintf("and with no leader must hear from every server that may be a voter: it waits for %s. "+
+			"If a server is gone for good, an operator can vouch for this disk. If it is no member, take it out of each config's `member` list", servers(c.recovery.unheard(c)))
 	}
 	return "and is looking for a leader"
 }

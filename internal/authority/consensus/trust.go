@@ -28,6 +28,10 @@ type trust struct {
 	pending bool // the write that makes it trusted is on its way
 	// doubt says why the disk was not trusted at the start.
 	doubt string
+	// witnessed is how far the log had come by the witness's word, if the disk does not agree with that.
+	witnessed extent
+	// floorTerm is the term of the state's FloorIndex, or zero if that is not known.
+	floorTerm uint64
 }
 
 // sure reports whether the server votes and counts.
@@ -38,7 +42,7 @@ func (t *trust) doubting() bool { return !t.trusted && !t.pending }
 func (t *trust) begin(c *Core, reason string) {
 	c.logger.Info("the disk can be trusted", "because", reason, "term", c.state.Term, "last", c.log.last().index)
 	c.state.TermFloor, c.state.FloorIndex, c.state.Lost = c.state.Term, 0, false
-	t.pending, c.writer.next.trusts = true, true
+	t.pending, t.floorTerm, c.writer.next.trusts = true, 0, true
 }
 
 func (t *trust) finish(c *Core) {

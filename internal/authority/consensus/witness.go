@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -12,11 +13,15 @@ import (
 
 // The witness is one small file in memory, outside the data folder:
 //
-//	version u8, the four fields of witnessRecord as u64, CRC-32C u32
+//	version u8, Run, Writes, next and commit's index as u64, CRC-32C u32
+//	commit's term, last's index and term, term and founding as u64, CRC-32C of both lines u32
+//
+// Earlier releases read and write only the first line, which makes a second one fail its checksum.
 const (
 	witnessName    = "witness"
 	witnessVersion = 1
-	witnessSize    = 1 + 4*8 + 4
+	firstLineSize  = 1 + 4*8 + 4
+	witnessSize    = firstLineSize + 5*8 + 4
 )
 
 // witnessRecord names the last synced write that the server may have told anyone about. It outlives the
@@ -27,8 +32,32 @@ const (
 type witnessRecord struct {
 	wal.Mark
 	// next is a run that began on the right disk, and may have written to it, but has told nobody.
-	next   uint64
-	commit uint64
+	next uint64
+	extent
+	term     uint64
+	founding uint64 // as in wal.State
+}
+
+// extent is how far a log had come. Of a witness that an earlier release wrote, only commit's index is known.
+type extent struct{ commit, last position }
+
+// isMetBy reports whether a log has every committed entry that the earlier one had.
+func (e extent) isMetBy(l *logView) bool {
+	return e.last.term != 0 && !e.last.fresherThan(l.last()) && l.includes(e.commit)
+}
+
+// describe returns the record of a log's last write.
+func describe(log *wal.Log) witnessRecord {
+	state := log.State()
+	t := witnessRecord{Mark: log.Mark(), term: state.Term, founding: state.Founding}
+	t.last.index, t.last.term = log.Last()
+	t.commit.index = state.Commit
+	t.commit.term, _ = log.Term(state.Commit) // zero if the log begins after it
+	return t
+}
+
+func (t *witnessRecord) lines() [2][]*uint64 {
+	return [...][]*uint64{{&t.Run, &t.Writes, &t.next, &t.commit.index}, {&t.commit.term, &t.last.index, &t.last.term, &t.term, &t.founding}}
 }
 
 func (t witnessRecord) agrees(m wal.Mark) bool {
@@ -36,8 +65,16 @@ func (t witnessRecord) agrees(m wal.Mark) bool {
 }
 
 type witness struct {
-	fs   disk.FS
-	file disk.File
+	fs     disk.FS
+	file   disk.File
+	roster disk.File // nil until it is first written
+}
+
+func (w *witness) close() error {
+	if w.roster == nil {
+		return w.file.Close()
+	}
+	return errors.Join(w.file.Close(), w.roster.Close())
 }
 
 func openOrCreate(folder disk.FS, name string) (disk.File, error) {
@@ -57,20 +94,42 @@ func openWitness(folder disk.FS) (*witness, *witnessRecord, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	w := &witness{folder, file}
 	var b [witnessSize]byte
-	if n, _ := file.ReadAt(b[:], 0); n < len(b) || b[0] != witnessVersion || le.Uint32(b[len(b)-4:]) != crc32.Checksum(b[:len(b)-4], castagnoli) {
-		return w, nil, nil
+	n, _ := file.ReadAt(b[:], 0)
+	return &witness{fs: folder, file: file}, parseWitness(b[:n]), nil
+}
+
+func parseWitness(b []byte) (record *witnessRecord) {
+	t := new(witnessRecord)
+	start := 1
+	for _, line := range t.lines() {
+		sum := start + 8*len(line)
+		if len(b) < sum+4 || b[0] != witnessVersion || le.Uint32(b[sum:]) != witnessSum(b[:sum]) {
+			break
+		}
+		for j, n := range line {
+			*n = le.Uint64(b[start+8*j:])
+		}
+		record, start = t, sum+4
 	}
-	return w, &witnessRecord{wal.Mark{Run: le.Uint64(b[1:]), Writes: le.Uint64(b[9:])}, le.Uint64(b[17:]), le.Uint64(b[25:])}, nil
+	return record
+}
+
+// witnessSum leaves out the first line's checksum. A CRC over bytes and their own CRC is the same whatever they are.
+func witnessSum(b []byte) uint32 {
+	sum := crc32.Checksum(b[:firstLineSize-4], castagnoli)
+	return crc32.Update(sum, castagnoli, b[min(firstLineSize, len(b)):])
 }
 
 func (w *witness) record(t witnessRecord) error {
 	b := append(make([]byte, 0, witnessSize), witnessVersion)
-	for _, n := range [...]uint64{t.Run, t.Writes, t.next, t.commit} {
-		b = le.AppendUint64(b, n)
+	for _, line := range t.lines() {
+		for _, n := range line {
+			b = le.AppendUint64(b, *n)
+		}
+		b = le.AppendUint32(b, witnessSum(b))
 	}
-	return w.write(le.AppendUint32(b, crc32.Checksum(b, castagnoli)))
+	return w.write(b)
 }
 
 // forget leaves the next run unsure.
@@ -84,28 +143,42 @@ func (w *witness) write(b []byte) error {
 }
 
 // checkDisk compares the disk with the witness's record, for the run that now starts. It
-// returns why the disk is in doubt, or nothing if it is current, and notes known losses in state.
-func (w *witness) checkDisk(record *witnessRecord, log *wal.Log, state *wal.State) (doubt string, err error) {
-	mark := log.Mark()
-	switch {
-	case mark.Run == 0 && mark.Writes > 0 && !state.Lost:
-		// A witness can only be from an earlier cluster of the same name.
-		return "it has not run since it was founded", w.forget()
-	case record != nil && record.agrees(mark) && !state.Lost:
-		return "", w.record(witnessRecord{mark, state.Run, state.Commit})
-	case record == nil && mark.Writes > 0 && !state.Lost:
-		return "its witness is gone, as after a reboot", w.forget()
+// returns why the disk is in doubt, or nothing if it is current, and notes known losses in the Core.
+func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt string, err error) {
+	mark, state := log.Mark(), &c.state
+	onlyFounded := mark.Run == 0 && mark.Writes > 0
+	if record != nil && onlyFounded && record.founding != state.Founding {
+		record = nil // it is from an earlier cluster of the same name
 	}
-	state.Lost, doubt = true, "it has lost writes"
-	if mark.Writes == 0 {
-		doubt = "it was empty"
+	if record != nil && record.agrees(mark) && !state.Lost {
+		current := describe(log)
+		current.next = state.Run
+		return "", w.record(current)
+	}
+	switch {
+	case mark.Writes == 0:
+		state.Lost, doubt = true, "it was empty"
+	case state.Lost || record != nil && !record.isMetBy(&c.log):
+		state.Lost, doubt = true, "it has lost writes"
+	case record != nil:
+		doubt = "its witness does not know its last write"
+	case onlyFounded:
+		doubt = "it has not run since it was founded"
+	default:
+		doubt = "its witness is gone, as after a reboot"
 	}
 	if record == nil {
 		return doubt, w.forget()
 	}
-	state.FloorIndex = max(state.FloorIndex, record.commit)
+	c.trust.witnessed, state.Founding = record.extent, cmp.Or(state.Founding, record.founding)
+	if record.term > state.Term { // a candidate and its voter may both have lost the term, and it must not be won again
+		state.Term, state.Vote = record.term, 0
+	}
+	if record.commit.index >= state.FloorIndex {
+		state.FloorIndex, c.trust.floorTerm = record.commit.index, record.commit.term
+	}
 	if record.Run == mark.Run { // the log's own bookkeeping could yet reach that count
-		err = w.record(witnessRecord{commit: record.commit})
+		err = w.record(witnessRecord{extent: record.extent, term: record.term, founding: record.founding})
 	}
 	return doubt, err
 }

@@ -25,9 +25,10 @@ type Write struct {
 	compact          uint64
 	repairs          []*raftpb.Entry
 	// save asks for state and entries to be synced, and witnessed for the witness to be raised then.
-	save, witnessed bool
-	state           wal.State
-	entries         []*raftpb.Entry
+	// alone says that a commit may rest on this log only.
+	save, witnessed, alone bool
+	state                  wal.State
+	entries                []*raftpb.Entry
 	// read holds one entry to read from the log, or none. The Disk empties it if that cannot be done.
 	read []*raftpb.Entry
 	// The Disk fills in damage if inspect asks for it, and after install the snapshot's index.
@@ -125,6 +126,7 @@ func (w *writer) start(c *Core) {
 	job := w.next
 	job.state, job.last = c.state, c.log.last().index
 	job.witnessed, job.inspect = c.trust.trusted || job.trusts, len(c.repair.damage) > 0
+	job.alone = len(c.conf.Voters) == 1
 	job.state.Extra, job.roster = w.codedExtra(c), c.incarnations.Roster
 	w.next, w.current, w.startedAt, w.retryAt = Write{}, &job, c.time.age, notDue
 	c.out.Write = &job

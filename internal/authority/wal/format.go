@@ -117,7 +117,7 @@ func bit(b bool) uint64 {
 func (s summary) append(b []byte) []byte {
 	st, t := s.state, s.terms
 	b = varint.Append(b, s.previous, bit(s.sealed), bit(st.Lost), st.Term, st.Vote, st.Commit,
-		st.TermFloor, st.FloorIndex, st.FloorTerm, st.Run, t.base, t.last, uint64(len(t.runs)))
+		st.TermFloor, st.FloorIndex, st.Founding, st.Run, t.base, t.last, uint64(len(t.runs)))
 	var before run
 	for _, r := range t.runs {
 		b = varint.Append(b, r.index-before.index, r.term-before.term)
@@ -130,7 +130,7 @@ func parseSummary(b []byte) (summary, error) {
 	u := varint.Reader{Rest: b}
 	s := summary{previous: u.Next(), sealed: u.Next() == 1}
 	s.state = State{Lost: u.Next() == 1, Term: u.Next(), Vote: u.Next(), Commit: u.Next(),
-		TermFloor: u.Next(), FloorIndex: u.Next(), FloorTerm: u.Next(), Run: u.Next()}
+		TermFloor: u.Next(), FloorIndex: u.Next(), Founding: u.Next(), Run: u.Next()}
 	t := terms{base: u.Next(), last: u.Next()}
 	var before run
 	for n := u.Next(); n > 0 && !u.Bad; n-- {

@@ -51,7 +51,11 @@ func (l *Log) recover() error {
 	if err != nil {
 		return err
 	}
-	head, s, lost, err := sc.head(l.opts.Witness)
+	receipt, err := readReceipt(l.fs)
+	if err != nil {
+		return err
+	}
+	head, s, lost, err := sc.head(l.opts.Witness, receipt)
 	if err != nil {
 		return err
 	}
@@ -59,7 +63,7 @@ func (l *Log) recover() error {
 		return errHeader
 	}
 	l.state, l.terms, l.syncedBase, l.writes = s.state, s.terms, s.terms.base, head.number
-	l.attempt, l.syncedIn = sc.newest.number, head.segment
+	l.attempt, l.syncedIn = max(sc.newest.number, receipt.Writes), head.segment
 	for _, w := range sc.partial {
 		l.attempt = max(l.attempt, w.number)
 	}
@@ -70,7 +74,7 @@ func (l *Log) recover() error {
 	if s.sealed || head.number == 0 {
 		next = at(head.segment+1, 0)
 	}
-	lost = lost || sc.garbled[next] || s.sealed && l.segments[next.segment] == nil
+	lost = lost || receipt.Writes > head.number || sc.garbled[next] || s.sealed && l.segments[next.segment] == nil
 	if l.active = cmp.Or(l.segments[next.segment], l.segments[head.segment]); l.active == nil && len(l.segments) > 0 {
 		l.active, lost = l.segments[slices.Max(slices.Collect(maps.Keys(l.segments)))], true
 	}
@@ -140,7 +144,7 @@ func (l *Log) scanSegments() (*scanner, error) {
 //
 // A write counts as torn only if it has holes and nothing says that it was synced. Wrongly taking
 // a write for synced costs a repair; the opposite would forget a vote or an acknowledged entry.
-func (sc *scanner) head(witness Mark) (head foundWrite, s summary, lost bool, err error) {
+func (sc *scanner) head(known ...Mark) (head foundWrite, s summary, lost bool, err error) {
 	candidates := append(slices.Clone(sc.partial), sc.newest)
 	slices.SortFunc(candidates, func(a, b foundWrite) int { return cmp.Compare(b.number, a.number) })
 	var synced uint64 // by the word of a later write
@@ -152,7 +156,7 @@ func (sc *scanner) head(witness Mark) (head foundWrite, s summary, lost bool, er
 		if s, err = parseSummary(w.summary); err != nil {
 			return w, s, false, fmt.Errorf("%s at offset %d: %w", segmentName(w.segment), sectorOffset(w.start), err)
 		}
-		if !w.holes || w.number == synced || witness == (Mark{s.state.Run, w.number}) {
+		if !w.holes || w.number == synced || slices.Contains(known, Mark{s.state.Run, w.number}) {
 			return w, s, lost || synced > w.number, nil
 		}
 		synced = max(synced, s.previous)

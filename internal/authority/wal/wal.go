@@ -43,8 +43,10 @@ type Entry struct {
 type State struct {
 	Term, Vote, Commit uint64
 	// A server that was once unsure of its disk votes only in terms above TermFloor. One that still is
-	// knows that entry FloorIndex was committed. FloorTerm only keeps its place in the format.
-	TermFloor, FloorIndex, FloorTerm uint64
+	// knows that entry FloorIndex was committed.
+	TermFloor, FloorIndex uint64
+	// Founding is a random number that tells this folder's cluster from an earlier one of the same name, or zero.
+	Founding uint64
 	// Run identifies the process that wrote the state to its witness.
 	Run uint64
 	// Lost is set by Open when there are signs that synced writes at the end of the log are gone
@@ -101,7 +103,8 @@ type Log struct {
 	attempt        uint64 // the last number given to a write, failed ones included
 	tail           uint32 // the first unused sector of active
 	header, buffer []byte
-	smallWrites    int // in a row, that needed little of buffer
+	receipt        disk.File // nil until it is first written
+	smallWrites    int       // in a row, that needed little of buffer
 
 	free []freeSegment
 
@@ -167,6 +170,9 @@ func (l *Log) Close() error {
 	l.segments, l.err = nil, ErrClosed
 	l.mu.Unlock()
 	var err error
+	if l.receipt != nil {
+		err, l.receipt = l.receipt.Close(), nil
+	}
 	for _, s := range segments {
 		err = errors.Join(err, s.file.Close())
 	}

@@ -68,6 +68,9 @@ func (w *world) play() {
 	if s.Outgrows {
 		w.outgrow(newDice(w.seed, "growth"))
 	}
+	if s.Relapses {
+		w.relapse(newDice(w.seed, "relapse"))
+	}
 	// An operator may have turned a worker's door off only now, and a worker that stops while it has none gives up.
 	for _, k := range w.workers {
 		k.appended = w.await(k.name + " to append after the last command")

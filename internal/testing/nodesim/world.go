@@ -73,6 +73,8 @@ type setup struct {
 	Chains bool
 	// Outgrows has slow new servers come to outnumber the old ones after the faults, if there are one or two.
 	Outgrows bool
+	// Relapses has the disks that know most go back after the faults, while one server lags.
+	Relapses bool
 }
 
 // forever is a time that no run reaches.
@@ -126,6 +128,7 @@ func newSetup(d dice) setup {
 	s.Moves = len(s.Sets) > 0 && s.Deletes && !s.ChangesSets && d.chance(0.5)
 	s.Chains = d.chance(0.3)
 	s.Outgrows = s.Servers == 1 && !s.TLS && !s.LosesLog && !s.Sheltered
+	s.Relapses = !s.Sheltered && d.chance(0.25)
 	return s
 }
 

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// The freshest log holds every commit only if each majority has a server that still has what it acknowledged.
+// Where the disks themselves say otherwise, a recovery does not end.
+
+// missing says why this server's log, which is the freshest, may lack a committed entry, or returns nothing.
+func (s *recovery) missing(c *Core, voters []*pb.Member) string {
+	for _, m := range voters {
+		floor := position{c.state.FloorIndex, c.trust.floorTerm}
+		if r := s.reports[m.Id]; m.Id != c.id {
+			floor = position{r.Commit, r.Beat}
+		}
+		if !c.log.includes(floor) {
+			return fmt.Sprintf("server %d knows that entry %d was committed, and the freshest log, which ends at %d, lacks it", m.Id, floor.index, c.log.last().index)
+		}
+	}
+	lost := func(id uint64) bool { return id == c.id && c.state.Lost || s.reports[id].Lost }
+	// A change is proposed only once the one before it is committed, so at most two memberships can be in force.
+	memberships := append([]*pb.Membership{c.members}, c.log.membershipsAfter(c.settled)...)
+	for _, membership := range memberships[max(len(memberships)-2, 0):] {
+		if majority(membership.GetMembers(), lost) {
+			var ids []uint64
+			for _, m := range votersOf(membership.Members) {
+				if lost(m.Id) {
+					ids = append(ids, m.Id)
+				}
+			}
+			return fmt.Sprintf("writes were lost on %s, so no log may be left that has all that was committed", servers(ids))
+		}
+	}
+	return ""
+}
+
+// includes reports whether a committed entry is in the log or its snapshot. The entry's term is zero if it is not known.
+func (l *logView) includes(p position) bool {
+	if p.term == 0 || p.index < l.base.index {
+		return p.index <= l.last().index && p.term <= l.base.term
+	}
+	return l.holds(p)
+}
+
+// regain ends the loss of writes once the log is as fresh again as the witness last saw it. The server is still
+// unsure, but its log now stands for all that it acknowledged.
+func (t *trust) regain(c *Core) {
+	if c.state.Lost && !c.incarnations.superseded && c.writer.synced == c.log.last().index && t.witnessed.isMetBy(&c.log) {
+		c.logger.Info("the log again holds all that this server acknowledged", "last", c.writer.synced)
+		c.state.Lost = false
+	}
+}
