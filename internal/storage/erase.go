@@ -225,6 +225,9 @@ func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog
 	}
 	err := s.purgeFiles(ctx, index, below)
 	if err == nil {
+		err = s.noneAbandoned(index)
+	}
+	if err == nil {
 		err = disk.PurgeSpares(s.cfg.FS, func() error { return clock.Sleep(ctx, s.cfg.Clock, sparePause) })
 	}
 	if err == nil {

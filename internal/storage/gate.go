@@ -73,7 +73,7 @@ func (s *set) setAsideWrong(r catalog.Run) error {
 	if err := s.allow(func(l *layout) bool { return r.After >= l.chain.Sealed }); err != nil {
 		return err
 	}
-	return s.catalog.Abandon(r)
+	return s.catalog.Reject(r)
 }
 
 // setAsideLost moves a run that reaches into entries that the log has lost. The parts, which do not, take its place.

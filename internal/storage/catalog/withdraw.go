@@ -12,6 +12,9 @@ import (
 // AbandonedDir holds the runs that the log has lost, and those that were found wrong. The server never reads them.
 const AbandonedDir = "abandoned"
 
+// wrongExt ends the name of a run that was found wrong. Its window has all of its events, so it is the last copy of none.
+const wrongExt = ".wrong"
+
 // endsOf returns where a run ends, and where each run that was merged into it did.
 func (c *Catalog) endsOf(r Run, name string) ([]run.Cut, error) {
 	h, err := c.openFile(r, name, nil)
@@ -38,16 +41,23 @@ func (c *Catalog) retire(r Run, ends []run.Cut) (err error) {
 	return err
 }
 
-func (c *Catalog) moveAside(name string) error {
+func (c *Catalog) moveAside(name string) error { return c.moveAsideAs(name, path.Base(name)) }
+
+func (c *Catalog) moveAsideAs(name, as string) error {
 	if err := errors.Join(c.fs.MkdirAll(AbandonedDir), c.fs.SyncDir(".")); err != nil {
 		return err
 	}
-	return errors.Join(c.fs.Rename(name, path.Join(AbandonedDir, path.Base(name))), c.fs.SyncDir(AbandonedDir))
+	return errors.Join(c.fs.Rename(name, path.Join(AbandonedDir, as)), c.fs.SyncDir(AbandonedDir))
 }
 
 // Remove deletes a run that nothing replaces.
 func (c *Catalog) Remove(r Run) error {
 	return c.withdraw(r, nil, c.fs.Remove)
+}
+
+// Reject moves a run that was found wrong to AbandonedDir.
+func (c *Catalog) Reject(r Run) error {
+	return c.withdraw(r, nil, func(name string) error { return c.moveAsideAs(name, r.File()+wrongExt) })
 }
 
 // Abandon moves a run to AbandonedDir. The drafts are its first parts, and take its place.

@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+func TestAnErasureWaitsWhileALostHistoryMayHoldLastCopies(t *testing.T) {
+	t.Parallel()
+	lost, kept := forked(100)
+	fork := lost.last()
+	n := newNode(t, lost, newMem(1), small)
+	lost.grow(300)
+	n.settle()
+	n.shut()
+	n.goBack(kept, fork)
+	n.open()
+	kept.grow(400)
+	n.beginErasure()
+	aside, index := n.setAside(), n.voter.erasure.GetIndex()
+	n.until("the erasure has come to its last step", func() bool {
+		_ = n.tidy(Trims{First: kept.first, Erase: index}, JobErase) // the node reports it
+		return n.report().GetErased() == index || strings.Contains(n.problem(), catalog.AbandonedDir)
+	})
+	if n.report().GetErased() == index || len(aside) == 0 || !slices.Equal(n.setAside(), aside) {
+		t.Fatalf("of the runs %v, the erasure has left %v, and the node reports %v", aside, n.setAside(), n.report())
+	}
+	for _, name := range aside {
+		must(t, n.fs.Remove(path.Join(catalog.AbandonedDir, name)))
+	}
+	n.eraseDisk()
+}
+
+func TestAnErasureDeletesARunThatWasFoundWrong(t *testing.T) {
+	t.Parallel()
+	v, _ := withWrongRun(t, func(fs disk.FS) disk.FS { return fs })
+	v.until("the run is set aside", func() bool {
+		return slices.ContainsFunc(v.nodes, func(n *node) bool { return len(n.setAside()) > 0 })
+	})
+	for _, n := range v.nodes {
+		if must(t, n.catalog.Sweep(v.history.last())); len(n.setAside()) > 0 {
+			t.Errorf("the sweep has left %v", n.setAside())
+		}
+	}
+}
+
+func TestAnErasureFromBeforeTheHistoriesPartedLeavesTheLostOneAlone(t *testing.T) {
+	t.Parallel()
+	lost, kept := forked(100)
+	fork := lost.last()
+	n := newNode(t, lost, newMem(1), small)
+	lost.grow(300)
+	n.beginErasure()
+	n.eraseDisk()
+	n.shut()
+	n.goBack(kept, fork)
+	n.tellsTails = true
+	n.voter.erasure = &pb.ErasureState{Index: fork, Cut: fork, Sealed: fork}
+	n.open()
+	n.seal()
+	n.until("the lost runs are set aside", func() bool { return len(n.catalog.Runs().From(fork)) == 0 })
+	aside := n.setAside()
+	if n.eraseDisk(); len(aside) == 0 || !slices.Equal(n.setAside(), aside) {
+		t.Errorf("of the runs %v, the erasure has left %v", aside, n.setAside())
+	}
+}
