@@ -277,8 +277,9 @@ func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_FIND_LOSS)
 }
 
-// AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. A stream has no gaps,
-// so it trims each stream through its last lost event: that deletes the earlier ones too. If it fails, call it again.
+// AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. Events that were lost
+// before they were sealed usually leave a gap, at which a read ends with a TrimmedError. Otherwise it trims the stream through its
+// last lost event: that deletes the earlier ones too. If it fails, call it again.
 func (a Admin) AcceptLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS)
 }

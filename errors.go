@@ -90,7 +90,7 @@ func (e *AppendError) outcome() error {
 
 // TrimmedError means that the events asked for were deleted.
 type TrimmedError struct {
-	// First is the first number that the stream still holds.
+	// First is the first number that the stream still holds, or the one after a gap that AcceptLoss has left.
 	First   Seq
 	message string
 }

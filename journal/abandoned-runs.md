@@ -83,7 +83,7 @@ past two of its lost runs, and they soon merged that stretch into one run. No cu
 and these were of the same one, so the node was "copying" for good. Levels of different histories say nothing about each other. Now a run that is not trusted, and
 ends inside a peer's trusted run, gives way at any level once the ledger is current. Refuting it instead would move it away before the copy had come, and it may be a sound run that only lies before a hole.
 
-**An old log can commit an entry that the lost history had overwritten** (seeds 11700313 and 12100345). This is not fixed. Both times the logs were copied during
+**An old log can commit an entry that the lost history had overwritten** (seeds 11700313 and 12100345). [It was fixed later](bugs/old-log-commits-an-entry-with-no-bundle.md). Both times the logs were copied during
 a change of leader, the missing bundle was within seven entries of the freshest log's end, and that log was not the one whose server led next. So the entry very likely never counted in the lost
 history. No run has its events, and its bundle was dropped with its window. When the logs go back, the freshest wins, the entry counts, and its bundle is on no disk. No client was ever told that those events were stored.
 

@@ -11,7 +11,7 @@ type acceptLossCmd struct {
 func (acceptLossCmd) Help() string {
 	return `Use it only if most of a set's disks are lost for good, and the status says that a bundle or a run is missing. Every node must be running, if need be on an empty folder.
 
-Events that were not yet sealed leave a gap, which readers are told of as if it had been trimmed. For any other loss, the stream is trimmed through its last lost event, which deletes its earlier events too. It reads the index of all history, and has no timeout.
+Events that were not yet sealed usually leave a gap, which readers are told of as if it had been trimmed. For any other loss, the stream is trimmed through its last lost event, which deletes its earlier events too. It reads the index of all history, and has no timeout.
 
 Example:
 
