@@ -27,6 +27,15 @@ func TestFeedSavesNoPositionPastWhatItsReaderHandled(t *testing.T) {
 	s.equal(s.ok("feed", "--position-file", "other"), "")
 }
 
+func TestFeedJoinsNoEventToHalfALine(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s.pipe("first\n", "append", "s").exits(0)
+	s.script(`printf 's\t1\tfi' >out; "$0" feed --position-file position >>out`).exits(1, "remove its last 6 bytes")
+	s.script(`"$0" feed --position-file position >out; printf 's\t2\tsec' >>out`).exits(0)
+	s.pipe("second\n", "append", "s").exits(0)
+	s.equal(s.script(`"$0" feed --position-file position >>out && cat out`).exits(0), "s\t1\tfirst\ns\t2\tsecond\n")
+}
+
 func TestFeedRefusesAPositionThatWouldSkipEvents(t *testing.T) {
 	s, _ := newCluster(t, 1)
 	s.ok("feed", "--position-file", "position")

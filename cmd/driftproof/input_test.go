@@ -27,9 +27,11 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"read s --timeout 1s", 1, "driftproof dev"},
 		{"append s --timeout 1s", 1, "driftproof dev"},
 		{"status --json", 1, `"health":"down"`},
-		{"status --addr nonsense", 1, "not host:port"},
+		{"status --addr nonsense", 2, "not host:port"},
 		{"status --ca notes", 1, "no PEM certificate"},
 		{"status --key-file missing", 1, "no such file"},
+		{"status --timeout 0s", 2, "must be positive"},
+		{"init new --server a,b", 2, "1, 3 or 5"},
 		{"staus", 2, `did you mean "status"`},
 		{"read s --from 1 --last 1", 2, "can't be used together"},
 		{"read s --since noon", 2, "--since takes"},
@@ -52,16 +54,16 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"clock notes", 1, "not a clock control file"},
 		{"guard", 1, "only `driftproof run`"},
 		{"dev --servers 2", 2, "1, 3 or 5"},
-		{"dev --port 65500", 1, "port must be"},
+		{"dev --port 65500", 2, "port must be"},
 		{"dev --addr a:1", 2, "--addr is for"},
 		{"init . --server a", 1, "not empty"},
-		{"init new --server a,a,b", 1, "stands twice"},
+		{"init new --server a,a,b", 2, "stands twice"},
 		{"cert renew .", 1, "driftproof init"},
 		{"found --cluster c --id 1 --dir ." + member, 1, "neither empty nor"},
 		{"found --cluster c --id 2 --dir d" + member, 1, "not among the members"},
-		{"found --cluster c --id 1 --dir d --drift 1" + member, 1, "drift bound"},
+		{"found --cluster c --id 1 --dir d --drift 1" + member, 2, "drift bound"},
 		{"server --cluster c --id 1 --dir d --listen 0.0.0.0:0" + member, 1, "--insecure"},
-		{"server --cluster c --id 1 --dir d --tls-cert notes" + member, 1, "TLS needs all"},
+		{"server --cluster c --id 1 --dir d --tls-cert notes" + member, 2, "TLS needs all"},
 		{"gateway --cluster c --listen 0.0.0.0:0" + member, 1, "--insecure"},
 	} {
 		s.pipe("", strings.Fields(c.args)...).exits(c.code, c.want)
@@ -129,6 +131,8 @@ func TestSlipsOfTheHandLeaveNothingBehind(t *testing.T) {
 
 	s.pipe("", "pool", "create", "scans/", "--shards", "4").exits(2, `did you mean "scans"`)
 	s.pipe("", "group", "create", "billing ", "--shares", "4").exits(2, `did you mean "billing"`)
+	s.pipe("", "pool", "create", "/", "--shards", "4").exits(2, "could never be deleted")
+	s.pipe("", "group", "create", " ", "--shares", "4").exits(2, "could never be deleted")
 	s.equal(s.ok("pool", "list", "--json")+s.ok("group", "list", "--json"), "")
 
 	s.pipe("", "backup", "--to", "backups").exits(0, "held no backup", "1 shard and 1 event ever")
@@ -138,4 +142,12 @@ func TestSlipsOfTheHandLeaveNothingBehind(t *testing.T) {
 	s.pipe("", "restore", "backups", "trial", "--fetch-events").exits(1, "not a data folder")
 	_, err := os.Stat(filepath.Join(s.dir, "trial"))
 	s.equal(os.IsNotExist(err), true)
+}
+
+func TestCreatingAPoolAgainDoesNotClaimToPauseIt(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s.ok("pool", "create", "scans", "--shards", "4", "--max-per-worker", "2")
+	s.pipe("", "pool", "create", "scans", "--shards", "4", "--paused").exits(1, "driftproof pool pause")
+	s.ok("pool", "pause", "scans")
+	s.ok("pool", "create", "scans", "--shards", "4", "--paused")
 }

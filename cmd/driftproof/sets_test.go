@@ -14,7 +14,7 @@ func TestStorageNodesFromConfigFiles(t *testing.T) {
 	s := newShell(t)
 	addrs := freeAddrs(t, 6)
 	s.pipe("", "init", "h", "--server", addrs[0], "--storage-set", addrs[1]+","+addrs[2]).exits(2, "3 or 5")
-	s.pipe("", "init", "h", "--server", addrs[0], "--storage-set", strings.Join(addrs[:3], ",")).exits(1, "stands twice")
+	s.pipe("", "init", "h", "--server", addrs[0], "--storage-set", strings.Join(addrs[:3], ",")).exits(2, "stands twice")
 	data := "--data-dir=" + filepath.Join(s.dir, "data")
 	printed := s.ok("init", "h", "--server", addrs[0], "--storage-set", strings.Join(addrs[1:4], ","), data)
 	start := func(kind string, id int) *command {

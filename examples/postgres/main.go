@@ -77,6 +77,6 @@ func connect(ctx context.Context, url, stream string, lease time.Duration) (*pro
 func countScan(ctx context.Context, tx pgx.Tx, e driftproof.Event) error {
 	_, err := tx.Exec(ctx, `
 		INSERT INTO scan_counts VALUES ($1, coalesce($2, ''::bytea), 1)
-		ON CONFLICT (stream, place) DO UPDATE SET scans = scan_counts.scans + 1`, e.Shard, e.Data)
+		ON CONFLICT ON CONSTRAINT scan_counts_pkey DO UPDATE SET scans = scan_counts.scans + 1`, e.Shard, e.Data)
 	return err
 }

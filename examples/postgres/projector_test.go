@@ -196,3 +196,15 @@ func TestOnlyAClaimFences(t *testing.T) {
 		t.Fatalf("a late claim got %v", err)
 	}
 }
+
+func TestTheLargestEventIsProjected(t *testing.T) {
+	t.Setenv("DRIFTPROOF_ADDR", driftprooftest.New(t, driftprooftest.Options{Servers: 1}).Leader())
+	p, err := connect(t.Context(), url, rand.Text(), lease)
+	must(t, err)
+	defer p.client.Close()
+	_, err = p.claim(t.Context(), 1)
+	must(t, err)
+	place := make([]byte, 1<<20)
+	_, _ = rand.Read(place) // so that it does not compress
+	must(t, p.write(t.Context(), 1, driftproof.Event{Shard: p.stream, Seq: 1, Data: place}))
+}

@@ -13,7 +13,9 @@ CREATE TABLE IF NOT EXISTS scan_counts (
     stream text,
     place  bytea,
     scans  bigint NOT NULL,
-    PRIMARY KEY (stream, place)
+    -- An index holds no value over about 2,700 bytes, and an event may have 1 MiB.
+    digest bytea GENERATED ALWAYS AS (sha256(place)) STORED,
+    PRIMARY KEY (stream, digest)
 );
 
 -- Who may write for a share of a consumer group, and how far it has come.

@@ -35,6 +35,21 @@ func (s setupDir) nodes() (names []string) {
 	return names
 }
 
+// lifetimeBeside shortens a new certificate's lifetime, so that it ends with the other nodes' certificates.
+func (s setupDir) lifetimeBeside(now time.Time, lifetime age) (age, error) {
+	for _, name := range s.nodes() {
+		end, err := security.EndOf(filepath.Join(s.Dir, name))
+		if err != nil {
+			return 0, err
+		}
+		if !end.After(now) {
+			return 0, fmt.Errorf("the certificate of %s has expired, so a new node would refuse it: run `driftproof cert renew` first", name)
+		}
+		lifetime = min(lifetime, age(end.Sub(now)))
+	}
+	return lifetime, nil
+}
+
 // update changes every node's folder, and says what to do next.
 func (s setupDir) update(a *app, change func(dir string) error, next string) error {
 	for _, name := range s.nodes() {
@@ -52,7 +67,7 @@ type lifetimeFlag struct {
 
 func (f lifetimeFlag) check() error {
 	if f.Lifetime == 0 {
-		return errors.New("--lifetime must be positive")
+		return misuse(errors.New("--lifetime must be positive"))
 	}
 	return nil
 }
@@ -83,7 +98,8 @@ func (c certRenewCmd) Run(a *app) error {
 	if err = errors.Join(err, c.check()); err != nil {
 		return err
 	}
-	return c.update(a, func(dir string) error { return ca.Renew(dir, a.clock.Wall(), time.Duration(c.Lifetime)) },
+	now := a.clock.Wall() // all certificates must end together, or those that outlast the others refuse them
+	return c.update(a, func(dir string) error { return ca.Renew(dir, now, time.Duration(c.Lifetime)) },
 		"Copy each folder to its node.")
 }
 

@@ -100,6 +100,14 @@ type exitError struct {
 func (e *exitError) Error() string { return fmt.Sprint(e.err) }
 func (e *exitError) Unwrap() error { return e.err }
 
+// misuse marks a mistake on the command line, which no second try can mend. It returns nil for nil.
+func misuse(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &exitError{exitUsage, err}
+}
+
 // app is what every command is given.
 type app struct {
 	// ctx ends at the first SIGINT or SIGTERM.

@@ -42,7 +42,12 @@ func (c connection) config() (config driftproof.Config, err error) {
 		Logger: slog.New(noteHandler{}),
 	}
 	if c.Timeout <= 0 {
-		return config, fmt.Errorf("--timeout must be positive, not %v", c.Timeout)
+		return config, misuse(fmt.Errorf("--timeout must be positive, not %v", c.Timeout))
+	}
+	for _, addr := range config.Addrs {
+		if _, _, err := net.SplitHostPort(strings.TrimSpace(addr)); err != nil {
+			return config, misuse(fmt.Errorf("the address %q is not host:port", addr))
+		}
 	}
 	if c.TLS {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS13}

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -32,6 +34,40 @@ func (d *delivery) watch(f *os.File) error {
 	if err == nil {
 		d.file, d.mode = f, info.Mode()
 	}
+	return err
+}
+
+// maxLine is more than the longest line that one event makes.
+const maxLine = 16 << 20
+
+// endAtLine leaves an output file ending with a whole line. A run that was killed or met a full disk can leave half of one,
+// which lies past its saved position, and the next event would be joined to it. Only a run that resumes may cut it off.
+func (d *delivery) endAtLine(resuming bool) error {
+	info, err := d.file.Stat()
+	if err != nil || !d.mode.IsRegular() || info.Size() == 0 {
+		return err
+	}
+	file, err := os.Open(fmt.Sprint("/dev/fd/", d.file.Fd())) // the output itself is open only for writing
+	if err != nil {
+		return fmt.Errorf("looking at the end of the output file: %w", err)
+	}
+	defer file.Close()
+	tail := make([]byte, min(info.Size(), maxLine))
+	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
+		return fmt.Errorf("looking at the end of the output file: %w", err)
+	}
+	torn := int64(len(tail) - 1 - bytes.LastIndexByte(tail, '\n'))
+	switch {
+	case torn == 0:
+		return nil
+	case !resuming || torn == maxLine:
+		return fmt.Errorf("the output file ends in the middle of a line, to which the first event would be joined: remove its last %d bytes, or end that line", torn)
+	}
+	notef("cutting a half-written line of %d bytes off the output file; its event comes again", torn)
+	if err := d.file.Truncate(info.Size() - torn); err != nil {
+		return err
+	}
+	_, err = d.file.Seek(0, io.SeekEnd)
 	return err
 }
 

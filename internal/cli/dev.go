@@ -41,6 +41,9 @@ func (c devCmd) Run(a *app) (err error) {
 	if !slices.Contains([]int{0, 1, 3, 5}, c.Servers) {
 		return &exitError{exitUsage, fmt.Errorf("--servers is 1, 3 or 5, not %d", c.Servers)}
 	}
+	if err := local.CheckFirstPort(c.Port); err != nil {
+		return misuse(err)
+	}
 	dir := cmp.Or(c.Dir, filepath.Join(".driftproof", strconv.Itoa(cmp.Or(c.Port, defaultPort))))
 	cluster, err := local.Open(local.Config{Dir: dir, Servers: c.Servers, Gateways: c.Gateways, StorageSets: c.StorageSets, Port: c.Port, DefaultPort: defaultPort})
 	if err != nil {

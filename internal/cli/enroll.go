@@ -16,7 +16,9 @@ type enrollCmd struct {
 }
 
 func (enrollCmd) Help() string {
-	return `Examples:
+	return `The new certificate ends no later than those of the other nodes.
+
+Examples:
 
     driftproof enroll harborline --gateway gw3
     driftproof enroll harborline --server db6
@@ -30,6 +32,9 @@ func (c enrollCmd) Run(a *app) error {
 		return err
 	}
 	if m.ca, err = c.authority(); err != nil {
+		return err
+	}
+	if m.Lifetime, err = c.lifetimeBeside(m.now, c.Lifetime); err != nil {
 		return err
 	}
 	last := highest("server", c.nodes())

@@ -55,6 +55,9 @@ func (c feedCmd) Run(a *app) error {
 		if err := out.watch(os.Stdout); err != nil {
 			return err
 		}
+		if err := out.endAtLine(position != nil); err != nil {
+			return err
+		}
 	}
 	// After an interrupt, the reader has one more timeout in which to take the page that it was given.
 	waiting, giveUp := context.WithCancel(context.WithoutCancel(a.ctx))

@@ -125,7 +125,7 @@ func (c setupFlags) write(a *app, adminSecret string, server nodeConfig) (cluste
 func (c setupFlags) check() error {
 	members := c.members()
 	if !slices.Contains([]int{1, 3, 5}, len(members)) {
-		return fmt.Errorf("a new cluster has 1, 3 or 5 servers, not %d; five are best in production", len(members))
+		return misuse(fmt.Errorf("a new cluster has 1, 3 or 5 servers, not %d; five are best in production", len(members)))
 	}
 	if entries, err := os.ReadDir(c.Dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and may hold another cluster's keys; name a new folder, or add a node with `driftproof enroll`", c.Dir)

@@ -68,7 +68,7 @@ func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
 		return n, nil
 	}
 	if files.Cert == "" || files.Key == "" || files.CA == "" {
-		return n, errors.New("TLS needs all of --tls-cert, --tls-key and --tls-ca")
+		return n, misuse(errors.New("TLS needs all of --tls-cert, --tls-key and --tls-ca"))
 	}
 	if n.TLS, err = security.Load(files, security.Identity{Cluster: f.Cluster, Server: id}, a.clock); err == nil {
 		go n.TLS.Watch(a.ctx, n.Logger)
@@ -187,7 +187,7 @@ func (d driftFlag) ppm() (uint32, error) {
 	if d.Drift >= 1e-6 && d.Drift <= maxDrift {
 		return uint32(math.Round(d.Drift * 1e6)), nil
 	}
-	return 0, fmt.Errorf("the drift bound is from 0.000001 to %v, not %v", maxDrift, d.Drift)
+	return 0, misuse(fmt.Errorf("the drift bound is from 0.000001 to %v, not %v", maxDrift, d.Drift))
 }
 
 type foundCmd struct {

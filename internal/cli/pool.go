@@ -47,6 +47,8 @@ func (c poolCreateCmd) Run(a *app) error {
 		old, err := client.Admin().Pool(ctx, c.Name)
 		if err == nil && old.Shards != c.Shards {
 			return fmt.Errorf("the pool %q exists, with %d shards; `driftproof pool grow` adds more", c.Name, old.Shards)
+		} else if err == nil && c.Paused && old.State != driftproof.PoolPaused {
+			return fmt.Errorf("the pool %q exists, and is %s; `driftproof pool pause` pauses it", c.Name, old.State)
 		} else if err := checkNewPool(c.Name, err); err != nil {
 			return err
 		}
@@ -60,10 +62,15 @@ func checkNewPool(name string, lookup error) error {
 	if !errors.Is(lookup, driftproof.ErrNotFound) {
 		return lookup
 	}
-	if meant := strings.TrimRight(strings.TrimSpace(name), "/ "); meant != name && meant != "" {
-		return &exitError{exitUsage, fmt.Errorf("the name %q would give shards such as %q, and could never be deleted: did you mean %q?", name, name+"/0", meant)}
+	meant := strings.TrimRight(strings.TrimSpace(name), "/ ")
+	if meant == name {
+		return nil
 	}
-	return nil
+	advice := fmt.Sprintf("did you mean %q?", meant)
+	if meant == "" {
+		advice = "is a variable not set?"
+	}
+	return misuse(fmt.Errorf("the name %q would give shards such as %q, and could never be deleted: %s", name, name+"/0", advice))
 }
 
 type poolGrowCmd struct {

@@ -109,7 +109,7 @@ func membership(specs []memberSpec) ([]*pb.Member, error) {
 	for _, m := range specs {
 		for _, name := range []string{fmt.Sprint("the id ", m.id), "the address " + m.peer, "the address " + m.door} {
 			if seen[name] {
-				return nil, fmt.Errorf("%s stands twice among the members", name)
+				return nil, misuse(fmt.Errorf("%s stands twice among the members", name))
 			}
 			seen[name] = true
 		}

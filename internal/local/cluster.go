@@ -173,16 +173,24 @@ func (c *Cluster) recall() (r record, resumed bool, err error) {
 	return r, true, err
 }
 
+// CheckFirstPort says why a cluster cannot begin at a port.
+func CheckFirstPort(port int) error {
+	if port < 0 || port > math.MaxUint16-blockSize+1 {
+		return fmt.Errorf("the port must be from 1 to %d, since a cluster takes %d, not %d", math.MaxUint16-blockSize+1, blockSize, port)
+	}
+	return nil
+}
+
 func (c *Cluster) takePorts(r *record, nodes int) error {
-	switch {
-	case r.Port == 0:
+	if r.Port == 0 {
 		port, reservation, err := ReservePorts(nodes)
 		if err == nil {
 			r.Port, c.held = port, append(c.held, reservation)
 		}
 		return err
-	case r.Port < 0 || r.Port+blockSize-1 > math.MaxUint16:
-		return fmt.Errorf("the port must be from 1 to %d, since a cluster takes %d, not %d", math.MaxUint16-blockSize+1, blockSize, r.Port)
+	}
+	if err := CheckFirstPort(r.Port); err != nil {
+		return err
 	}
 	if reservation, err := reserve(r.Port); err == nil { // only a courtesy, since there is no choice
 		c.held = append(c.held, reservation)

@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -338,4 +340,23 @@ func TestAPIWithNoQuorum(t *testing.T) {
 	}
 	c = apiDial(t, cluster, leader, unused, false) // the door has not seen this key before
 	apiEqual(t, "a stale read", apiText(apiMust(c, c.Read, &pb.ReadRequest{Shard: "s", Stale: true}).GetEvents()), "a")
+}
+
+func TestAPageOfSmallEventsIsUnder4MiBInJSON(t *testing.T) {
+	cluster := driftprooftest.New(t, driftprooftest.Options{Servers: 1})
+	c := apiDial(t, cluster, cluster.Leader(), "", false)
+	g, events := c.acquire("dock"), slices.Repeat([]string{"x"}, 50_000)
+	for batch := range uint64(4) {
+		apiMust(c, c.Append, g.batch(1+batch*uint64(len(events)), events...))
+	}
+	for call, body := range map[string]string{"Read": `{"shard": "dock"}`, "Feed": `{}`} {
+		resp, err := c.http.Post(c.url+"/driftproof.v1.Driftproof/"+call, "application/json", strings.NewReader(body))
+		apiEqual(t, call, err, nil)
+		text, err := io.ReadAll(resp.Body)
+		apiEqual(t, call, errors.Join(err, resp.Body.Close()), nil)
+		apiEqual(t, call, resp.StatusCode, http.StatusOK)
+		if len(text)+base64.StdEncoding.EncodedLen(1<<20) >= 4<<20 {
+			t.Errorf("%s gave %d bytes, which leaves no room for a last event of 1 MiB", call, len(text))
+		}
+	}
 }

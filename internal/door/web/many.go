@@ -26,6 +26,8 @@ const (
 	itemCost = 150
 	// streamSilence is how long a stream may take to send its next request.
 	streamSilence = time.Minute
+	// lastChance is left to a request whose time went on those before it.
+	lastChance = 10 * time.Millisecond
 )
 
 // startedAppends is a request whose batches are on their way.
@@ -33,16 +35,17 @@ type startedAppends struct {
 	*door.Appends
 	batches []door.Batch
 	size    int64
+	began   clock.Instant
 }
 
-func startAppends(to *door.AppendStream, req *pb.AppendManyRequest) (*startedAppends, error) {
+func (s service) startAppends(to *door.AppendStream, req *pb.AppendManyRequest) (*startedAppends, error) {
 	if req.GetSession().GetSecret() == 0 || req.GetSession().GetOpened() == 0 {
 		return nil, invalid("the request needs the session that OpenSession returned, with both secret and opened")
 	}
 	if len(req.GetBatches()) > maxBatches {
 		return nil, invalid("a request holds at most %d batches", maxBatches)
 	}
-	a := &startedAppends{batches: make([]door.Batch, len(req.GetBatches()))}
+	a := &startedAppends{batches: make([]door.Batch, len(req.GetBatches())), began: s.clock.Now()}
 	for i, b := range req.GetBatches() {
 		batch := &a.batches[i]
 		batch.Err = readBatch(batch, req.GetSession(), b)
@@ -56,7 +59,8 @@ func startAppends(to *door.AppendStream, req *pb.AppendManyRequest) (*startedApp
 }
 
 func (s service) finishAppends(ctx context.Context, a *startedAppends) *pb.AppendManyResponse {
-	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
+	// The time counts from the request's arrival, or each on a stream would wait out those before it.
+	ctx, cancel := clock.WithTimeout(ctx, s.clock, max(callTimeout-s.clock.Now().Sub(a.began), lastChance))
 	defer cancel()
 	a.Wait(ctx)
 	resp := new(pb.AppendManyResponse)
@@ -80,7 +84,7 @@ func (s service) AppendMany(ctx context.Context, req *pb.AppendManyRequest) (*pb
 	if err != nil {
 		return nil, connectError(err)
 	}
-	a, err := startAppends(to, req)
+	a, err := s.startAppends(to, req)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +141,7 @@ func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb
 		if err := chargeItems(ctx, req); err != nil {
 			return err
 		}
-		a, err := startAppends(to, req)
+		a, err := s.startAppends(to, req)
 		if err != nil {
 			return err
 		}

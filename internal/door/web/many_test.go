@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/driftprooftest"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -79,5 +80,28 @@ func TestAnsweredRequestsOfOpenStreamsHoldNoBudget(t *testing.T) {
 		resp, err := stream.Receive()
 		apiEqual(t, "receiving", err, nil)
 		apiEqual(t, "a reply", outcomes(resp), "0 stored, 0 CODE_INVALID")
+	}
+}
+
+func TestAStreamsRequestsDoNotWaitOutEachOther(t *testing.T) {
+	t.Parallel()
+	cluster := driftprooftest.New(t, driftprooftest.Options{Servers: 1, Gateways: 1})
+	c := apiDial(t, cluster, cluster.Gateways()[0], "", true)
+	g := c.acquire("dock")
+	cluster.Stop(cluster.Servers()[0])
+	stream, err := c.AppendStream(c.ctx)
+	apiEqual(t, "opening", err, nil)
+	const requests = 5
+	began := time.Now()
+	for seq := range uint64(requests) {
+		apiEqual(t, "sending", stream.Send(&pb.AppendManyRequest{Session: g.session, Batches: []*pb.Batch{g.item(seq+1, "x")}}), nil)
+	}
+	for range requests {
+		resp, err := stream.Receive()
+		apiEqual(t, "receiving", err, nil)
+		apiEqual(t, "a reply", outcomes(resp), "0 stored, 0 CODE_UNAVAILABLE")
+	}
+	if took := time.Since(began); took > 25*time.Second {
+		t.Errorf("the answers took %v", took)
 	}
 }

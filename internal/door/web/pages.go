@@ -1,9 +1,12 @@
 package web
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -18,6 +21,8 @@ const (
 	maxPageBytes   = 256 << 20
 	// eventBytes is what a decoded event takes besides its payload.
 	eventBytes = 112
+	// JSON makes a small event six times as large, and the last one of a page may have 1 MiB. This keeps the two under 4 MiB.
+	jsonPageBytes = 384 << 10
 )
 
 // pageBudget counts the memory of the pages that wait for their callers.
@@ -44,6 +49,9 @@ func costOf(resp *pb.Response) int64 {
 
 // page asks for a page of at most about so many bytes, or with 0 of the usual size. Call taken once it is written.
 func (s service) page(ctx context.Context, req *pb.Request, bytes uint32) (resp *pb.Response, taken func(), err error) {
+	if info, ok := connect.CallInfoForHandlerContext(ctx); ok && strings.Contains(info.RequestHeader().Get("Content-Type"), "json") {
+		bytes = min(cmp.Or(bytes, jsonPageBytes), jsonPageBytes)
+	}
 	for small := s.pages.used.Load() > roomyPageBytes*3/4; ; small = true {
 		if req.PageBytes = bytes; small {
 			req.PageBytes = smallPageBytes

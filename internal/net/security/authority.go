@@ -156,6 +156,15 @@ func (a *Authority) DropOlder() error {
 	return a.Trust(a.dir)
 }
 
+// EndOf returns when the certificate in a node's folder expires.
+func EndOf(dir string) (time.Time, error) {
+	cert, err := certificateIn(dir)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return cert.NotAfter, nil
+}
+
 func certificateIn(dir string) (*x509.Certificate, error) {
 	path := FilesIn(dir).Cert
 	text, err := disk.ReadText(path)

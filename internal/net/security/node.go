@@ -76,7 +76,11 @@ func (n *Node) Reload() (changed bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", n.files.Cert, err)
 	}
+	// The chain's own dates need no clock. But a CA's certificate may have been renewed since it signed the node's.
 	id, err := verifyChain(chain, next.roots, chain[0].NotBefore)
+	if err != nil {
+		id, err = verifyChain(chain, next.roots, n.clock.Wall())
+	}
 	if err != nil {
 		return false, fmt.Errorf("checking %s against %s: %w", n.files.Cert, n.files.CA, err)
 	}

@@ -1,7 +1,10 @@
 package security
 
 import (
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"net"
 	"os"
@@ -96,6 +99,18 @@ func TestWrongWallClock(t *testing.T) {
 		if err := accepts(server, start(t, ca, two, c.peer, 0)); (err == nil) != c.accepted {
 			t.Errorf("%s: got %v, want accepted = %v", c.name, err, c.accepted)
 		}
+	}
+}
+
+func TestTheCAsCertificateMayBeNewerThanTheNodes(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	n := start(t, ca, one, 0, year/2)
+	renewed := *ca.cert
+	renewed.NotBefore = epoch.Add(year / 4)
+	der := must(x509.CreateCertificate(rand.Reader, &renewed, &renewed, ca.cert.PublicKey, ca.key))
+	check(t, WriteFile(FilesIn(n.dir).CA, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})))
+	if _, err := Load(FilesIn(n.dir), one, n.clock); err != nil {
+		t.Error(err)
 	}
 }
 
