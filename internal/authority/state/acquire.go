@@ -49,14 +49,16 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 	return nil
 }
 
-// refusesPart says whether an acquire has a name that it may not have, or would queue for one twice.
+// refusesPart says whether acquire might refuse any of a request's names.
 func (m *Machine) refusesPart(s *session, r *pb.AcquireRequest) bool {
-	named := map[string]bool{}
-	return len(r.GetShards()) > wire.MaxShardsPerCall || slices.ContainsFunc(r.GetShards(), func(name string) bool {
+	n, named := len(r.GetShards()), map[string]bool{}
+	noPlaces := len(s.waiting)+n > maxWaitsPerSession || m.waiters+n > maxWaiters
+	noShards := m.shardCount+n > maxShards || m.names.full()
+	return n > wire.MaxShardsPerCall || slices.ContainsFunc(r.GetShards(), func(name string) bool {
 		id, exists := m.Lookup(name)
-		again := named[name] || exists && s.waiting[id] != 0
+		cannotQueue := named[name] || exists && (noPlaces || s.waiting[id] != 0 || len(m.queues[id]) >= maxWaitersPerShard)
 		named[name] = true
-		return r.GetWait() && again || m.checkAcquire(s, name) != nil
+		return r.GetWait() && cannotQueue || !exists && noShards || m.checkAcquire(s, name) != nil
 	})
 }
 

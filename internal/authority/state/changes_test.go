@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -54,5 +55,30 @@ func TestUnappliedRefusalsAreBoundedAndHoldUpNobodyElse(t *testing.T) {
 	}
 	if e := acquire(open(), 1, bad[:1]).GetError(); e != nil || r.m.refused > 4<<10 {
 		t.Errorf("once they are applied, %d bytes count, and a mistake gave %v", r.m.refused, e)
+	}
+}
+
+func TestRefusalsOfFullQueuesAreBoundedToo(t *testing.T) {
+	r := newRigOfVersion4(t)
+	s := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: 10_000}).GetUpdate().GetSession()
+	counter := uint64(0)
+	acquire := func(part int) *pb.Error {
+		names := make([]string, wire.MaxShardsPerCall)
+		for i := range names {
+			names[i] = fmt.Sprintf("%0200d-%d", part, i)
+		}
+		counter++
+		return r.do(request(&pb.AcquireRequest{Session: s, Counter: counter, Shards: names, Wait: true}))[0].GetError()
+	}
+	const parts = maxWaitsPerSession / wire.MaxShardsPerCall
+	for call := range 2*parts + 1 { // it holds each shard and queues for it, and holds one part more
+		if e := acquire(call / 2); e != nil {
+			t.Fatal(e)
+		}
+	}
+	for acquire(parts) == nil {
+	}
+	if r.m.refused > 2*maxRefusedPerSession {
+		t.Errorf("the refusals take %d MiB", r.m.refused>>20)
 	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -102,4 +103,16 @@ func TestAGroupsSeekTakesTurnsWithItsSharesAndSkips(t *testing.T) {
 			r.send(order[0]).gives(accepted)
 		}
 	}
+}
+
+func TestForgottenSubjectsDoNotEndTrimsThatHaveNoStamp(t *testing.T) {
+	r := startFleet(t, 1, 1).rig
+	r.must(&pb.ClusterVersion{Version: 4})
+	for i := range maxSubjects/2 + 1 {
+		r.send(&pb.TrimRequest{Shard: fmt.Sprint("missing", i)}).gives(pb.Code_CODE_NOT_FOUND)
+	}
+	if r.m.stamps.forgotten == 0 {
+		t.Fatal("nothing was forgotten")
+	}
+	r.sendBare(&pb.TrimRequest{Shard: r.m.name(0), Before: 1}).gives(accepted)
 }

@@ -143,7 +143,8 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 		return nil, superseded()
 	case mayBeLate && c.overrides != nil && c.overrides():
 		return nil, needsStamp("this would override the last such command")
-	case mayBeLate && m.stamps.decided(c.content) != 0:
+	// Counting what is forgotten as refused would end all trims and revokes that have no stamp.
+	case mayBeLate && m.stamps.decided(c.content) > m.stamps.forgotten:
 		return nil, needsStamp("the same command was refused before")
 	}
 	response, err := c.run()
