@@ -61,7 +61,8 @@ type History interface {
 	Tidy(ctx context.Context, sealed At, job Job, trims Trims) error
 	// Archive does a round of the work for object storage. One caller at a time calls it over and over, and picks one
 	// node of the set to lead. If that one returns a change, the caller commits it, and may call again at once.
-	Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error)
+	// The node that leads is given what SignsForFirstRun returns.
+	Archive(ctx context.Context, lead bool, signs ...string) (*pb.ArchiveChange, error)
 }
 
 // PageQuery asks for a page of the feed.

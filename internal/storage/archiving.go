@@ -8,10 +8,12 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -29,6 +31,8 @@ type archiver struct {
 	set    *set
 	unread unreadObjects
 	opened openedObjects
+	// leads says that this node led the latest round.
+	leads atomic.Bool
 	// failedBlocks has, for the objects that last failed verifyObject, the offset of the block.
 	failedBlocks *lru.Cache[run.Info, int64]
 
@@ -36,6 +40,8 @@ type archiver struct {
 	working   sync.Mutex
 	collector collector
 	marked    bool
+	// otherSets is what the latest round was given of SignsForFirstRun.
+	otherSets []string
 }
 
 const failedBlocksKept = 256
@@ -52,9 +58,11 @@ func (ar *archiver) init(s *set) {
 // a majority of the set is shown to share the archive.
 // An object is deleted only once a committed run supersedes it.
 // That stays true for good, so a former leader or a late commit cannot delete what is needed.
-func (ar *archiver) archiveOnce(ctx context.Context, lead bool) (change *pb.ArchiveChange, err error) {
+func (ar *archiver) archiveOnce(ctx context.Context, lead bool, signs []string) (change *pb.ArchiveChange, err error) {
 	ar.working.Lock()
 	defer ar.working.Unlock()
+	ar.leads.Store(lead)
+	ar.otherSets = signs
 	ar.retryUnread(ctx)
 	l := ar.set.layout.Load()
 	names := l.state.GetArchived()
@@ -98,12 +106,14 @@ type noArchive struct{}
 func (noArchive) ReadAt([]byte, int64) (int, error) { return 0, errNoArchive }
 
 // objectPrefix keeps the sets' objects apart. Those of set 0 have none.
-func (ar *archiver) objectPrefix() string {
-	if ar.set.id == 0 {
+func objectPrefix(set wire.SetID) string {
+	if set == 0 {
 		return ""
 	}
-	return fmt.Sprintf("set%d-", ar.set.id)
+	return fmt.Sprintf("set%d-", set)
 }
+
+func (ar *archiver) objectPrefix() string { return objectPrefix(ar.set.id) }
 
 func (ar *archiver) objectName(info run.Info) string {
 	return ar.objectPrefix() + catalog.Run{Info: info}.File()

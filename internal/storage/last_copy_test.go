@@ -3,12 +3,15 @@ package storage
 import (
 	"context"
 	"io"
+	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -266,5 +269,51 @@ func TestAProbeThatIsLeftOverIsCollected(t *testing.T) {
 	}
 	if parsed, ok := run.ParseName(probe.Name()); !ok || parsed != probe {
 		t.Errorf("a peer cannot be asked for %s", probe.Name())
+	}
+}
+
+func TestASetsFirstRunGoesOnlyWhereTheOtherSetsRunsAre(t *testing.T) {
+	t.Parallel()
+	bucket := &volume{mem: newMem(9)}
+	n := setWith(t, newHistory(1, 40), bucket)[0]
+	committed := []*pb.ArchivedRun{{Set: 1, Name: n.runs()[0].Name()}}
+	if signs := SignsForFirstRun(1, committed); signs != nil {
+		t.Errorf("a set that has a run of its own is given %v", signs)
+	}
+	signs := SignsForFirstRun(0, committed)
+	for range 2 {
+		if change, err := n.call().Archive(t.Context(), true, signs...); change != nil || err == nil || len(bucket.mem.Files()) > 0 {
+			t.Fatalf("a round gave %v, %v, and the empty bucket has %v", change, err, bucket.mem.Files())
+		}
+	}
+	must(t, disk.Replace(bucket.mem, "set1-"+n.runs()[0].File(), func(io.Writer) error { return nil }))
+	if change, err := n.call().Archive(t.Context(), true, signs...); len(change.GetAdd()) != 1 {
+		t.Errorf("a round gave %v, %v", change, err)
+	}
+}
+
+func TestTheBackgroundCheckFindsADamagedBlockInTheArchive(t *testing.T) {
+	t.Parallel()
+	h, objects, r := newHistory(7, 40), newMem(9), new(record)
+	options := withBucket(archive.Folder{FS: objects})
+	options.ScrubPause = time.Millisecond
+	n := newNode(t, h, newMem(1), options)
+	h.grow(400)
+	n.settle()
+	must(t, n.tryArchive(r, true))
+	must(t, objects.Corrupt(r.runs[1]+".run", 10, 1))
+	eventually(t, "the damage is reported", func() bool { return strings.Contains(n.problem(), r.runs[1]) })
+}
+
+// A server that is left alone would take that folder for the operator's word that this is the right disk.
+func TestAFailedProbeLeavesNoFolderUnderAMountPoint(t *testing.T) {
+	t.Parallel()
+	point := t.TempDir()
+	n := setWith(t, newHistory(1, 40), archive.Folder{FS: disk.Dir(point), Dir: "c"}, archive.Folder{FS: newMem(9), Dir: "c"})[0]
+	if n.tryArchive(new(record), true) == nil {
+		t.Error("a run was archived under a mount point")
+	}
+	if left, err := os.ReadDir(point); err != nil || len(left) > 0 {
+		t.Errorf("the mount point has %v, %v", left, err)
 	}
 }

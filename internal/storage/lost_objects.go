@@ -80,7 +80,6 @@ func (ar *archiver) retryUnread(ctx context.Context) {
 }
 
 // reach checks that the object of a current, archived run is there, and reads the block that last failed, if any.
-// Object storage guards the other bytes itself.
 func (ar *archiver) reach(ctx context.Context, r catalog.Run) error {
 	if current, _ := ar.set.runs().Next(r.After); !r.Archived || current != r {
 		return nil

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // All nodes may share an archive that is not the set's own, such as an empty bucket or a mistyped prefix. Once a set has archived a run, it
@@ -52,12 +55,13 @@ func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run) error {
 	return err
 }
 
-// checkSameArchive fails unless the archive is shared, and holds one of the committed runs, if there are any.
+// checkSameArchive fails unless the archive is shared, and holds one of the cluster's committed runs, if there are any.
 func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
-	if signs := signsAmong(archived); len(signs) > 0 && ar.find(ctx, signs[len(signs)-1].Info) != nil {
+	signs := signsAmong(archived)
+	if len(signs) > 0 && ar.find(ctx, signs[len(signs)-1].Info) != nil || len(signs) == 0 && len(ar.otherSets) > 0 {
 		if names, err := ar.set.node.archive.List(ctx); err != nil {
 			return err
-		} else if !ar.listsAny(names, signs) {
+		} else if !ar.listsAny(names, signs) && !slices.ContainsFunc(ar.otherSets, func(name string) bool { return slices.Contains(names, name) }) {
 			return errOtherArchive
 		}
 	}
@@ -89,6 +93,28 @@ func signsAmong(archived catalog.Runs) catalog.Runs {
 		return withEvents
 	}
 	return archived
+}
+
+// SignsForFirstRun returns the names of a few objects by which a set that has archived nothing knows the cluster's archive.
+func SignsForFirstRun(set wire.SetID, committed []*pb.ArchivedRun) []string {
+	const few = 8
+	if slices.ContainsFunc(committed, func(r *pb.ArchivedRun) bool { return r.GetSet() == uint32(set) }) {
+		return nil
+	}
+	var withEvents, empty []string
+	for _, r := range slices.Backward(committed) {
+		info, _ := run.ParseName(r.GetName())
+		name := objectPrefix(wire.SetID(r.GetSet())) + catalog.Run{Info: info}.File()
+		if info.Events == 0 {
+			empty = append(empty, name)
+		} else if withEvents = append(withEvents, name); len(withEvents) == few {
+			break
+		}
+	}
+	if len(withEvents) > 0 {
+		return withEvents
+	}
+	return empty[:min(len(empty), few)]
 }
 
 func (ar *archiver) listsAny(names []string, runs catalog.Runs) bool {

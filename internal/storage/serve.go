@@ -158,7 +158,7 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 		return c.Tidy(ctx, c.at, Job(min(c.args.GetJob(), uint32(Jobs))), Trims{First: c.table.first, Last: c.args.GetIndex(), Erase: c.args.GetErase(),
 			Lead: c.args.GetLead(), Streams: int(c.args.GetStreams()), prefetch: c.table.prefetch})
 	case typeArchive:
-		change, err := c.Archive(ctx, c.args.GetLead())
+		change, err := c.Archive(ctx, c.args.GetLead(), c.args.GetArchived()...)
 		c.result = wire.AppendMessage(nil, change)
 		return err
 	}

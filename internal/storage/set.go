@@ -95,7 +95,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	}
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
-	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.archiver.openObjects} {
+	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.archiver.openObjects, s.archiver.scrubObjects} {
 		s.tasks.Go(task)
 	}
 	return s, nil

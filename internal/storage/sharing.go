@@ -29,12 +29,15 @@ func (ar *archiver) checkShared(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	name := ar.objectName(probe)
+	name, makesFolder := ar.objectName(probe), ar.set.node.archive.CheckPresent() != nil
 	if err := ar.set.node.archive.Put(ctx, name, data); err != nil {
 		return err
 	}
 	err = ar.askMajorityToFind(ctx, probe)
 	_ = ar.set.deleteObject(ctx, name) // or else the collector does
+	if err != nil && makesFolder {
+		ar.set.node.archive.Unclaim()
+	}
 	return err
 }
 

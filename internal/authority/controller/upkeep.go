@@ -99,7 +99,15 @@ func (c *Controller) firstToKeep(id wire.ShardID) wire.Seq {
 
 // archive does a round of a node's work for object storage, and reports whether there may be more.
 func (c *Controller) archive(ctx context.Context, s *RaftView, n *Node, set wire.SetID, lead bool) (more bool) {
-	change, _ := n.Set(set).Archive(ctx, lead)
+	var signs []string
+	if lead {
+		_, err := c.server.ViewAs(s, func(m *state.Machine) error {
+			signs = storage.SignsForFirstRun(set, m.Archived())
+			return nil
+		})
+		lead = err == nil
+	}
+	change, _ := n.Set(set).Archive(ctx, lead, signs...)
 	if change == nil {
 		return false
 	}

@@ -38,6 +38,13 @@ func (a *Archive) Claim() error {
 	return errors.Join(f.FS.MkdirAll(f.path(".")), f.FS.SyncDir("."))
 }
 
+// Unclaim removes the cluster's own folder if it is empty. Under a mount point it would pass for an archive that the operator has set up.
+func (a *Archive) Unclaim() {
+	if f, ok := a.bucket.(Folder); ok && f.Dir != "" && f.FS.Remove(f.path(".")) == nil {
+		_ = f.FS.SyncDir(".") // nothing more can be done
+	}
+}
+
 // IsFolder reports whether CheckPresent tells anything of this archive.
 func (a *Archive) IsFolder() bool {
 	_, ok := a.bucket.(Folder)
