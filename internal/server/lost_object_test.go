@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
 func TestALostObjectIsReportedAndCanBeGivenUp(t *testing.T) {
@@ -27,6 +28,10 @@ func TestALostObjectIsReportedAndCanBeGivenUp(t *testing.T) {
 	}
 	names, err := bucket.List(c.ctx)
 	c.check(err)
+	names = slices.DeleteFunc(names, func(name string) bool { // such as a probe, by which the nodes see that they share the archive
+		r, ok := catalog.ParseFile(name)
+		return !ok || r.Events == 0
+	})
 	c.check(bucket.Delete(c.ctx, slices.Min(names)))
 
 	c.until("a read fails, and the status says why", func() bool {

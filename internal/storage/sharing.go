@@ -64,6 +64,8 @@ func (ar *archiver) askMajorityToFind(ctx context.Context, info run.Info) error 
 	for needed := (len(peers) + 1) / 2; needed > 0; {
 		if err := <-answers; err == nil {
 			needed--
+		} else if ctx.Err() != nil {
+			return ctx.Err()
 		} else if reasons = append(reasons, err.Error()); len(reasons) > len(peers)/2 {
 			return fmt.Errorf("too few other nodes find what this one puts in the archive, so check that all have the same archive, and have it mounted (%s)",
 				strings.Join(reasons, "; "))
