@@ -76,9 +76,10 @@ One loop served all sets, and stayed with a set for as long as it had more to up
 
 ## The steps in full
 
-1. One node of the set uploads a run, reads all of it back and checks every checksum.
-2. Once a majority of the set finds the object, the leader commits the run's name.
-3. Each node checks again that a majority finds it, fetches the run's index from it, and only then deletes its own copy.
+1. One node of the set checks that the archive is [the cluster's own](bugs/empty-bucket-passes-for-the-archive-after-a-trim.md), and that a majority
+   [finds a probe there](bugs/unmounted-share-passes-after-leader-change.md). It uploads the run unless a sound object is there, and reads all of it back.
+2. Once a majority of the set finds the object and another probe, the leader commits the run's name.
+3. Each node fetches the run's index, makes the same checks, [reads the whole object](bugs/second-upload-overwrites-archived-run.md), and only then deletes its own copy.
 
 So a node on which the shared folder is not mounted keeps its runs, and `driftproof status` says why. A node also refuses to upload to an archive
 that holds none of the runs that were moved earlier. A server with no peers makes the cluster's folder in the archive at its first start, and uploads only while
