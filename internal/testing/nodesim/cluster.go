@@ -121,7 +121,10 @@ func (c *cluster) newServer() *node {
 	c.lastID++
 	h := c.w.newHost(fmt.Sprintf("%s%d", c.id, c.lastID))
 	n := &node{host: h, c: c, id: c.lastID, data: newDrive(h.dice), witness: newDrive(h.dice)}
-	c.w.locked(func() { c.nodes = append(c.nodes, n) })
+	c.w.locked(func() {
+		h.learning = slices.ContainsFunc(c.nodes, func(o *node) bool { return o.process != nil })
+		c.nodes = append(c.nodes, n)
+	})
 	return n
 }
 
@@ -289,6 +292,7 @@ func (n *node) tempt(line []byte) {
 		chance = 0.3
 	}
 	w.locked(func() {
+		n.c.noteVoters(line)
 		s := storm{w, n.dice}
 		if n.c != w.cluster || w.stormy.Err() != nil || n.stop == nil || !slices.Contains(s.victims(), n) || !s.chance(chance) {
 			return

@@ -142,7 +142,7 @@ func (m mount) checkKept(name string, failure error) error {
 	}
 	m.p.w.locked(func() {
 		stray := slices.Contains(m.p.w.cancelled, path.Dir(name)) && path.Dir(name) != m.p.host.keeps
-		if m.drive.sound && !m.p.host.leaving && !stray {
+		if m.drive.sound && !m.p.host.leaving && !m.p.host.learning && !stray {
 			m.p.w.failf("%v took away %s, though its disk is sound and has no other copy", m.p.host, name)
 		}
 	})

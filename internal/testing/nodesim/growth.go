@@ -3,7 +3,9 @@ package nodesim
 import (
 	"bytes"
 	"context"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,6 +34,17 @@ func (w *world) keepDown(down bool, nodes ...*node) {
 				n.kill(false)
 			}
 		})
+	}
+}
+
+var votersLine = regexp.MustCompile(`"the membership is now" voters="?\[([0-9 ]*)\]`)
+
+// noteVoters ends a server's time as a learner as soon as any server logs that it votes. It needs world.mu.
+func (c *cluster) noteVoters(line []byte) {
+	if found := votersLine.FindSubmatch(line); found != nil {
+		for _, n := range c.servers() {
+			n.learning = n.learning && !slices.Contains(strings.Fields(string(found[1])), strconv.FormatUint(n.id, 10))
+		}
 	}
 }
 

@@ -45,6 +45,9 @@ func TestANewServerVotesOnlyOnceItHasTheEvents(t *testing.T) {
 		w.store(d, l)
 		w.starve(false, n)
 		w.assert(w.vote(30*time.Second, n), "%v does not vote, though it can copy the events", n)
+		var learning bool
+		w.locked(func() { learning = n.learning })
+		w.assert(!learning, "%v is still taken for a learner, whose runs may go", n)
 		w.within("a healthy cluster", w.awaitHealth)
 		w.readProbe(c, l)
 	})
