@@ -137,7 +137,7 @@ func (s *set) contradicts(u *pb.LedgerUpdate) bool {
 // restart forgets every verdict. Runs must hold all that is sealed.
 func (s *set) restart(state *pb.SetState) {
 	sealed, digest := state.GetSealed(), state.GetSealedDigest()
-	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
+	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed, Lost: s.chain.Lost},
 		windows: []*heldWindow{{Window: window.Window{After: sealed, AfterDigest: digest}, slack: state.GetSealedSlack()}}}
 	if digest == 0 {
 		s.chain.Undigested = sealed
@@ -153,6 +153,7 @@ func (s *set) add(v *pb.Verdict, now clock.Instant) {
 		s.passed = slices.Delete(s.passed, 0, passedVerdicts)
 	}
 	if v.GetDigest() == 0 {
+		s.noteLostVersion1(v)
 		s.chain.Undigested = v.GetIndex()
 	}
 	if s.digest = v.GetDigest(); v.GetCut() {

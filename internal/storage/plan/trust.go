@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // Chain is what a node knows of the history that its ledger belongs to.
@@ -18,6 +19,8 @@ type Chain struct {
 	Sealed, Known, Undigested uint64
 	// Current says that the ledger shows this node's incarnation, and so is no older than anything on its disk.
 	Current bool
+	// Lost are runs of format version 1 whose events have shown that they are of another history.
+	Lost []run.Info
 }
 
 // Digest returns the digest at an index at which a run may end.
@@ -34,6 +37,8 @@ func (c *Chain) Judge(runs catalog.Runs) (trusted, refuted catalog.Runs) {
 			digest, known = trusted[n].AfterDigest, true
 		}
 		switch {
+		case slices.Contains(c.Lost, r.Info):
+			refuted = append(refuted, r)
 		case known && digest == r.Digest:
 			trusted = append(trusted, r)
 		case known, r.Through > c.Sealed && (r.Through <= c.Known || c.Current):
