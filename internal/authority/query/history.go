@@ -70,14 +70,18 @@ func (a Call) readEvents(ctx context.Context, s stream, from, end wire.Seq, yiel
 // seek returns the number of the stream's first event whose time label is unixMilli or later, or its end.
 // If the leaders' wall clocks went back, it returns one place where the labels cross that time.
 func (a Call) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, error) {
-	first, end := s.first, s.end
+	return a.search(ctx, s, s.first, s.end, func(e storage.Event) bool { return e.UnixMilli < unixMilli })
+}
+
+// search returns the first number from first on, and below end, whose event is not early, or else end.
+func (a Call) search(ctx context.Context, s stream, first, end wire.Seq, early func(storage.Event) bool) (wire.Seq, error) {
 	for first < end {
 		middle := first + (end-first)/2
 		e, found, err := a.firstHeld(ctx, s, middle, end)
 		switch {
 		case err != nil:
 			return 0, err
-		case found && e.UnixMilli < unixMilli:
+		case found && early(e):
 			first = e.Seq + 1
 		case (!found || e.Seq > middle) && a.firstKept(s.id) > middle: // a trim has overtaken the search
 			first = middle + 1
@@ -123,5 +127,31 @@ func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (_ wire.Ran
 			return found, nil
 		}
 	}
-	return wire.Range{}, failure
+	if failure != nil {
+		return wire.Range{}, failure
+	}
+	return a.endOfEvents(ctx, s, token)
+}
+
+// endOfEvents finds a token's end from its events, since its range may have gone with a run whose loss was accepted.
+// Tokens only grow along a stream. Most that are asked about are recent, so it goes back from the end in growing steps.
+func (a Call) endOfEvents(ctx context.Context, s stream, token wire.Token) (stored wire.Range, _ error) {
+	early := func(e storage.Event) bool {
+		if e.Token == token {
+			stored.Token, stored.End = token, max(stored.End, e.Seq+1)
+		}
+		return e.Token <= token
+	}
+	for end, step := s.end, wire.Seq(1); end > s.first; step *= 2 {
+		probe := end - min(step, end-s.first)
+		e, found, err := a.firstHeld(ctx, s, probe, end)
+		if err != nil {
+			return wire.Range{}, err
+		} else if found && early(e) {
+			_, err = a.search(ctx, s, e.Seq+1, end, early)
+			return stored, err
+		}
+		end = probe
+	}
+	return stored, nil
 }

@@ -1,0 +1,77 @@
+package server_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+// post makes a call over HTTP, and decodes its answer.
+func (c *historyCluster) post(method, request string, answer any) (ok bool) {
+	resp, err := http.Post("http://"+c.layout.Servers[0].Door+"/driftproof.v1.Driftproof/"+method, "application/json", strings.NewReader(request))
+	c.check(err)
+	defer resp.Body.Close()
+	return resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(answer) == nil
+}
+
+// A token's range is in the run in which it ended, and its events may be in an earlier one.
+func TestSettleFindsTheEventsOfATokenWhoseRangeWasLost(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.options.FanIn = 1000
+	restart := func(meanwhile func()) {
+		for _, n := range c.holders {
+			c.stop(n)
+		}
+		meanwhile()
+		for _, n := range c.holders {
+			c.start(n)
+		}
+	}
+	restart(func() {})
+	c.check(c.write(10))
+	c.check(c.client.Admin().Erase(c.ctx)) // which seals
+	c.until("every server has the events in a run", func() bool {
+		return !slices.ContainsFunc(c.holders, func(n *local.Node) bool { return len(c.files(n, "*-80e-*")) == 0 })
+	})
+	token := c.leases[0].Token()
+	regrant := func() {
+		c.check(c.leases[0].Release(c.ctx))
+		var err error
+		c.leases[0], err = c.client.Acquire(c.ctx, streamName(0))
+		c.check(err)
+	}
+	regrant()
+	_, err := c.leases[1].Append(nil, []byte("lost"))
+	c.check(err)
+	c.check(c.client.Admin().Erase(c.ctx))
+	for range 2 {
+		_, err = c.leases[0].Append(nil, []byte("later"))
+		c.check(err)
+		regrant()
+	}
+	c.check(c.client.Admin().Erase(c.ctx))
+	restart(func() {
+		for _, n := range c.holders {
+			for _, name := range c.files(n, "*-1e-*") {
+				c.check(os.Remove(name))
+			}
+		}
+	})
+	c.until("the loss is accepted", func() bool {
+		loss, err := c.client.Admin().AcceptLoss(c.ctx)
+		return err == nil && loss.Streams == 1
+	})
+	var answer struct{ Settlements []struct{ End string } }
+	c.until("the token is settled", func() bool {
+		return c.post("Settle", fmt.Sprintf(`{"leases": [{"shardId": 0, "token": %d}]}`, token), &answer)
+	})
+	if end := answer.Settlements[0].End; end != "11" {
+		t.Errorf("the token stored events 1 to 10, and its end is %q", end)
+	}
+}
