@@ -73,6 +73,7 @@ func TestRefusedChangesSaySo(t *testing.T) {
 		}
 	}
 	s.ok("member", "remove", "3")
+	s.pipe("", "member", "remove", "3").exits(0, "can be stopped")
 	// This is how a replacement is run again that was interrupted at its last step.
 	second := fmt.Sprintf("2=%s,%s", c.Servers[1].Peer, c.Servers[1].Door)
 	s.pipe("", "member", "replace", "3", second).exits(0, "Server 3 is no longer a member")

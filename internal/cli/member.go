@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +89,9 @@ func (c memberRemoveCmd) Run(a *app) error {
 	err := c.act(a, driftproof.Admin.RemoveMember, removed)
 	if errors.Is(err, driftproof.ErrNotFound) {
 		// An interrupted removal may have left the list before it was safe to stop the server.
-		return cmp.Or(c.remove(a), err)
+		if err = c.remove(a); err == nil {
+			a.out.printf("Server %d was not found among the members, and no set needs it. If it was removed earlier, it can be stopped.\n", c.ID)
+		}
 	}
 	return err
 }

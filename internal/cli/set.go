@@ -98,12 +98,12 @@ func (c setReplaceCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	return a.awaitSet(id, fmt.Sprintf("Storage node %d has the events of set %d, and node %d can be stopped.", c.New.ID, id, c.Old), func(set driftproof.StorageSet) (string, error) {
-		added, whole := nodeOf(set, c.New.ID), slices.DeleteFunc(slices.Clone(set.Nodes), lacksCopy)
-		switch {
+	freed := func([]driftproof.StorageSet) []uint64 { return []uint64{c.Old} }
+	return a.awaitSet(id, freed, fmt.Sprintf("Storage node %d has the events of set %d, and node %d can be stopped.", c.New.ID, id, c.Old), func(set driftproof.StorageSet) (string, error) {
+		switch added := nodeOf(set, c.New.ID); {
 		case added == nil:
 			return "", errCancelled
-		case nodeOf(set, c.Old) != nil || lacksCopy(*added) || 2*len(whole) <= len(set.Nodes):
+		case lacksCopy(*added) && set.State != driftproof.SetRemoving:
 			return waitOf(set), nil
 		}
 		return "", nil
@@ -137,8 +137,9 @@ func waitOf(set driftproof.StorageSet) string {
 // tellWaitEvery is the least time between two lines on what a change is waiting for.
 const tellWaitEvery = 2 * time.Second
 
-// awaitSet waits until a leader's account of a set, and of those that its nodes hold, leaves nothing to wait for, and then prints a line.
-func (a *app) awaitSet(id int, line string, waits func(driftproof.StorageSet) (string, error)) error {
+// awaitSet waits until a leader's account of a set, and of those that its nodes hold, leaves nothing to wait for,
+// and no set needs the nodes that it gives up. It then prints a line.
+func (a *app) awaitSet(id int, freed freedNodes, line string, waits func(driftproof.StorageSet) (string, error)) error {
 	return a.withClient(func(client *driftproof.Client) error {
 		told, toldAt := "", a.clock.Now()
 		for clock.Sleep(a.ctx, a.clock, 4*statusEvery) == nil {
@@ -152,6 +153,7 @@ func (a *app) awaitSet(id int, line string, waits func(driftproof.StorageSet) (s
 						}
 					}
 				}
+				why = cmp.Or(why, stillNeeded(s.Sets, id, freed(s.Sets)))
 			}
 			if now := a.clock.Now(); why == "" {
 				a.out.printf("%s\n", line)
@@ -203,7 +205,13 @@ func (c setRemoveCmd) Run(a *app) error {
 	if c.Into != 0 {
 		to = fmt.Sprint("the nodes of set ", c.Into)
 	}
+	var freed freedNodes
 	remove := func(admin driftproof.Admin, ctx context.Context, set int) error {
+		all, err := admin.Sets(ctx)
+		if err != nil {
+			return err
+		}
+		freed = freedByRemoval(all, set)
 		return admin.RemoveSetInto(ctx, set, c.Into)
 	}
 	if err := c.act(a, remove, "is being copied to "+to); err != nil {
@@ -212,7 +220,7 @@ func (c setRemoveCmd) Run(a *app) error {
 	if err := a.out.Flush(); err != nil {
 		return err
 	}
-	return a.awaitSet(c.Set, fmt.Sprintf("Set %d is removed. Stop its storage nodes, and delete their data folders.", c.Set),
+	return a.awaitSet(c.Set, freed, fmt.Sprintf("Set %d is removed. Stop its storage nodes, and delete their data folders.", c.Set),
 		func(set driftproof.StorageSet) (string, error) {
 			switch {
 			case set.State == driftproof.SetRemoved && !slices.ContainsFunc(set.Nodes, lacksCopy):
@@ -237,11 +245,7 @@ func (c setCancelCmd) Run(a *app) error {
 			a.out.printf("Set %d has no change under way. Before you stop any node, see in `driftproof set list` which it needs.\n", c.Set)
 			return nil //nolint:nilerr // the cancel is done
 		}
-		var ids []string
-		for _, n := range s.Sets[c.Set].Nodes {
-			ids = append(ids, fmt.Sprint(n.ID))
-		}
-		a.out.printf("Set %d has no change under way, and needs the nodes %s. A replacement that had already ended is not undone.\n", c.Set, strings.Join(ids, ", "))
+		a.out.printf("%s", describeNeeds(s.Sets, c.Set))
 		return nil
 	})
 }

@@ -30,11 +30,6 @@ func (v View) Guests(views []View) (guests []View) {
 	return guests
 }
 
-// guestsAreChanging keeps a set's change from ending, since the nodes that leave it may be turned off then.
-func (v View) guestsAreChanging(views []View) bool {
-	return slices.ContainsFunc(v.Guests(views), func(guest View) bool { return len(guest.GetNext()) > 0 })
-}
-
 func (v View) hasCopied(s *pb.SetReport) bool { return s.GetComplete() >= v.ChangeBegan }
 
 // copiedBy reports whether a change can end once some nodes have the set's events. A majority is safe. But the operator
@@ -49,7 +44,7 @@ func (v View) copiedBy(nodes []wire.Receipt, reports map[uint64]Report) bool {
 	joinsAndLacks := func(m *pb.SetMember) bool { return Find(v.GetMembers(), m.GetId()) == nil && lacks(m) }
 	leavesAndFails := func(m *pb.SetMember) bool {
 		r, asked := reports[m.GetId()]
-		return Find(v.GetNext(), m.GetId()) == nil && asked && v.Trouble(m, r) != ""
+		return v.drops(m) && asked && v.failed(m, r)
 	}
 	switch {
 	case !Majority(Receipts(v.GetNext()), nodes):
@@ -95,19 +90,4 @@ func CatchingUp(node uint64, views []View, report *pb.NodeReport) (behind bool) 
 		}
 	}
 	return behind
-}
-
-// StillNeeded says why a server that is no longer a voter must keep its disk, or returns "".
-func StillNeeded(server uint64, views []View, reports map[uint64]Report) string {
-	for _, v := range views {
-		whole := slices.DeleteFunc(slices.Clone(v.GetMembers()), func(m *pb.SetMember) bool { return !v.HasCopy(m, reports[m.GetId()]) })
-		switch {
-		case !v.OnServers:
-		case Find(Nodes(v), server) != nil:
-			return fmt.Sprintf("set %d still lists it, since %s", v.ID, v.DescribeChange(reports))
-		case !v.Removing && !Majority(Receipts(v.GetMembers()), Receipts(whole)):
-			return fmt.Sprintf("most of the others do not have all the events of set %d", v.ID)
-		}
-	}
-	return ""
 }

@@ -60,10 +60,10 @@ func TestAReplacementWaitsForTheNewNodeUnlessTheOldOneFails(t *testing.T) {
 
 func TestARemovedServerIsNeededWhileMostOthersLackEvents(t *testing.T) {
 	views := []View{{ID: 1, SetState: &pb.SetState{Members: listed(1, 2, 3)}, Due: 40, OnServers: true}}
-	if why := StillNeeded(4, views, completeThrough(50, 0, 0)); !strings.Contains(why, "most of the others") {
+	if why := StillNeeded(CopiesOf(views, completeThrough(50, 0, 0)), 0, 4); !strings.Contains(why, "most of the others") {
 		t.Errorf("with two of three disks emptied, the reason is %q", why)
 	}
-	if why := StillNeeded(4, views, completeThrough(50, 50, 0)); why != "" {
+	if why := StillNeeded(CopiesOf(views, completeThrough(50, 50, 0)), 0, 4); why != "" {
 		t.Errorf("with a whole majority, the reason is %q", why)
 	}
 }

@@ -80,13 +80,8 @@ func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb
 				break
 			}
 		}
-		if len(v.GetNext()) > 0 && !v.guestsAreChanging(views) {
-			step := v.reached(v.ChangeBegan, reports, v.hasCopied)
-			if v.copiedBy(Receipts(step.GetNodes()), reports) {
-				steps.Copied = append(steps.Copied, step)
-			}
-		}
 	}
+	steps.Copied = endingChanges(views, reports)
 	if len(steps.Voters)+len(steps.Restarts)+len(steps.Sealed)+len(steps.Copied) == 0 {
 		return nil
 	}

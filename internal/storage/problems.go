@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -39,7 +40,7 @@ const (
 )
 
 var activityNames = [activities]string{
-	logging: "store bundles", indexing: "read new history", sealing: "seal new history", abandoning: "set aside a run that the log has lost",
+	logging: sets.StoreBundles, indexing: sets.ReadHistory, sealing: sets.SealHistory, abandoning: "set aside a run that the log has lost",
 	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
 	fetching: "read its archived history", archiving: "archive old history", droppingLog: "free its bundle log", merging: "merge runs",
 	findingFreed: "serve all the events that the cluster counts", mergingRuns: "merge runs further",

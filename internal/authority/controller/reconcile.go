@@ -138,7 +138,10 @@ func (c *Controller) AwaitLeaving(ctx context.Context, id uint64) error {
 	for ctx.Err() == nil {
 		pulse := c.pulse.Wait()
 		if found, err := c.pollAfresh(ctx); err == nil {
-			if why = sets.StillNeeded(id, found.views, found.reports); why == "" {
+			if v := sets.Listing(found.views, id); v != nil && v.ID != 0 && !v.Removed() {
+				return pb.Errorf(pb.Code_CODE_INVALID, "the id %d belongs to a storage node of set %d, which needs it: see `driftproof set replace`", id, v.ID)
+			}
+			if why = sets.StillNeeded(sets.CopiesOf(found.views, found.reports), 0, id); why == "" {
 				return nil
 			}
 		} else if ctx.Err() == nil {
