@@ -201,20 +201,23 @@ type setRemoveCmd struct {
 func (setRemoveCmd) Help() string { return waitsForCopy }
 
 func (c setRemoveCmd) Run(a *app) error {
-	to := "the servers"
-	if c.Into != 0 {
-		to = fmt.Sprint("the nodes of set ", c.Into)
-	}
 	var freed freedNodes
-	remove := func(admin driftproof.Admin, ctx context.Context, set int) error {
-		all, err := admin.Sets(ctx)
+	if err := a.call(func(ctx context.Context, client *driftproof.Client) error {
+		before, err := client.Admin().Sets(ctx)
 		if err != nil {
 			return err
 		}
-		freed = freedByRemoval(all, set)
-		return admin.RemoveSetInto(ctx, set, c.Into)
-	}
-	if err := c.act(a, remove, "is being copied to "+to); err != nil {
+		if err := client.Admin().RemoveSetInto(ctx, c.Set, c.Into); err != nil {
+			return err
+		}
+		freed = freedByRemoval(before, c.Set)
+		if c.Set < len(before) && before[c.Set].State == driftproof.SetRemoved {
+			a.out.printf("Set %d has already been copied to %s.\n", c.Set, holderName(before[c.Set].HeldBy))
+		} else {
+			a.out.printf("Set %d is being copied to %s.\n", c.Set, holderName(c.Into))
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	if err := a.out.Flush(); err != nil {
@@ -230,6 +233,13 @@ func (c setRemoveCmd) Run(a *app) error {
 			}
 			return "", errCancelled
 		})
+}
+
+func holderName(set int) string {
+	if set == 0 {
+		return "the servers"
+	}
+	return fmt.Sprint("the nodes of set ", set)
 }
 
 type setCancelCmd struct{ setID }

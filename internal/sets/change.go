@@ -46,8 +46,8 @@ func Plan(views []View, req *pb.ChangeSetsRequest) (command *pb.SetRequest, fres
 		return nil, nil, invalid("set %d is being removed, and its nodes are still needed: to keep it, run `driftproof set cancel %[1]d` first", set)
 	}
 	// The log takes a removal that names no set as a repeat of any other.
-	if set := int(req.GetSet()); action == pb.SetRequest_ACTION_REMOVE && req.GetInto() == 0 && set < len(views) && !views[set].OnServers && views[set].Removed() {
-		return nil, nil, invalid("set %d has been removed into set %d, not to the servers: to wait for that, add `--into %[2]d`; while it is under way, `driftproof set cancel %[1]d` undoes it", set, views[set].Host)
+	if set := int(req.GetSet()); action == pb.SetRequest_ACTION_REMOVE && req.GetInto() == 0 && set < len(views) && !views[set].OnServers && views[set].Removing {
+		return nil, nil, invalid("set %d is being removed into set %d: to wait for that, add `--into %[2]d`; to use the servers, run `driftproof set cancel %[1]d` first", set, views[set].Host)
 	}
 	return &pb.SetRequest{Action: action, Set: req.GetSet(), Into: req.GetInto()}, nil, nil
 }
