@@ -18,7 +18,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -178,7 +177,7 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	}
 	store := storage.Options{SegmentBytes: s.SegmentBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second, RefBytes: 200}
 	if s.Archive {
-		store.Bucket, store.KeepLocal = archive.Folder{FS: mount{p: p, drive: w.archive}, Dir: n.c.id}, time.Second
+		store.Bucket, store.KeepLocal = n.bucket(p), time.Second
 	}
 	if n.isStorage() {
 		return supervise(server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Storage: store}))

@@ -49,6 +49,9 @@ func (w *world) play() {
 	if s.Chains {
 		go storm{w, newDice(w.seed, "chains")}.rageInChains()
 	}
+	if s.Misleads {
+		go storm{w, newDice(w.seed, "archive")}.mislead()
+	}
 	early := d.upTo(s.Length)
 	if w.sleep(early); s.LosesLog {
 		w.spawn("the logs to be copied", w.copyLogs)
@@ -64,6 +67,11 @@ func (w *world) play() {
 		w.within("the cluster to be healthy before a hardship", w.awaitHealth)
 		hardships[s.Hardship](w, newDice(w.seed, "hardship"))
 		w.within("the cluster to be healthy after a hardship", w.awaitHealth)
+	}
+	if s.Misleads && !s.Deletes {
+		w.within("the cluster to be healthy before a node leaves", w.awaitHealth)
+		w.returnWithLastCopy(newDice(w.seed, "last copy"))
+		w.within("the cluster to be healthy after its return", w.awaitHealth)
 	}
 	if s.Outgrows {
 		w.outgrow(newDice(w.seed, "growth"))

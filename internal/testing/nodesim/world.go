@@ -71,6 +71,8 @@ type setup struct {
 	Moves bool
 	// Chains adds faults that follow one another in the worst order.
 	Chains bool
+	// Misleads adds shares that are not mounted, spoiled uploads, and a node that returns with the last copy of archived events.
+	Misleads bool
 	// Outgrows has slow new servers come to outnumber the old ones after the faults, if there are one or two.
 	Outgrows bool
 	// Relapses has the disks that know most go back after the faults, while one server lags.
@@ -129,6 +131,7 @@ func newSetup(d dice) setup {
 	s.Chains = d.chance(0.3)
 	s.Outgrows = s.Servers == 1 && !s.TLS && !s.LosesLog && !s.Sheltered
 	s.Relapses = !s.Sheltered && d.chance(0.25)
+	s.Misleads = s.Archive && d.chance(0.5) && (!s.Reshapes || s.FewestServers > 1)
 	return s
 }
 
@@ -139,14 +142,15 @@ type world struct {
 	setup setup
 	net   network
 	// observer is a process that no fault touches. Its clock tells the true time.
-	observer *process
-	ledger   *ledger
-	cluster  *cluster
-	archive  *drive
-	stranger *cluster // another cluster, which wrong addresses may lead to
-	clients  []*host
-	workers  []*worker
-	group    *group
+	observer   *process
+	ledger     *ledger
+	cluster    *cluster
+	archive    *drive
+	misleading archiveFaults
+	stranger   *cluster // another cluster, which wrong addresses may lead to
+	clients    []*host
+	workers    []*worker
+	group      *group
 	// adopted is where the streams of the first block stood when the pool adopted them.
 	adopted position
 	// stormy ends when the faults do, and loaded when the load does.

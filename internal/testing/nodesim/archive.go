@@ -1,0 +1,152 @@
+package nodesim
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+)
+
+// These faults tempt a node to drop a run for an archive that does not hold it. The last reads show whether any did.
+
+// archiveFaults is guarded by world.mu.
+type archiveFaults struct {
+	// unmountedUntil says until when a node starts with an empty mount point in place of the share.
+	unmountedUntil map[*node]time.Duration
+	// Until spoilsUntil, some uploads are stored with a wrong byte.
+	spoilsUntil time.Duration
+}
+
+// bucket returns the archive as a new process of the node sees it.
+func (n *node) bucket(p *process) archive.Folder {
+	w, folder := n.c.w, share{mount{p: p, drive: n.c.w.archive}}
+	w.locked(func() {
+		if w.now() < w.misleading.unmountedUntil[n] {
+			w.notef("%v has no share mounted", n)
+			folder.drive = newDrive(n.dice)
+		}
+	})
+	return archive.Folder{FS: folder, Dir: n.c.id, Local: func() bool { return folder.drive != w.archive }}
+}
+
+// share is a mount that may spoil an upload.
+type share struct{ mount }
+
+func (s share) Rename(from, to string) error {
+	w := s.p.w
+	w.locked(func() {
+		if r, ok := parseObject(to); ok && r.Events > 0 && w.now() < w.misleading.spoilsUntil && s.p.dice.chance(0.5) {
+			w.notef("the upload of %s is spoiled: %v", to, s.drive.Corrupt(from, s.p.dice.Int64N(r.Bytes), 1))
+		}
+	})
+	return s.mount.Rename(from, to)
+}
+
+func parseObject(name string) (catalog.Run, bool) {
+	if name = path.Base(name); strings.HasPrefix(name, "set") {
+		_, name, _ = strings.Cut(name, "-")
+	}
+	return catalog.ParseFile(name)
+}
+
+// mislead makes the archive's faults until world.stormy ends.
+func (s storm) mislead() {
+	for s.observer.rest(s.stormy, s.upTo(time.Second, 6*time.Second)) {
+		s.locked(func() {
+			switch {
+			case s.stormy.Err() != nil || len(s.victims()) == 0:
+			case s.chance(0.4):
+				s.until("spoiling uploads in the archive", &s.misleading.spoilsUntil)
+			default:
+				s.unmount(pick(s.dice, []*node{s.victim()}, s.someSet()))
+			}
+		})
+	}
+}
+
+// unmount restarts some nodes with no share, and later with it.
+func (s storm) unmount(nodes []*node) {
+	if s.misleading.unmountedUntil == nil {
+		s.misleading.unmountedUntil = map[*node]time.Duration{}
+	}
+	restart := func() {
+		for _, n := range nodes {
+			n.hurried = true
+			n.kill(false)
+		}
+	}
+	end := s.lastingFor(s.upTo(4*time.Second, 12*time.Second), restart, "the share is not mounted on %v", nodes)
+	for _, n := range nodes {
+		s.misleading.unmountedUntil[n] = max(s.misleading.unmountedUntil[n], end)
+	}
+	restart()
+}
+
+// returnWithLastCopy keeps a node down while some of its events are archived, and harms their object before it comes back.
+// If it has that very run, it must put it back. If it has only parts of it, it must keep them until the object returns.
+func (w *world) returnWithLastCopy(d dice) {
+	n := w.spareNode(d)
+	if n == nil {
+		return
+	}
+	w.locked(func() {
+		n.keptDown = true
+		n.kill(false)
+	})
+	var index, object string
+	for end := w.now() + 15*time.Second; object == "" && w.now() < end; {
+		w.sleep(500 * time.Millisecond)
+		w.locked(func() { index, object = w.archivedWithout(n) })
+	}
+	var whole bool
+	w.locked(func() {
+		n.keptDown = false
+		if whole = slices.Contains(n.data.Files(), strings.TrimSuffix(index, path.Ext(index))+".run"); whole {
+			w.notef("%s is damaged while %v has the last sound copy: %v", object, n, w.archive.Corrupt(object, 0, 1))
+		} else if object != "" {
+			w.notef("%s is away while %v has the last copy of a part: %v", object, n, w.archive.Rename(object, "away"))
+		}
+	})
+	hasIndex := func() bool { return slices.Contains(n.data.Files(), index) }
+	if whole {
+		w.within(n.name+" to put its copy back", func() {
+			for done := false; !done; w.locked(func() { done = hasIndex() }) {
+				w.sleep(100 * time.Millisecond)
+			}
+		})
+	} else if object != "" {
+		w.sleep(4 * time.Second)
+		w.locked(func() {
+			if hasIndex() && !slices.Contains(w.archive.Files(), object) {
+				w.failf("%v gave up its events for the index of %s, which is not in the archive", n, object)
+			}
+			w.notef("%s is back: %v", object, w.archive.Rename("away", object))
+		})
+	}
+}
+
+// archivedWithout returns a peer's index of a run of which a node has events on its disk, and that run's object. It needs world.mu.
+func (w *world) archivedWithout(n *node) (index, object string) {
+	own := n.data.Files()
+	for _, peer := range w.cluster.nodesThat(func(o *node) bool { return o.id != 0 && o.set == n.set }) {
+		for _, index := range peer.data.Files() {
+			a, ok := catalog.ParseFile(path.Base(index))
+			holdsPart := func(name string) bool {
+				r, ok := catalog.ParseFile(path.Base(name))
+				return ok && !r.Archived && r.Events > 0 && a.Covers(r.Extent) && path.Dir(name) == path.Dir(index)
+			}
+			if !ok || !a.Archived || !slices.ContainsFunc(own, holdsPart) {
+				continue
+			}
+			for _, object := range w.archive.Files() {
+				if r, _ := parseObject(object); r.Info == a.Info {
+					return index, object
+				}
+			}
+		}
+	}
+	return "", ""
+}
