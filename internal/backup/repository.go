@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
@@ -84,9 +85,7 @@ func (r Repository) List(ctx context.Context) ([]Listed, error) {
 		return nil, err
 	}
 	all := make([]Listed, len(l.states))
-	var erasure ID // the latest
-	// restored, unless 0, is the index of that erasure in an earlier chain. All there are before it, until one knows of it.
-	var restored uint64
+	var oldestRuns []object
 	for i, o := range slices.Backward(l.states) {
 		b := Listed{ID: o.ID, Bytes: o.Bytes}
 		var runs []object
@@ -96,20 +95,36 @@ func (r Repository) List(ctx context.Context) ([]Listed, error) {
 		for _, run := range runs {
 			b.Bytes += run.Bytes
 		}
-		if restored != 0 && (b.Erasure == restored || b.RestoredErasure == restored) {
-			erasure, restored = ID{}, 0
-		}
-		if b.Erased = o.Compare(erasure) < 0; erasure.Index == 0 && b.Erasure > inheritedErasure {
-			erasure = ID{o.Chain, o.Cluster, b.Erasure}
-		} else if erasure.Index == 0 && b.RestoredErasure != 0 {
-			erasure, restored = ID{o.Chain, o.Cluster, inheritedErasure}, b.RestoredErasure
-		}
-		if i == 0 && !b.Erased {
-			b.Erased = l.mayHoldErased(erasure, runs)
-		}
-		all[i] = b
+		all[i], oldestRuns = b, runs
+	}
+	if erasure := markErased(all); len(all) > 0 && !all[0].Erased {
+		all[0].Erased = l.mayHoldErased(erasure, oldestRuns)
 	}
 	return all, ctx.Err()
+}
+
+// markErased marks the backups that are from before an erasure which a later one tells of. It returns the latest such erasure.
+func markErased(all []Listed) (latest ID) {
+	// A restored cluster tells of an erasure in its ancestor, by its index there. Every earlier backup is from before that
+	// erasure, unless it or an earlier backup of its own cluster tells of it too.
+	knows := func(i int, erasure uint64) bool {
+		return slices.ContainsFunc(all[:i+1], func(b Listed) bool {
+			return b.ID.Cluster == all[i].ID.Cluster && (b.Erasure == erasure || b.RestoredErasure == erasure)
+		})
+	}
+	var own ID
+	restored := map[uint64]ID{}
+	for i, b := range slices.Backward(all) {
+		maps.DeleteFunc(restored, func(erasure uint64, _ ID) bool { return knows(i, erasure) })
+		all[i].Erased = b.ID.Compare(own) < 0 || len(restored) > 0
+		if own.Index == 0 && b.Erasure > inheritedErasure {
+			own = ID{b.ID.Chain, b.ID.Cluster, b.Erasure}
+		}
+		if b.RestoredErasure != 0 {
+			restored[b.RestoredErasure] = ID{b.ID.Chain, b.ID.Cluster, inheritedErasure}
+		}
+	}
+	return slices.MaxFunc(slices.AppendSeq([]ID{own}, maps.Values(restored)), ID.Compare)
 }
 
 // mayHoldErased reports whether objects from before an erasure may still have its events, though no backup is that old.

@@ -64,6 +64,12 @@ func FetchEvents(ctx context.Context, dir string, fs disk.FS, from backup.Reposi
 		return err
 	} else if !f.isRestored() && !slices.Contains(names, inventoryFile) {
 		return f.notWhole(inventoryFile)
+	} else if !f.isRestored() && !slices.Contains(names, checkedInventoryFile) {
+		// An earlier release restored it. Without the mark, a second try could not tell it from a folder that has run.
+		f.label.release = restoredMark + f.label.release
+		if err := f.writeLabel(f.label.version); err != nil {
+			return err
+		}
 	}
 	if err := f.passInventory(names); err != nil {
 		return err

@@ -28,4 +28,4 @@ already numbered always did.
 
 ## Test
 
-`test_an_append_that_is_cancelled_while_it_waits_for_room_is_stored_or_reported`.
+`test_an_append_that_is_cancelled_while_it_waits_for_room_is_stored`.

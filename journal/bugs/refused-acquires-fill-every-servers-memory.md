@@ -16,7 +16,7 @@ number in one session was bounded.
 
 ## Fix
 
-From cluster version 4 on, their bytes are bounded for each session and for the cluster. Past a bound, only a request
+From cluster version 4 on, their bytes are bounded for each session and for each key. Past a bound, only a request
 that would add a refusal is turned away, and its counter is not used up. Turning away every acquire would have let one
 tenant stop all others. A page of changes also ends after 1 MiB of refusals, since one had passed gRPC's usual limit.
 

@@ -185,7 +185,7 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
         self.assertTrue(await self.data("order") == events)
         self.assertEqual([e.seq async for e in self.client.read("order", last=2)], [99, 100])
 
-    async def test_an_append_that_is_cancelled_while_it_waits_for_room_is_stored_or_reported(self) -> None:
+    async def test_an_append_that_is_cancelled_while_it_waits_for_room_is_stored(self) -> None:
         async def cancel_behind_a_full_window(shard: str) -> driftproof.Lease:
             lease = await self.client.acquire(shard)
             calls = [asyncio.create_task(lease.send(*[bytes(1 << 20)] * 4)) for _ in range(2)]
@@ -202,12 +202,8 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await self.data(lease.shard))[4:], [b"cancelled", b"later"])
 
         lease = await cancel_behind_a_full_window("cancelled and released")
-        try:
-            await lease.release()
-        except driftproof.NotStoredError:
-            self.assertEqual((await self.data(lease.shard))[4:], [])
-        else:
-            self.assertEqual((await self.data(lease.shard))[4:], [b"cancelled"])
+        await lease.release()
+        self.assertEqual((await self.data(lease.shard))[4:], [b"cancelled"])
 
     async def test_closing_flushes_releases_and_ends_a_follower(self) -> None:
         async with driftproof.Client(lease=30) as other:
@@ -222,6 +218,21 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
             await idle
         self.assertEqual(await self.data("closing"), [b"a", b"b"])
         self.assertFalse((await self.client.describe("closing")).held)
+
+    async def test_closing_ends_an_acquire_in_which_a_handler_waits(self) -> None:
+        other, waiting = await driftproof.Client(lease=30).connect(), asyncio.Event()
+
+        async def handle(_: driftproof.Lease) -> None:
+            waiting.set()
+            with contextlib.suppress(driftproof.ClosedError):
+                await other.acquire("held elsewhere")
+
+        async with await self.client.acquire("held elsewhere"):
+            working = asyncio.create_task(other.work("one", handle))
+            await waiting.wait()
+            async with asyncio.timeout(20):
+                await other.close()
+                await working
 
     async def test_other_doors_are_discovered(self) -> None:
         relay = Relay()

@@ -16,10 +16,10 @@ const (
 	maxChangesPerPage  = 4096
 	maxChangesPerEntry = 2 * maxChangesPerPage
 	// A refusal has a name and a message, and so takes far more room than another change. These bound the bytes of
-	// those in one update, and from version 4 on, of those that a session and that all sessions have not applied.
+	// those in one update, and from version 4 on, of those that a session and that all sessions of a key have not applied.
 	maxRefusedPerPage    = 1 << 20
 	maxRefusedPerSession = 8 << 20
-	maxRefused           = 64 << 20
+	maxRefusedPerKey     = 64 << 20
 )
 
 // change is a compact pb.Change. It is immutable.
@@ -69,7 +69,7 @@ func (m *Machine) forget(s *session, have uint64) {
 	rest := l.after(have)
 	if l.refused > 0 {
 		for _, c := range l.changes[:len(l.changes)-len(rest)] {
-			l.refused, m.refused = l.refused-c.refusal.size(), m.refused-c.refusal.size()
+			m.countRefused(s, -c.refusal.size())
 		}
 		clear(l.changes[:len(l.changes)-len(rest)])
 	}
@@ -82,11 +82,11 @@ func (m *Machine) forget(s *session, have uint64) {
 // checkRoom comes before a request that may add changes. bringsRefusal says whether it would add a refusal. Only such
 // a request waits for room among those, so that no session's mistakes hold up another's work.
 func (m *Machine) checkRoom(s *session, bringsRefusal func() bool) error {
-	switch full := m.version >= 4 && (s.log.refused >= maxRefusedPerSession || m.refused >= maxRefused); {
+	switch full := m.version >= 4 && (s.log.refused >= maxRefusedPerSession || m.refused[s.key] >= maxRefusedPerKey); {
 	case s.log.full(), full && s.log.refused > 0 && bringsRefusal():
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the session has %d changes that it has not applied: fetch them, renew with the new version, and send this again", len(s.log.changes))
 	case full && bringsRefusal():
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "part of this request would be refused, and other sessions have left %d MiB of refusals unapplied: check its names", maxRefused>>20)
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "part of this request would be refused, and other sessions of its key have left %d MiB of refusals unapplied: check its names", maxRefusedPerKey>>20)
 	}
 	return nil
 }
@@ -101,7 +101,18 @@ func (m *Machine) record(s *session, c change) {
 
 func (m *Machine) keep(s *session, c change) {
 	s.log.changes = append(s.log.changes, c)
-	s.log.refused, m.refused = s.log.refused+c.refusal.size(), m.refused+c.refusal.size()
+	m.countRefused(s, c.refusal.size())
+}
+
+func (m *Machine) countRefused(s *session, size int) {
+	if size == 0 {
+		return
+	}
+	if m.refused == nil {
+		m.refused = map[uint64]int{}
+	}
+	s.log.refused += size
+	m.refused[s.key] += size
 }
 
 func (m *Machine) refuse(s *session, shard, pool string, why error) {

@@ -36,7 +36,7 @@ func TestUnappliedRefusalsAreBoundedAndHoldUpNobodyElse(t *testing.T) {
 		}
 	}
 	snapshot := snapshotOf(r.m)
-	if len(snapshot) > maxRefused+maxRefusedPerSession {
+	if len(snapshot) > maxRefusedPerKey+maxRefusedPerSession {
 		t.Errorf("the state takes %d MiB", len(snapshot)>>20)
 	}
 	r.m = reload(t, snapshot)
@@ -46,6 +46,12 @@ func TestUnappliedRefusalsAreBoundedAndHoldUpNobodyElse(t *testing.T) {
 	if e := acquire(open(), 1, []string{"a"}).GetError(); e != nil {
 		t.Errorf("a sound request gave %v", e)
 	}
+	keyed, key := &rig{tb: t, m: reload(t, snapshot), index: r.index}, adminKey("other", "")
+	keyed.must(key)
+	keyed.as(1, key, &pb.OpenSessionRequest{Secret: 1000, LeaseMs: 10_000})
+	if code := keyed.as(1, key, &pb.AcquireRequest{Session: keyed.out.Responses[0].GetUpdate().GetSession(), Counter: 1, Shards: bad[:1]}); code != accepted {
+		t.Errorf("another key's mistake gave %v", code)
+	}
 	for i, s := range sessions {
 		if i%2 == 0 {
 			r.must(&pb.CloseSessionRequest{Session: s})
@@ -53,8 +59,8 @@ func TestUnappliedRefusalsAreBoundedAndHoldUpNobodyElse(t *testing.T) {
 			r.must(&pb.RenewRequest{Session: s, Number: 1, Have: 1 << 30})
 		}
 	}
-	if e := acquire(open(), 1, bad[:1]).GetError(); e != nil || r.m.refused > 4<<10 {
-		t.Errorf("once they are applied, %d bytes count, and a mistake gave %v", r.m.refused, e)
+	if e := acquire(open(), 1, bad[:1]).GetError(); e != nil || r.m.refused[0] > 4<<10 {
+		t.Errorf("once they are applied, %d bytes count, and a mistake gave %v", r.m.refused[0], e)
 	}
 }
 
@@ -78,7 +84,7 @@ func TestRefusalsOfFullQueuesAreBoundedToo(t *testing.T) {
 	}
 	for acquire(parts) == nil {
 	}
-	if r.m.refused > 2*maxRefusedPerSession {
-		t.Errorf("the refusals take %d MiB", r.m.refused>>20)
+	if r.m.refused[0] > 2*maxRefusedPerSession {
+		t.Errorf("the refusals take %d MiB", r.m.refused[0]>>20)
 	}
 }

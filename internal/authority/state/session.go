@@ -14,9 +14,9 @@ type sessionID uint32
 
 // sessionTable has the sessions, and the indexes over them.
 type sessionTable struct {
-	refused   int        // the sum of the sessions' changeLog.refused
-	sessions  []*session // by id; nil for a free one, and for id 0
-	writers   []writer   // by id
+	refused   map[uint64]int // by key, the sum of its sessions' changeLog.refused
+	sessions  []*session     // by id; nil for a free one, and for id 0
+	writers   []writer       // by id
 	bySecret  map[wire.Secret]*session
 	freeIDs   heap[sessionID]
 	schedule  heap[wakeup]   // sessions that have not ended, by when each next needs attention
@@ -274,7 +274,7 @@ func (m *Machine) endSession(s *session) {
 		m.out.Owners = m.out.Owners || len(h.shards) > 0
 	}
 	m.setOverdue(s, false)
-	m.refused -= s.log.refused
+	m.countRefused(s, -s.log.refused)
 	s.ended, s.log, s.timers.items = true, changeLog{}, nil
 	delete(m.bySecret, s.secret)
 	m.out.Closed = append(m.out.Closed, s.secret)

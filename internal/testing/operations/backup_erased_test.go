@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -99,5 +100,24 @@ func TestARestoredClusterRemembersAnErasureForItsBackups(t *testing.T) {
 	}
 	if succeeds(t, c.command("backups", "prune", repository, "--keep", "2")); bucket.holds(secret) || c.listBackups(repository)[0].BeforeErasure {
 		t.Error("the bucket still holds an erased event, or a backup is still marked")
+	}
+}
+
+func TestRestoringAnOlderBackupUnmarksNone(t *testing.T) {
+	t.Parallel()
+	repository := filepath.Join(t.TempDir(), "backups")
+	c := start(t, local.Config{Servers: 1})
+	putNoise(t, c.client(), "secret", 1, 4<<10)
+	c.eraseSecret()
+	succeeds(t, c.command("backup", "--to", repository))
+	older := c.backup()
+	putNoise(t, c.client(), "secret", 1, 4<<10)
+	succeeds(t, c.command("backup", "--to", repository))
+	c.eraseSecret()
+	succeeds(t, c.command("backup", "--to", repository))
+	c = restore(t, older, freePort(t), nil, "--above", "1")
+	succeeds(t, c.command("backup", "--to", repository, "--full"))
+	if all := c.listBackups(repository); !all[0].BeforeErasure || !all[1].BeforeErasure || all[2].BeforeErasure || all[3].BeforeErasure {
+		t.Errorf("the backups are %+v", all)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +48,20 @@ func TestAFetchDeletesNoRunOfTheOldCluster(t *testing.T) {
 	cmd := command(nil, "storage", "--config", filepath.Join(made, "storage-2", "driftproof.toml"), "--dir", restored)
 	defer time.AfterFunc(patience, func() { _ = cmd.Process.Kill() }).Stop()
 	fails(t, cmd, "not a whole copy")
+}
+
+func TestAFailedFetchCanBeRepeatedOnAFolderThatAnEarlierReleaseRestored(t *testing.T) {
+	t.Parallel()
+	old := start(t, local.Config{Servers: 1})
+	put(t, old.client(), "orders", 5)
+	repository, made := filepath.Join(t.TempDir(), "backups"), filepath.Join(t.TempDir(), "new")
+	old.backupTo(repository)
+	succeeds(t, command(nil, "restore", repository, made, "--server", "127.0.0.1:1", "--defer-events"))
+	dir := filepath.Join(made, "data", "server-1")
+	label := filepath.Join(dir, filepath.Base(only(t, dir, "driftproof.*")))
+	check(t, os.Rename(label, strings.Replace(label, "restored+", "", 1)))
+	fails(t, command(nil, "restore", t.TempDir(), dir, "--fetch-events"))
+	succeeds(t, command(nil, "restore", repository, dir, "--fetch-events"))
 }
 
 func TestARestoreRevivesNoRetentionRuleUnasked(t *testing.T) {

@@ -83,6 +83,8 @@ class Client:
         If the cluster is out of reach for a whole lease, it gives up with UnavailableError.
         """
         self._closing.set()
+        for session in self._sessions:  # a handler may be waiting in one of them
+            session.stop_acquiring()
         try:
             if self._workers:
                 await asyncio.wait(self._workers)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 from typing import TYPE_CHECKING, Self
@@ -42,6 +43,7 @@ class Lease:
         self._flushes: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._waiting: deque[asyncio.Future[None]] = deque()  # the calls that wait for room; the first has its turn
         self._appending: set[asyncio.Task[int]] = set()  # the appends among them, which outlive their callers
+        self._adds: dict[asyncio.Future[None], Callable[[], int]] = {}  # what each of those is to add, by its turn
         self._unsent: BaseException | None = None  # why such an append failed, if its caller had left
         self._release_queued = False
 
@@ -127,17 +129,30 @@ class Lease:
     async def _append(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         """Add a batch and flush. Once called, the batch is sent even if the caller is cancelled, or `flush` raises."""
 
+        numbered: int | None = None
+
+        def add() -> int:
+            nonlocal numbered
+            if numbered is None:
+                numbered = self._add(events, shards, cursor, size)
+            return numbered
+
         async def add_in_turn(turn: asyncio.Future[None]) -> int:
-            await self._wait_for_room(turn)
-            return self._add(events, shards, cursor, size)
+            try:
+                await self._wait_for_room(turn)
+                return add()
+            finally:
+                del self._adds[turn]
 
         def note_failure(task: asyncio.Task[int]) -> None:
             self._unsent = self._unsent or (None if task.cancelled() else task.exception())
 
         if self._may_add():
-            seq = self._add(events, shards, cursor, size)
+            seq = add()
         else:
-            adding = asyncio.create_task(add_in_turn(self._line_up()))
+            turn = self._line_up()
+            self._adds[turn] = add
+            adding = asyncio.create_task(add_in_turn(turn))
             self._appending.add(adding)
             adding.add_done_callback(self._appending.discard)
             try:
@@ -252,6 +267,10 @@ class Lease:
 
     def _start_release(self) -> None:
         if not self._refusal:
+            # The appends that wait for room go now, up to the first `send`, which is refused.
+            with contextlib.suppress(AppendError):
+                for turn in itertools.takewhile(self._adds.__contains__, self._waiting):
+                    self._adds[turn]()
             self._refuse(ReleasedError("the lease is released"))
             self._answered()
 

@@ -77,6 +77,7 @@ class Session:
         self._id = pb.Session()
         self._have = self._heard = 0
         self._claims: dict[str, _Claim] = {}
+        self._may_acquire = True
         self._commands: deque[_Command] = deque()
         self._queued = asyncio.Event()
         self._settling, self._tasks = Settling(doors), Tasks()
@@ -292,7 +293,7 @@ class Session:
             if not wait and not earlier.outcome.cancelled() and not (earlier.lease and earlier.lease._refusal):
                 raise BusyError(f"the shard {shard!r} is held or awaited by this client")
             await earlier.gone.wait()
-        if self.error or self._closing:
+        if self.error or self._closing or not self._may_acquire:
             raise self.error or ClosedError("the client is closed")
         claim = self._claims[shard] = _Claim(shard, asyncio.get_running_loop().create_future())
         self._command("acquire" if wait else "try").claims.append(claim)
@@ -331,9 +332,14 @@ class Session:
         await self.ended.wait()
         await self._settling.tasks.wait()
 
-    async def _close(self) -> None:
+    def stop_acquiring(self) -> None:
+        """End every acquire that waits, and refuse later ones."""
+        self._may_acquire = False
         for claim in list(self._claims.values()):
             self._deny(claim.shard, ClosedError("the client is closed"))
+
+    async def _close(self) -> None:
+        self.stop_acquiring()
         leases = list(self.leases.values())
         for lease in leases:
             lease._start_release()
