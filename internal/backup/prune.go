@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -219,7 +220,7 @@ func (p *pruning) shrink(ctx context.Context, objects []object) error {
 		}
 		writing <- struct{}{}
 		defer func() { <-writing }()
-		return p.replace(ctx, objects[i:i+1], func(d *draft) (run.Info, error) {
+		return p.replace(ctx, objects[i:i+1], func(d io.Writer) (run.Info, error) {
 			r, err := run.Open(o.Info, p.oldest.runs[i].file)
 			if err != nil {
 				return run.Info{}, err
@@ -270,7 +271,7 @@ func (p *pruning) merge(ctx context.Context, objects []object) error {
 			parts := objects[first:][:len(group)]
 			hollow, err := p.isHollow(ctx, parts)
 			if err == nil && hollow {
-				err = p.replace(ctx, parts, func(d *draft) (run.Info, error) { return p.oldest.mergeRuns(ctx, d, first, len(parts)) })
+				err = p.replace(ctx, parts, func(d io.Writer) (run.Info, error) { return p.oldest.mergeRuns(ctx, d, first, len(parts)) })
 			}
 			if err != nil {
 				return err
@@ -294,14 +295,14 @@ func (p *pruning) isHollow(ctx context.Context, parts []object) (bool, error) {
 }
 
 // replace stores the run that write writes, and only then deletes those that it takes the place of.
-func (p *pruning) replace(ctx context.Context, old []object, write func(*draft) (run.Info, error)) error {
+func (p *pruning) replace(ctx context.Context, old []object, write func(io.Writer) (run.Info, error)) error {
 	d, err := p.newDraft()
 	if err != nil {
 		return err
 	}
 	defer d.Close()
 	o := object{ID: p.Oldest, set: old[0].set}
-	if o.Info, err = write(d); err != nil {
+	if o.Info, err = writeTwice(d, write); err != nil {
 		return err
 	}
 	if err := (storedRun{o.Info, o.set, d}).verify(ctx); err != nil {
