@@ -17,9 +17,9 @@ import (
 // run again from its own sound blocks, and reads the other events from its peers.
 // See journal/bugs/accept-loss-deletes-events-with-sound-copies.md.
 
-// canMend reports whether a run is sealed and on this disk, and has a sound index.
+// canMend reports whether a run is sealed, and has a sound index.
 func (s *set) canMend(ctx context.Context, r catalog.Run) bool {
-	if r.Archived || !slices.Contains(s.settled(), r) {
+	if !slices.Contains(s.settled(), r) {
 		return false
 	}
 	h, err := s.catalog.Hold(r)
@@ -40,6 +40,9 @@ func (s *set) mend(ctx context.Context, r catalog.Run, first firstKept) error {
 		return errors.New("another job is replacing it")
 	}
 	defer s.release(c)
+	if !s.hasRoomBeside(c, r.Bytes+shrinkMargin) {
+		return errors.New("the disk has no room to mend it")
+	}
 	peers := &peerEvents{set: s, ctx: ctx, in: r, first: first, dialled: map[uint64]*Remote{}}
 	defer peers.close()
 	// This is tried over and over, so nothing is written until it is known to work.
@@ -60,10 +63,16 @@ func (s *set) mend(ctx context.Context, r catalog.Run, first firstKept) error {
 }
 
 // mendTrimmed mends the runs that no peer could complete, since what they lack may have been trimmed by now.
+// The node that leads does the same for an archived run with a damaged block.
 func (r round) mendTrimmed() {
 	tried := map[run.Info]uint64{}
 	for _, in := range r.settled() {
-		if in.Archived || !r.anySuspect(catalog.Runs{in}) || !r.problems.any(repairing) || r.awaitsErasure(in) {
+		damaged := r.anySuspect(catalog.Runs{in}) && r.problems.any(repairing)
+		if in.Archived {
+			failed := r.archiver.unread.failure(in)
+			damaged = r.Lead && failed != nil && failed.InBlock && errors.Is(failed, run.ErrDamaged)
+		}
+		if !damaged || r.awaitsErasure(in) {
 			continue
 		}
 		if tried[in.Info] = r.mendedAt[in.Info]; tried[in.Info] != r.Last {

@@ -111,7 +111,7 @@ func (s *set) surveyable(ctx context.Context, through uint64) (catalog.Runs, err
 		return nil, unavailable(errors.New("it has not been given the whole ledger"))
 	}
 	return slices.DeleteFunc(slices.Clone(runs), func(r catalog.Run) bool {
-		return slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) && !s.canMend(ctx, r)
+		return slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) && (r.Archived || !s.canMend(ctx, r))
 	}), nil
 }
 
@@ -172,9 +172,21 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	if damaged {
 		h.Sum, h.Object = ^r.Sum, CopyDamaged // so that it does not pass for the other nodes' copies
 	}
+	// An object with a damaged block has lost only the spans that cannot be read.
+	lost := Holding{Extent: r.Extent, Sum: r.Sum, Object: ObjectDamaged}
+	failed := s.archiver.unread.failure(r)
+	inPart := h.Object == ObjectDamaged && failed != nil && failed.InBlock
+	if inPart {
+		h.Object = ObjectFound
+	}
 	for spans.Next() && ctx.Err() == nil {
-		if damaged && !spans.Span().Trimmed {
-			if _, err := spans.Events(); err != nil {
+		if (damaged || inPart) && !spans.Span().Trimmed {
+			if _, err := spans.Events(); err != nil && inPart && !errors.Is(err, run.ErrDamaged) {
+				return err
+			} else if err != nil {
+				if lost.Spans = []run.Span{spans.Span()}; inPart {
+					yield(lost)
+				}
 				continue
 			}
 		}

@@ -16,9 +16,9 @@ A repair took only a whole, sound file from one peer. A survey left out every ru
 
 A node that finds no whole copy writes the run again from its own sound blocks, and reads the other events from its peers. It checks them against its index. Unlike copying blocks, that also works when the nodes have merged or trimmed differently.
 
-A survey reports the spans that a damaged run can still give. So a block that is damaged on every node costs only the streams in it, and the run is written again once those are trimmed.
+A survey reports the spans that a damaged run can still give. So a block that is damaged on every node costs only the streams in it, and the run is written again once those are trimmed. The same holds for a damaged block of an archived object, which cost all of the object's streams.
 
-Three cases still cost more than the fault did. A stream in such a block, or in a lost run, is trimmed from its start. A run whose index is damaged on every node is given up whole. So is an archived object with one bad block.
+Two cases still cost more than the fault did. A stream in such a block, or in a lost run, is trimmed from its start. A run whose index is damaged on every node is given up whole.
 
 ## Cost
 
@@ -26,4 +26,4 @@ Only a repair that had failed does more work. It uses the calls that reads use, 
 
 ## Test
 
-`TestARunThatIsDamagedInAnotherPlaceOnEachNodeIsMended` and `TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents` in `internal/storage`.
+`TestARunThatIsDamagedInAnotherPlaceOnEachNodeIsMended` and `TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents` in `internal/storage`, and `TestADamagedBlockOfAnObjectCostsOnlyItsOwnStreams` in `internal/server`.

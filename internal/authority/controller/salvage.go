@@ -112,6 +112,9 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 			return nil, err
 		}
 	}
+	for _, src := range found.sources {
+		c.showDamage(ctx, src, &found.sets[src.Set].objects)
+	}
 	for _, piece := range found.lost {
 		if err := onEachNode(ctx, found.sources[piece.set], func(ctx context.Context, m *pb.SetMember) error {
 			return c.salvager(m).StandIn(ctx, piece.set, piece.Holding)
@@ -146,7 +149,8 @@ func (c *Controller) holders(id wire.ShardID) []wire.SetID {
 func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, error) {
 	v := new(survey)
 	if err := c.survey(ctx, s, v); err != nil || len(v.lost)+len(v.holes) == 0 {
-		return new(survey), err
+		v.ends = nil // no stream needs a look
+		return v, err
 	}
 	if clock.Sleep(ctx, c.cfg.Clock, surveyPause) != nil {
 		return nil, c.unavailable("is no longer the leader")

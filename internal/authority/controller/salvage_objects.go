@@ -1,9 +1,13 @@
 package controller
 
 import (
+	"context"
+	"maps"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -50,6 +54,21 @@ func (o *surveyedObjects) lost() (all storage.Holding) {
 		}
 	}
 	return all
+}
+
+// showDamage has each of a set's nodes read a lost event of each damaged object. Only the node that leads writes such a run again,
+// and it knows of the damage only if it has met it.
+func (c *Controller) showDamage(ctx context.Context, src query.Source, o *surveyedObjects) {
+	for extent, ends := range o.unread {
+		if len(ends) == 0 || !slices.Contains(o.states[extent], storage.ObjectDamaged) {
+			continue
+		}
+		id := slices.Min(slices.Collect(maps.Keys(ends)))
+		_ = onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
+			_ = c.Nodes.Of(m).Set(src.Set).Read(ctx, src.At, id, ends[id]-1, ends[id], extent.Through, func(storage.Event) bool { return false })
+			return nil
+		})
+	}
 }
 
 // goneWhole reports whether each of so many nodes has neither a run's object nor its index.

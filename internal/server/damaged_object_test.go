@@ -1,0 +1,68 @@
+package server_test
+
+import (
+	"context"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+)
+
+func TestADamagedBlockOfAnObjectCostsOnlyItsOwnStreams(t *testing.T) {
+	dir := t.TempDir()
+	bucket, err := archive.OpenBucket(dir, "test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := startHistoryCluster(t, bucket)
+	harmed, err := c.client.Acquire(c.ctx, "harmed") // whose id is the highest, so its events end the run's blocks
+	c.check(err)
+	c.check(c.write(10))
+	noise := make([]byte, 40<<10)
+	_, _ = rand.Read(noise)
+	_, err = harmed.Append(nil, noise, noise)
+	c.check(err)
+	c.until("the first run is archived", func() bool {
+		c.check(c.write(10))
+		return !slices.ContainsFunc(c.holders, func(n *local.Node) bool { return len(c.files(n, "000000000001-*.index")) == 0 })
+	})
+	for _, n := range c.holders {
+		c.stop(n)
+	}
+	objects, err := filepath.Glob(filepath.Join(dir, "*", "000000000001-*.run"))
+	c.check(err)
+	object, err := os.ReadFile(objects[0])
+	c.check(err)
+	object[len(object)-20<<10] ^= 1
+	c.check(os.WriteFile(objects[0], object, 0o600))
+	for _, n := range c.holders {
+		c.start(n)
+	}
+	c.until("the loss is accepted", func() bool {
+		reading, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		for _, err := range c.client.Read(reading, "harmed", driftproof.ReadOptions{}) {
+			if err != nil {
+				break // it has met the damage
+			}
+		}
+		loss, err := c.client.Admin().AcceptLoss(c.ctx)
+		if loss.Streams > 1 {
+			t.Fatalf("the loss is %+v", loss)
+		}
+		return err == nil && loss.Streams == 1
+	})
+	c.until("the cluster is healthy", func() bool {
+		status, err := c.client.Admin().Status(c.ctx)
+		return err == nil && status.Health == driftproof.Healthy
+	})
+	if c.readBack(); c.first(0) != 1 {
+		t.Errorf("a sound stream starts at %d", c.first(0))
+	}
+}
