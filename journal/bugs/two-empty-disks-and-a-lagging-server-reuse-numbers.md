@@ -36,3 +36,4 @@ to have everything. The witness grows by 44 bytes, which earlier releases ignore
 
 `TestMostDisksEmptyWaitForTheRightOne` and `TestOneWitnessHoldsBackEveryServer` in `internal/authority/consensus`, the simulation's
 runs with `Relapses`, and `models/unsure.pml` with `KNOWN`.
+With the planted bug `most-disks-lost`, a random search of those runs failed 2 of its first 10.

@@ -34,3 +34,4 @@ Earlier releases store and pass on the roster's new entries, and never look at t
 
 `TestOldDisksDoNotBringBackOldMembers` and `TestRecoveryDoesWithoutARemovedServerThatConfigsList` in `internal/authority/consensus`,
 the simulation's runs with `Relapses` and `Reshapes`, and `models/unsure.pml` with `FIRST`.
+With the planted bug `old-members-return`, a random search of the runs with `Relapses` failed 2 of its first 4.
