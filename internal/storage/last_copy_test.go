@@ -133,16 +133,18 @@ func TestALeaderWithNoShareDoesNotEndAnErasure(t *testing.T) {
 	share, point, r := archive.Folder{FS: newMem(9), Dir: "c"}, newMem(8), new(record)
 	nodes := setWith(t, newHistory(1, 40), share, share, archive.Folder{FS: point, Dir: "c"})
 	bare := nodes[2]
-	if bare.archiver.endInArchive(t.Context(), 1) == nil { // the share may hold an upload that was never committed
-		t.Error("an erasure ended in an empty mount point")
+	refusesToErase := func() {
+		t.Helper()
+		if err := bare.archiver.endInArchive(t.Context(), 1); err == nil || !strings.Contains(err.Error(), "mounted") {
+			t.Errorf("an erasure in a mount point gave %v", err)
+		}
 	}
+	refusesToErase() // the share may hold an upload that was never committed
 	must(t, nodes[0].tryArchive(r, true))
 	if bare.tryArchive(r, true) == nil || bare.countRuns(isArchived) > 0 || len(point.Files()) > 0 {
 		t.Errorf("the node has %v, and its mount point %v", bare.catalog.Runs(), point.Files())
 	}
-	if bare.archiver.endInArchive(t.Context(), 1) == nil {
-		t.Error("an erasure ended in a mount point")
-	}
+	refusesToErase()
 }
 
 func TestAnEmptyBucketIsNeitherTheArchiveNorALoss(t *testing.T) {
