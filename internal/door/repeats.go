@@ -13,7 +13,7 @@ import (
 // compare asks a server whether an append whose numbers were taken already is the one that took them. Go clients
 // need no such check, since they bind each batch to its numbers for good. The answer is Busy if no server can tell now.
 func (d *Door) compare(ctx context.Context, key *pb.Key, a *wire.Append, events [][]byte) (wire.Status, error) {
-	question := &pb.CompareRequest{Shard: uint32(a.Shard), Seq: uint64(a.Seq), Cursor: a.Cursor, Sums: make([]uint64, len(events))}
+	question := &pb.CompareRequest{Shard: uint32(a.Shard), Token: uint64(a.Token), Seq: uint64(a.Seq), Cursor: a.Cursor, Sums: make([]uint64, len(events))}
 	for i, e := range events {
 		question.Sums[i] = xxhash.Sum64(e)
 	}

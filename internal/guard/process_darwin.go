@@ -30,3 +30,6 @@ func newBackstop() (*backstop, error)  { return &backstop{}, nil }
 func (*backstop) add(int)              {}
 func (*backstop) set(map[int]bool)     {}
 func (*backstop) fireIn(time.Duration) {}
+
+// childrenBut finds nothing, since the list of processes hides none here.
+func childrenBut(int, map[int]bool) []process { return nil }

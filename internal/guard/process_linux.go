@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,6 +47,27 @@ func readProcess(pid int) (p process, ok bool) {
 	_, err = fmt.Sscan(string(stat[bytes.LastIndexByte(stat, ')')+1:]), &state, &p.parent, &p.group)
 	p.pid, p.zombie = pid, state == "Z"
 	return p, err == nil && state != "X"
+}
+
+// childrenBut returns a process's children, except the known ones. It finds those that hidepid keeps out of /proc,
+// such as any that may not be traced.
+func childrenBut(parent int, known map[int]bool) (found []process) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
+	for _, list := range lists {
+		text, _ := os.ReadFile(list) // the thread may have ended
+		for field := range strings.FieldsSeq(string(text)) {
+			pid, err := strconv.Atoi(field)
+			if err != nil || known[pid] {
+				continue
+			}
+			if group, err := unix.Getpgid(pid); err == nil {
+				var exit unix.Siginfo // only a process's own child can be asked, and any other becomes that once its parent is killed
+				_ = unix.Waitid(unix.P_PID, pid, &exit, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
+				found = append(found, process{pid: pid, parent: parent, group: group, zombie: exit.Signo != 0})
+			}
+		}
+	}
+	return found
 }
 
 // newestID returns the id that was last given to a process or thread, or 0 if that is unknown.

@@ -46,17 +46,24 @@ func (t *tree) survey() ([]process, error) {
 	}
 	var members []process
 	seen := map[int]bool{os.Getpid(): true}
-	var add func(process)
-	add = func(p process) {
+	var addChildren func(parent int)
+	add := func(p process) {
 		if !seen[p.pid] && !t.spared[p.pid] {
 			seen[p.pid], members = true, append(members, p)
-			for _, child := range children[p.pid] {
-				add(child)
-			}
+			addChildren(p.pid)
 		}
 	}
+	addChildren = func(parent int) {
+		for _, child := range children[parent] {
+			add(child)
+		}
+		for _, child := range childrenBut(parent, seen) {
+			add(child)
+		}
+	}
+	addChildren(os.Getpid())
 	for _, p := range all {
-		if p.parent == os.Getpid() || t.groups[p.group] {
+		if t.groups[p.group] {
 			add(p)
 		}
 	}

@@ -660,8 +660,10 @@ type CompareRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Seq   uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The xxHash of each event.
-	Sums          []uint64 `protobuf:"fixed64,3,rep,packed,name=sums,proto3" json:"sums,omitempty"`
-	Cursor        []byte   `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Sums   []uint64 `protobuf:"fixed64,3,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	Cursor []byte   `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The append's token, or 0 from a door of an earlier release.
+	Token         uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *CompareRequest) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *CompareRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 // A node's incarnation changes, if it still is what it was before the leader asked for the report.
@@ -1259,12 +1268,13 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\rR\x04pool\x12\x14\n" +
 	"\x05block\x18\x05 \x01(\rR\x05block\x12\x16\n" +
-	"\x06shares\x18\x06 \x01(\bR\x06shares\"d\n" +
+	"\x06shares\x18\x06 \x01(\bR\x06shares\"z\n" +
 	"\x0eCompareRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04sums\x18\x03 \x03(\x06R\x04sums\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursorB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\x04R\x05tokenB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_sets_proto_rawDescOnce sync.Once

@@ -107,7 +107,7 @@ func FuzzAnswer(f *testing.F) {
 		case 1:
 			_, _ = h.Ended(ctx, At{}, 1, 1)
 		case 2:
-			_, _, _ = h.Cursor(ctx, At{}, 1, 1, 1)
+			_, _, _ = h.Cursor(ctx, At{}, 1, 1, 0, 1)
 		case 3:
 			_, _ = h.Page(ctx, At{}, PageQuery{}, anySink{})
 		case 4:

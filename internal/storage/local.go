@@ -171,12 +171,12 @@ func (h local) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Tok
 	return last, err
 }
 
-func (h local) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, end wire.Seq) ([]byte, bool, error) {
+func (h local) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, from, end wire.Seq) ([]byte, bool, error) {
 	s, err := h.reach(ctx, at)
 	if err != nil {
 		return nil, false, err
 	}
-	return s.cursor(ctx, index, id, end)
+	return s.cursor(ctx, index, id, from, end)
 }
 
 func (h local) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {

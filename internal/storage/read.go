@@ -230,7 +230,7 @@ func (s *set) lastEnded(l *layout, through uint64, id wire.ShardID, token wire.T
 }
 
 // cursor returns the cursor of the append that ended before a number, if its bundle is still here.
-func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, end wire.Seq) (cursor []byte, found bool, _ error) {
+func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, from, end wire.Seq) (cursor []byte, found bool, _ error) {
 	l := s.layout.Load()
 	v, w := l.verdict(index)
 	if v == nil || !window.HasBundle(v) {
@@ -249,10 +249,10 @@ func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, end wir
 	for a := range b.Appends {
 		switch ends := a.Seq + wire.Seq(a.Count); {
 		case a.Shard != id || end <= a.Seq || end > ends:
-		case end == ends || len(a.Cursor) == 0:
+		case end == ends && (from == 0 || from == a.Seq):
 			return slices.Clone(a.Cursor), true, nil
 		default:
-			return nil, false, pb.Errorf(pb.Code_CODE_CONFLICT, "the append with a cursor that holds event %d goes on past it", end-1)
+			return nil, false, pb.Errorf(pb.Code_CODE_CONFLICT, "the append that holds event %d has the numbers %d to %d", end-1, a.Seq, ends-1)
 		}
 	}
 	return nil, false, nil

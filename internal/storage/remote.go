@@ -214,8 +214,8 @@ func (h remoteSet) Ended(ctx context.Context, at At, id wire.ShardID, token wire
 	return last, garbledUnless(!r.Bad)
 }
 
-func (h remoteSet) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, end wire.Seq) ([]byte, bool, error) {
-	r, err := h.call(ctx, typeCursor, at, &pb.HistoryCall{Shard: uint32(id), End: uint64(end), Index: index}, nil, nil)
+func (h remoteSet) Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, from, end wire.Seq) ([]byte, bool, error) {
+	r, err := h.call(ctx, typeCursor, at, &pb.HistoryCall{Shard: uint32(id), From: uint64(from), End: uint64(end), Index: index}, nil, nil)
 	found := r.Next() == 1
 	return r.Rest, found, err
 }

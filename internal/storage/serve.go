@@ -128,7 +128,7 @@ func (c *historyCall) short(ctx context.Context, t wire.Type) error {
 		c.result = varint.Append(nil, uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End), r.Saves)
 		return err
 	case typeCursor:
-		cursor, found, err := c.Cursor(ctx, c.at, a.GetIndex(), id, wire.Seq(a.GetEnd()))
+		cursor, found, err := c.Cursor(ctx, c.at, a.GetIndex(), id, wire.Seq(a.GetFrom()), wire.Seq(a.GetEnd()))
 		if found {
 			c.result = append([]byte{1}, cursor...)
 		}

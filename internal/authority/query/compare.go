@@ -15,20 +15,22 @@ import (
 
 // Compare holds a repeated append against what was stored. The answer is Stored only if its events and its cursor
 // are known to match, Conflict if one is known to differ, and Repeated if what they would be compared with is gone for good.
+// It is Fenced if the token has ended since the append was applied, because the stream's cursor may then be another's.
 func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 	var s stream
 	var latest []byte
-	var replaced bool
+	var replaced, fenced bool
 	end := wire.Seq(req.GetSeq()) + wire.Seq(len(req.GetSums()))
 	_, err := a.server.View(func(m *state.Machine) error {
 		s, latest = streamOf(m, wire.ShardID(req.GetShard())), bytes.Clone(m.Cursor(wire.ShardID(req.GetShard())))
+		fenced = req.GetToken() != 0 && !m.IsLive(s.id, wire.Token(req.GetToken()))
 		if replaced = m.SavedAtEnd(s.id); end > s.end {
 			return pb.Errorf(pb.Code_CODE_INVALID, "stream %d has no event %d to compare with", s.id, end-1)
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || fenced {
+		return compared(wire.Fenced), err
 	}
 	var status wire.Status
 	a.nodes.AwaitOwn(a.ctx, s.sources[0])
@@ -37,10 +39,13 @@ func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 		if status, lastIndex, err = a.compareEvents(ctx, s, req); err != nil || status == wire.Conflict {
 			return err
 		}
-		// A stream that has no cursor never had one.
-		cursor, known := latest, len(latest) == 0 || end == s.end && !replaced
-		if !known && lastIndex != 0 {
-			cursor, known, err = a.earlierCursor(ctx, s, lastIndex, end)
+		var cursor []byte
+		var known bool
+		if lastIndex != 0 {
+			cursor, known, err = a.storedCursor(ctx, s, lastIndex, wire.Seq(req.GetSeq()), end)
+		}
+		if !known { // a stream that has no cursor has had none under this token
+			cursor, known = latest, len(latest) == 0 || end == s.end && !replaced
 		}
 		if pb.CodeOf(err) == pb.Code_CODE_CONFLICT {
 			status, err = wire.Conflict, nil
@@ -51,7 +56,11 @@ func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 		}
 		return err
 	})
-	return &pb.Response{Body: &pb.Response_Compared{Compared: uint32(status)}}, err
+	return compared(status), err
+}
+
+func compared(status wire.Status) *pb.Response {
+	return &pb.Response{Body: &pb.Response_Compared{Compared: uint32(status)}}
 }
 
 // compareEvents also returns the log index of the append's last event, or 0 if that is gone.
@@ -59,11 +68,12 @@ func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareRequest) (status wire.Status, lastIndex uint64, _ error) {
 	first := wire.Seq(req.GetSeq())
 	from, end := first, first+wire.Seq(len(req.GetSums()))
+	var index uint64 // one log entry has all of an append's events
 	for status = wire.Stored; from < end && status != wire.Conflict; {
 		err := a.readEvents(ctx, s, from, end, func(stored storage.Event) bool {
-			if from = stored.Seq + 1; xxhash.Sum64(stored.Data) != req.GetSums()[stored.Seq-first] {
+			if from = stored.Seq + 1; xxhash.Sum64(stored.Data) != req.GetSums()[stored.Seq-first] || index != 0 && stored.Index != index {
 				status = wire.Conflict
-			} else if from == end {
+			} else if index = stored.Index; from == end {
 				lastIndex = stored.Index
 			}
 			return status != wire.Conflict
@@ -77,11 +87,11 @@ func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareReques
 	return status, lastIndex, nil
 }
 
-// earlierCursor looks in the bundle of a log index for the cursor of the append that ended just before a number.
-func (a Call) earlierCursor(ctx context.Context, s stream, index uint64, end wire.Seq) (cursor []byte, found bool, err error) {
+// storedCursor looks in the bundle of a log index for the cursor of the append that has exactly these numbers.
+func (a Call) storedCursor(ctx context.Context, s stream, index uint64, from, end wire.Seq) (cursor []byte, found bool, err error) {
 	for i := 0; i < len(s.sources) && !found && err == nil; i++ {
 		err = a.nodes.Ask(ctx, s.sources[i], false, func(h storage.History) (err error) {
-			cursor, found, err = h.Cursor(ctx, s.sources[i].At, index, s.id, end)
+			cursor, found, err = h.Cursor(ctx, s.sources[i].At, index, s.id, from, end)
 			return err
 		})
 	}

@@ -64,7 +64,7 @@ func (h bentHistory) Read(ctx context.Context, at storage.At, id wire.ShardID, f
 	return h.History.Read(ctx, at, id, from, end, last, yield)
 }
 
-func (bentHistory) Cursor(context.Context, storage.At, uint64, wire.ShardID, wire.Seq) ([]byte, bool, error) {
+func (bentHistory) Cursor(context.Context, storage.At, uint64, wire.ShardID, wire.Seq, wire.Seq) ([]byte, bool, error) {
 	return nil, false, nil
 }
 

@@ -22,6 +22,12 @@ func (st *streams) Saves(id wire.ShardID, token wire.Token) uint64 {
 	return st.saves.peek(uint32(id)).number
 }
 
+// IsLive reports whether a token may append to a shard.
+func (m *Machine) IsLive(id wire.ShardID, token wire.Token) bool {
+	sh := m.shard(id)
+	return m.live(sh) && sh.token == token
+}
+
 // SavedAtEnd reports whether a save has replaced the cursor of the stream's last append.
 func (st *streams) SavedAtEnd(id wire.ShardID) bool {
 	return st.saves.peek(uint32(id)).next == st.shard(id).last+1

@@ -2,8 +2,12 @@ package web_test
 
 import (
 	"fmt"
+	"strings"
+	"sync"
+	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/driftprooftest"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -34,6 +38,44 @@ func apiRepeatedCursors(c apiClient, shard string) {
 	apiMust(c, c.Append, stored[2])
 	apiRefused(c, pb.Code_CODE_CONFLICT, c.Append, batch(4, "y", "other"))
 	apiEqual(c.t, "the cursor", string(apiMust(c, c.Describe, &pb.DescribeRequest{Shard: shard}).GetCursor()), "y")
+}
+
+func TestAnOverlapThatRepeatsNoBatchIsAConflict(t *testing.T) {
+	cluster := driftprooftest.New(t, driftprooftest.Options{Servers: 1})
+	c := apiDial(t, cluster, cluster.Leader(), "", false)
+	g := c.acquire("dock")
+	for range 2 {
+		apiMust(c, c.Append, g.batch(1, "a", "b", "c"))
+		apiMust(c, c.Append, g.batch(4, "d", "e"))
+	}
+	for _, overlap := range []*pb.AppendRequest{g.batch(1, "a"), g.batch(2, "b"), g.batch(5, "e"), g.batch(3, "c", "d"), g.batch(1, "a", "b", "c", "d", "e")} {
+		apiRefused(c, pb.Code_CODE_CONFLICT, c.Append, overlap)
+	}
+}
+
+func TestARetryBesideASeekIsNeverToldThatItWasNotStored(t *testing.T) {
+	cluster := driftprooftest.New(t, driftprooftest.Options{Servers: 1})
+	c := apiDial(t, cluster, cluster.Leader(), "", true)
+	for round := range 40 {
+		shard := fmt.Sprint("dock", round)
+		batch := c.acquire(shard).batch(1, "a")
+		batch.Cursor = []byte("1")
+		apiMust(c, c.Append, batch)
+		var retries sync.WaitGroup
+		for range 8 {
+			retries.Go(func() {
+				var err error
+				for err == nil {
+					_, err = apiTry(c, c.Append, batch)
+				}
+				if !strings.Contains(err.Error(), "call Settle") {
+					t.Errorf("the retry of a stored batch gave %v", err)
+				}
+			})
+		}
+		apiMust(c, c.Seek, &pb.SeekRequest{Name: shard, To: &pb.SeekRequest_Cursor{Cursor: []byte("7")}})
+		retries.Wait()
+	}
 }
 
 func apiFeedBehindATrim(c apiClient, shard string) {
