@@ -32,13 +32,18 @@ func (n *node) bucket(p *process) archive.Folder {
 	return archive.Folder{FS: folder, Dir: n.c.id, Local: func() bool { return folder.drive != w.archive }}
 }
 
-// share is a mount that may spoil an upload.
+// share is a mount that may spoil an upload, or be a bare mount point.
 type share struct{ mount }
 
 func (s share) Rename(from, to string) error {
 	w := s.p.w
 	w.locked(func() {
-		if r, ok := parseObject(to); ok && r.Events > 0 && w.now() < w.misleading.spoilsUntil && s.p.dice.chance(0.5) {
+		r, ok := parseObject(to)
+		if !ok || r.Events == 0 {
+			return
+		} else if s.drive != w.archive { // the share will hide it, from erasures too
+			w.failf("%v has put %s under its mount point", s.p.host, to)
+		} else if w.now() < w.misleading.spoilsUntil && s.p.dice.chance(0.5) {
 			w.notef("the upload of %s is spoiled: %v", to, s.drive.Corrupt(from, s.p.dice.Int64N(r.Bytes), 1))
 		}
 	})
@@ -54,6 +59,11 @@ func parseObject(name string) (catalog.Run, bool) {
 
 // mislead makes the archive's faults until world.stormy ends.
 func (s storm) mislead() {
+	s.locked(func() {
+		if s.chance(0.4) { // nobody has mounted the share yet, so nothing has been archived
+			s.unmount(s.victims(), s.setup.Length)
+		}
+	})
 	for s.observer.rest(s.stormy, s.upTo(time.Second, 6*time.Second)) {
 		s.locked(func() {
 			switch {
@@ -61,14 +71,14 @@ func (s storm) mislead() {
 			case s.chance(0.4):
 				s.until("spoiling uploads in the archive", &s.misleading.spoilsUntil)
 			default:
-				s.unmount(pick(s.dice, []*node{s.victim()}, s.someSet()))
+				s.unmount(pick(s.dice, []*node{s.victim()}, s.someSet()), s.upTo(4*time.Second, 12*time.Second))
 			}
 		})
 	}
 }
 
 // unmount restarts some nodes with no share, and later with it.
-func (s storm) unmount(nodes []*node) {
+func (s storm) unmount(nodes []*node, d time.Duration) {
 	if s.misleading.unmountedUntil == nil {
 		s.misleading.unmountedUntil = map[*node]time.Duration{}
 	}
@@ -78,7 +88,7 @@ func (s storm) unmount(nodes []*node) {
 			n.kill(false)
 		}
 	}
-	end := s.lastingFor(s.upTo(4*time.Second, 12*time.Second), restart, "the share is not mounted on %v", nodes)
+	end := s.lastingFor(d, restart, "the share is not mounted on %v", nodes)
 	for _, n := range nodes {
 		s.misleading.unmountedUntil[n] = max(s.misleading.unmountedUntil[n], end)
 	}
